@@ -1,0 +1,60 @@
+//! What an engine and the runner of its commands tell each other.
+
+use crate::Piece;
+use bytes::Bytes;
+use std::time::Duration;
+
+/// One attempt at a command. Its inputs are numbered: `stdin` and `files` where given, and then the pipes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CommandSpec {
+    pub argv: Vec<Bytes>,
+    pub env: Vec<(String, Bytes)>,
+    pub stdin: bool,
+    pub files: bool,
+    pub pipes: Vec<String>,
+    pub keep: Vec<Bytes>,
+    /// The accepted statuses, or `None` for all.
+    pub accepted: Option<Vec<i64>>,
+    pub timeout: Option<Duration>,
+    /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
+    pub read: [bool; 3],
+    /// `stderr` is always logged.
+    pub log_stdout: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommandOutput {
+    Stdout,
+    Stderr,
+    Files,
+    /// Never asked of the runner: it comes with [`CommandOutcome::Accepted`].
+    Status,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CommandEvent {
+    /// The last pieces fed to this input were taken, so more may follow.
+    Fed { input: usize },
+    /// The command will take nothing more on this input. It answers any feed that is outstanding.
+    Closed { input: usize },
+    /// Answers one request for output. Never empty.
+    Output { output: CommandOutput, pieces: Vec<Piece> },
+    /// Something that it printed. The next waits until this one is confirmed.
+    Log(Bytes),
+    /// Always last, and after all of the log. If accepted, it is after all of every output that is read, too.
+    Finished(CommandOutcome),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CommandOutcome {
+    Accepted(i64),
+    Rejected(i64),
+    /// With the status that it was killed with.
+    TimedOut(i64),
+    /// It could not be started, or its files could not be laid out or collected.
+    Failed(String),
+    /// The disk filled up under the runner.
+    DiskFull(String),
+    /// The guard killed it because the engine's lease ran out. This is no fault of the command.
+    Lost,
+}

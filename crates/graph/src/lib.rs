@@ -1,0 +1,23 @@
+//! The compiled form of a program, and the data that flows through it.
+//!
+//! The compiler writes these types and engines read them. They cross the wire and are stored with a run, so the
+//! order of their fields and variants is part of both formats.
+
+mod command;
+mod eval;
+mod expr;
+pub mod item;
+mod needs;
+mod piece;
+mod program;
+mod types;
+mod value;
+
+pub use command::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec};
+pub use eval::{EvalError, eval};
+pub use expr::{BinaryOp, Expr, Function};
+pub use needs::Needs;
+pub use piece::{FileHeader, FileKind, Piece};
+pub use program::{Command, Graph, GraphId, NeedsExpr, Node, Op, Parameter, Place, Program, WireId};
+pub use types::{Shape, Type};
+pub use value::Value;

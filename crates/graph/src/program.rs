@@ -1,0 +1,128 @@
+//! The graph that the compiler emits.
+//!
+//! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
+//! graph has *variables*: the arguments that it was started with, and then its own `values`.
+
+use crate::{Expr, Shape, Type};
+use serde::{Deserialize, Serialize};
+
+/// A place in [`Program::graphs`].
+pub type GraphId = u32;
+/// A place in [`Graph::wires`].
+pub type WireId = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    pub graphs: Vec<Graph>,
+    /// It has no inputs or outputs, and its arguments are `parameters`, in order.
+    pub main: GraphId,
+    pub parameters: Vec<Parameter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    pub name: String,
+    pub ty: Type,
+    /// Over the parameters before it.
+    pub default: Option<Expr>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Graph {
+    /// Evaluated in order when the graph starts. Each is over the variables so far, and becomes the next one.
+    pub values: Vec<Expr>,
+    /// Every connection. Each but the inputs is the output of exactly one node, and has any number of readers.
+    pub wires: Vec<Shape>,
+    /// The first `inputs` wires come from outside.
+    pub inputs: u32,
+    /// Any wires, inputs and repeats included.
+    pub outputs: Vec<WireId>,
+    /// Producers come before their readers.
+    pub nodes: Vec<Node>,
+}
+
+/// One step. It starts once all of `blocks` have arrived. Its expressions, those in `op` too, are over the graph's
+/// variables followed by the values of `blocks`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    /// Its part of a subgraph's name, such as `movie` or `encode`. Parts are joined by `/`, and an empty one adds
+    /// nothing. An item of `each` adds `[3]`, with no `/`.
+    pub label: String,
+    pub op: Op,
+    pub blocks: Vec<WireId>,
+    pub args: Vec<Expr>,
+    /// Connections that it reads while it runs.
+    pub inputs: Vec<WireId>,
+    pub outputs: Vec<WireId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Gives `args[0]` as a block.
+    Value,
+    /// A registered treatment. `args` are its value parameters in order, and then whatever its lambdas capture.
+    /// A lambda is over all of `args` followed by its own parameters.
+    Builtin { name: String, lambdas: Vec<Expr> },
+    /// Its inputs are `stdin` and `files` where given, and then the pipes. Its outputs are those of
+    /// [`crate::CommandOutput`], all four and in order.
+    Command(Box<Command>),
+    /// Runs `body` with `args`, on the node's own inputs and outputs. Every call of a treatment, every `let` that
+    /// holds nodes and every `on` is one, so each can be moved while it runs.
+    Scope { body: GraphId, place: Place },
+    /// Like a local scope over one of two graphs, which have the same arguments, inputs and outputs.
+    If { condition: Expr, then: GraphId, otherwise: GraphId },
+    /// Runs `body` for each item of `inputs[0]`, which is never a `Stream<Byte>`, and joins the results' pieces.
+    /// The body's arguments are `args` and then the item, or a `File`'s header. Its inputs are the `File`'s body,
+    /// if the items are files, and then `inputs[1..]`.
+    Each { body: GraphId, width: Expr },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Place {
+    Here,
+    /// Never written by the compiler: the planner wraps sources and sinks in it.
+    Root,
+    Engine(Box<NeedsExpr>),
+    Pool {
+        needs: Box<NeedsExpr>,
+        size: Expr,
+        slots: Expr,
+    },
+}
+
+/// [`crate::Needs`] before it is evaluated.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NeedsExpr {
+    pub tags: Option<Expr>,
+    pub os: Option<Expr>,
+    pub cpus: Option<Expr>,
+    pub memory: Option<Expr>,
+    pub disk: Option<Expr>,
+    pub gpus: Option<Expr>,
+    pub image: Option<Expr>,
+}
+
+/// An `exec` or `sh`. Its `after` is among the node's `blocks`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// `List<String>`
+    pub argv: Expr,
+    /// Each value is a `String`.
+    pub env: Vec<(String, Expr)>,
+    pub stdin: bool,
+    pub files: bool,
+    pub pipes: Vec<String>,
+    /// `List<String>`
+    pub keep: Expr,
+    /// `Bool` or `List<Int>`
+    pub check: Expr,
+    /// `Duration`
+    pub timeout: Option<Expr>,
+    /// `Int`
+    pub retries: Expr,
+    /// `Bool`
+    pub log: Expr,
+    /// This and `once` shape the plan, so they are literals.
+    pub repeatable: bool,
+    pub once: bool,
+}

@@ -1,0 +1,124 @@
+//! The one trait that every built-in treatment implements, and the registry that names them.
+//!
+//! A treatment is a deterministic function of its inputs. It says which one input it wants next, and is stepped with
+//! that. It can't see a clock or which input is ready, and how its input is cut into pieces must not change what its
+//! output adds up to. An engine may drop it at any step, and start it again from any state that it saved.
+
+mod registry;
+
+use bytes::Bytes;
+use offshoot_graph::{EvalError, Expr, Piece, Shape, Value};
+pub use registry::{Builtin, Cost, Registry, Role};
+use std::path::Path;
+
+pub trait Treatment: Send {
+    /// What the next step should be given.
+    fn wants(&self) -> Want;
+
+    /// Takes what `wants` asked for. It emits about `out.room()` bytes at most, or as much as it was given, and
+    /// asks for [`Want::Room`] if it has more. It never holds data back to fill a buffer.
+    fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault>;
+
+    /// A small state from which it could carry on exactly here, or `None` if it can't just now. It must be cheap and
+    /// do no I/O. A sink always has one, and that is what gets acknowledged.
+    fn save(&self) -> Option<Vec<u8>> {
+        None
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// The next piece of this input, or its end.
+    Input(usize),
+    /// Only room for output.
+    Room,
+    /// It has finished: its output ends, and inputs that haven't ended are stopped early.
+    Nothing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Input {
+    Piece(Piece),
+    End,
+    Room,
+}
+
+/// Collects what a step emits on the treatment's one output.
+#[derive(Debug)]
+pub struct Output {
+    pub pieces: Vec<Piece>,
+    room: usize,
+}
+
+impl Output {
+    pub fn new(room: usize) -> Self {
+        Self { pieces: Vec::new(), room }
+    }
+
+    /// How many bytes one step should aim for. At least 1.
+    pub fn room(&self) -> usize {
+        self.room
+    }
+
+    /// Emits bytes, or whole encoded items. The memory budget counts their length, so they shouldn't be a small part
+    /// of a large allocation.
+    pub fn data(&mut self, data: impl Into<Bytes>) {
+        let data = data.into();
+        if !data.is_empty() {
+            self.pieces.push(Piece::Data(data));
+        }
+    }
+
+    /// Emits one item, or a block's value.
+    pub fn value(&mut self, value: &Value) {
+        self.data(offshoot_graph::item::to_bytes(value));
+    }
+
+    pub fn piece(&mut self, piece: Piece) {
+        self.pieces.push(piece);
+    }
+}
+
+/// Everything that a treatment is started with.
+#[derive(Clone, Copy, Debug)]
+pub struct Start<'a> {
+    /// Its subgraph name, for messages.
+    pub name: &'a str,
+    /// Its place in the running graph: unique in the run, and the same on every attempt.
+    pub path: &'a [u64],
+    /// Its value parameters in order, and then whatever its lambdas capture.
+    pub args: &'a [Value],
+    /// Each is over `args` followed by its own parameters.
+    pub lambdas: &'a [Expr],
+    pub inputs: &'a [Shape],
+    pub output: &'a Shape,
+    /// What [`Treatment::save`] gave, to carry on from.
+    pub state: Option<&'a [u8]>,
+    /// Higher for each start on this engine. A sink refuses the start and the steps of a lower one than it has seen.
+    pub generation: u64,
+    /// The most that one value, or the treatment's own buffers, may take.
+    pub value_bytes_max: usize,
+    /// A folder of this engine's, for temporary files.
+    pub scratch: &'a Path,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The run ends as `failed`.
+    Failed(String),
+    /// The run ends as `over_limit`.
+    OverLimit(String),
+    /// The run ends as `diverged`.
+    Diverged(String),
+    /// Only from a start: what the state describes is no longer there, so an earlier state should be tried.
+    StaleState,
+}
+
+impl From<EvalError> for Fault {
+    fn from(error: EvalError) -> Self {
+        match error {
+            EvalError::Failed(message) => Self::Failed(message),
+            EvalError::TooLarge(message) => Self::OverLimit(message),
+        }
+    }
+}
