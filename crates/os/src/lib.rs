@@ -1,0 +1,20 @@
+//! Every call that differs between operating systems, behind one portable API.
+//!
+//! Linux is built and tested. The macOS and Windows versions follow those systems' manuals and have never been run.
+
+mod clock;
+mod files;
+mod memory;
+mod names;
+mod process;
+mod signals;
+
+pub use clock::now;
+pub use files::{
+    FileIdentity, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full, private_file_options,
+    set_file_mode, start_writeback, symlink, sync_dir,
+};
+pub use memory::{peak_rss_bytes, tune_allocator};
+pub use names::{os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
+pub use process::{kill_process, raise_open_file_limit, terminate_process};
+pub use signals::{StopSignal, StopSignals};

@@ -1,0 +1,60 @@
+//! The allocator's settings, and what a process has used.
+
+use std::io;
+
+/// Makes freed stream buffers serve again without page faults, while resident memory stays near what is live.
+/// Call it before any thread starts. Only glibc needs it.
+pub fn tune_allocator() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    for (setting, value) in [
+        // Stream buffers come from the heap. Larger values get a mapping of their own, which `free` gives back.
+        (libc::M_MMAP_THRESHOLD, 2 << 20),
+        // Room for the buffers in flight on a busy stream, so that the heap doesn't shrink and grow for each.
+        (libc::M_TRIM_THRESHOLD, 8 << 20),
+        // Buffers are freed by other threads than made them, and every arena would keep its own peak.
+        (libc::M_ARENA_MAX, 1),
+    ] {
+        // SAFETY: `mallopt` takes the allocator's lock and changes only these settings.
+        unsafe { libc::mallopt(setting, value) };
+    }
+}
+
+/// The most memory that a running process has had resident.
+#[cfg(target_os = "linux")]
+pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
+    let status = std::fs::read(format!("/proc/{pid}/status"))?;
+    String::from_utf8_lossy(&status)
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse::<u64>().ok())
+        .map(|kibibytes| kibibytes * 1024)
+        .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the process has exited"))
+}
+
+/// The most memory that a running process has had resident.
+#[cfg(target_os = "macos")]
+pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
+    // SAFETY: the record is plain numbers, and is the one that this version of the call fills.
+    unsafe {
+        let mut usage: libc::rusage_info_v4 = std::mem::zeroed();
+        match libc::proc_pid_rusage(pid as i32, libc::RUSAGE_INFO_V4, (&raw mut usage).cast()) {
+            0 => Ok(usage.ri_lifetime_max_phys_footprint),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+/// The most memory that a running process has had resident.
+#[cfg(windows)]
+pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
+    use std::os::windows::io::AsRawHandle;
+    use windows_sys::Win32::System::ProcessStatus::{GetProcessMemoryInfo, PROCESS_MEMORY_COUNTERS};
+    use windows_sys::Win32::System::Threading::PROCESS_QUERY_LIMITED_INFORMATION;
+    let process = crate::process::open_process(pid, PROCESS_QUERY_LIMITED_INFORMATION)?;
+    let mut counters = PROCESS_MEMORY_COUNTERS::default();
+    let size = size_of_val(&counters) as u32;
+    // SAFETY: the handle is open, and the size is the record's.
+    match unsafe { GetProcessMemoryInfo(process.as_raw_handle(), &mut counters, size) } {
+        0 => Err(io::Error::last_os_error()),
+        _ => Ok(counters.PeakWorkingSetSize as u64),
+    }
+}

@@ -1,0 +1,24 @@
+//! Between a program's strings, which hold any bytes, and the system's names.
+
+use std::ffi::{OsStr, OsString};
+use std::path::{Path, PathBuf};
+
+/// Exact on Unix. Windows names are Unicode, so there bytes that aren't UTF-8 become U+FFFD.
+pub fn os_string_from_bytes(bytes: &[u8]) -> OsString {
+    #[cfg(unix)]
+    return std::os::unix::ffi::OsStringExt::from_vec(bytes.to_vec());
+    #[cfg(windows)]
+    return String::from_utf8_lossy(bytes).into_owned().into();
+}
+
+pub fn path_from_bytes(bytes: &[u8]) -> PathBuf {
+    os_string_from_bytes(bytes).into()
+}
+
+pub fn os_str_bytes(name: &OsStr) -> &[u8] {
+    name.as_encoded_bytes()
+}
+
+pub fn path_bytes(path: &Path) -> &[u8] {
+    os_str_bytes(path.as_os_str())
+}
