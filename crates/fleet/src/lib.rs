@@ -1,0 +1,14 @@
+//! Decides which engines a run asks for, and who gets them.
+//!
+//! Every parent's need for an engine goes to the run's root, where the [`Broker`] talks to the orchestrator. Nothing
+//! here does I/O, reads a clock or iterates in hash order.
+
+mod broker;
+mod forecast;
+mod messages;
+mod policy;
+
+pub use broker::Broker;
+pub use forecast::forecast;
+pub use messages::{Decision, EngineId, Notice, Order, Priority, Want, is_among};
+pub use policy::Policy;

@@ -1,0 +1,100 @@
+//! What the broker hears and says.
+
+use offshoot_graph::Needs;
+use serde::{Deserialize, Serialize};
+
+/// Unique within a run. The broker counts up from the root's.
+pub type EngineId = u64;
+
+/// A parent's need for one engine.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    /// Unique among the wants that are waiting.
+    pub id: u64,
+    pub parent: EngineId,
+    pub subgraph: String,
+    /// The item numbers of the enclosing `each`es, outermost first: lower is more urgent.
+    pub items: Vec<u64>,
+    pub needs: Needs,
+    /// A pool's second or later engine, or a move. The run can finish without it, so it never ends the run as
+    /// `no_engine`, and is given back first.
+    pub optional: bool,
+    /// Whether its subgraph has hand-offs of its own.
+    pub nests: bool,
+}
+
+/// How much a run needs an engine. An orchestrator that is short of capacity serves the highest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// Nothing waits for it yet: it is foreseen, extra or spare.
+    Ahead,
+    /// A subgraph waits for it, but the run goes on meanwhile.
+    Wanted,
+    /// The run may be unable to finish without it.
+    Essential,
+}
+
+/// From a run to its orchestrator. Either may be repeated without harm.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Repeated for a queued engine when its priority changes.
+    Start { engine: EngineId, needs: Needs, priority: Priority },
+    /// Cancels the request, or ends the engine.
+    Release { engine: EngineId },
+}
+
+/// From an orchestrator to a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// It has a place, and is starting. Its arrival implies this.
+    Accepted {
+        engine: EngineId,
+    },
+    /// It waits for a place that the engines `among` these (see [`is_among`]) compete for.
+    Queued {
+        engine: EngineId,
+        reason: String,
+        among: Needs,
+    },
+    /// The request is over. Unless `permanent`, another may succeed.
+    Refused {
+        engine: EngineId,
+        reason: String,
+        permanent: bool,
+    },
+    Exited {
+        engine: EngineId,
+        reason: String,
+    },
+    /// Another run needs room. The run gives back its idle engines `among` these or, if there are none, one whose
+    /// priority is at most `up_to`.
+    Reclaim {
+        among: Needs,
+        up_to: Priority,
+    },
+}
+
+/// What the broker's caller must do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Send it to the orchestrator. After a `Release`, also tell the engine to stop if it has arrived.
+    Order(Order),
+    /// The want is over, and its parent owns the engine.
+    Assign { want: u64, engine: EngineId },
+    /// Give it back for capacity: treat it as lost, free of charge, and call `lost`.
+    Evict { engine: EngineId },
+    /// An engine that had arrived is gone: call `lost`.
+    Exited { engine: EngineId, reason: String },
+    /// The want is over, and the run fails.
+    NoEngine { want: u64, message: String },
+}
+
+/// Whether an engine with `needs` has every tag in `among`, its `os` and `image` if given, and GPUs if it has any.
+/// Every engine is among the default.
+pub fn is_among(needs: &Needs, among: &Needs) -> bool {
+    among.tags.iter().all(|tag| needs.tags.contains(tag))
+        && (among.os.is_none() || among.os == needs.os)
+        && (among.image.is_none() || among.image == needs.image)
+        && (among.gpus.unwrap_or(0) == 0 || needs.gpus.unwrap_or(0) > 0)
+}
