@@ -1,6 +1,25 @@
 //! Evaluates expressions.
+//!
+//! There is one evaluator. It works on [`View`]s, which borrow from the input and from an [`Arena`], so that a
+//! [`Lambda`] runs over a batch of items with no allocation or reference count for each. [`eval`] wraps it for owned
+//! values.
+
+mod call;
+mod collections;
+mod format;
+mod lambda;
+mod numbers;
+mod operators;
+mod pattern;
+mod text;
+mod view;
 
 use crate::{Expr, Value};
+pub use lambda::Lambda;
+pub use view::{Items, View};
+
+/// Holds what an evaluation makes, until it is reset.
+pub type Arena = bumpalo::Bump;
 
 /// Why an expression has no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,10 +31,83 @@ pub enum EvalError {
 }
 
 /// Evaluates `expr`, making no value larger than `value_bytes_max`.
-pub fn eval(expr: &Expr, variables: &[Value], _value_bytes_max: usize) -> Result<Value, EvalError> {
+pub fn eval(expr: &Expr, variables: &[Value], value_bytes_max: usize) -> Result<Value, EvalError> {
     match expr {
         Expr::Const(value) => Ok(value.clone()),
         Expr::Var(index) => Ok(variables[*index as usize].clone()),
-        _ => Err(EvalError::Failed("only constants and variables can be evaluated".into())),
+        _ => Lambda::new(expr, variables, value_bytes_max).call(&[], &Arena::new()).map(View::to_value),
     }
+}
+
+/// The error is boxed so that a result is no larger than a view.
+type Outcome<T> = Result<T, Box<EvalError>>;
+
+#[cold]
+fn failed(message: impl Into<String>) -> Box<EvalError> {
+    Box::new(EvalError::Failed(message.into()))
+}
+
+/// Makes new values in an arena, and refuses those over the limit before it allocates them.
+#[derive(Clone, Copy)]
+struct Maker<'a> {
+    arena: &'a Arena,
+    value_bytes_max: usize,
+}
+
+type Buffer<'a> = bumpalo::collections::Vec<'a, u8>;
+
+impl<'a> Maker<'a> {
+    #[inline]
+    fn check(self, bytes: usize) -> Outcome<()> {
+        if bytes <= self.value_bytes_max { Ok(()) } else { Err(too_large(self.value_bytes_max)) }
+    }
+
+    #[inline]
+    fn buffer(self, length: usize) -> Outcome<Buffer<'a>> {
+        self.check(length)?;
+        Ok(Buffer::with_capacity_in(length, self.arena))
+    }
+
+    #[inline]
+    fn append(self, buffer: &mut Buffer<'a>, text: &[u8]) -> Outcome<()> {
+        self.check(buffer.len() + text.len())?;
+        buffer.extend_from_slice_copy(text);
+        Ok(())
+    }
+
+    #[inline]
+    fn concat<'p>(self, parts: impl Iterator<Item = &'p [u8]> + Clone) -> Outcome<View<'a>> {
+        let mut buffer = self.buffer(parts.clone().fold(0, |length, part| part.len().saturating_add(length)))?;
+        parts.for_each(|part| buffer.extend_from_slice_copy(part));
+        Ok(View::String(buffer.into_bump_slice()))
+    }
+
+    fn items(self, items: impl IntoIterator<Item = View<'a>>) -> Outcome<&'a mut [View<'a>]> {
+        const ITEMS_USUAL: usize = 16;
+        let mut list = bumpalo::collections::Vec::with_capacity_in(ITEMS_USUAL, self.arena);
+        let mut bytes = 0;
+        for item in items {
+            bytes += item.footprint_as_item();
+            self.check(bytes)?;
+            list.push(item);
+        }
+        Ok(list.into_bump_slice_mut())
+    }
+
+    fn list(self, items: impl IntoIterator<Item = View<'a>>) -> Outcome<View<'a>> {
+        Ok(View::List(self.items(items)?))
+    }
+
+    fn option(self, value: Option<View<'a>>) -> View<'a> {
+        View::List(self.arena.alloc_slice_copy(value.as_slice()))
+    }
+
+    fn pair(self, first: View<'a>, second: View<'a>) -> &'a [View<'a>] {
+        self.arena.alloc([first, second])
+    }
+}
+
+#[cold]
+fn too_large(value_bytes_max: usize) -> Box<EvalError> {
+    Box::new(EvalError::TooLarge(format!("a value would pass the limit of {value_bytes_max} bytes for one value")))
 }

@@ -1,6 +1,6 @@
 //! Typed, pure expressions.
 
-use crate::Value;
+use crate::{Function, Value};
 use serde::{Deserialize, Serialize};
 
 /// An expression over a flat list of variables. Whatever holds the expression says what the list is.
@@ -37,13 +37,4 @@ pub enum BinaryOp {
     GreaterOrEqual,
     And,
     Or,
-}
-
-/// A plain function on values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Function {
-    Len,
-    Contains,
-    StartsWith,
-    EndsWith,
 }

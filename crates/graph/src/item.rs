@@ -3,7 +3,7 @@
 //! The first byte is a tag. Below [`SHORT_STRING_LIMIT`] it is the length of a `String` that follows. Lengths and
 //! numbers are little-endian.
 
-use crate::Value;
+use crate::{Arena, Value, View};
 use bytes::{Buf, BufMut, Bytes};
 use std::time::Duration;
 
@@ -36,25 +36,47 @@ pub fn put_string_prefix(length: usize, out: &mut Vec<u8>) {
 
 /// Appends one item.
 pub fn put(value: &Value, out: &mut Vec<u8>) {
-    match value {
-        Value::String(text) => {
-            put_string_prefix(text.len(), out);
-            out.extend_from_slice(text);
-        }
-        Value::Bool(value) => out.push(if *value { TRUE } else { FALSE }),
-        Value::Int(value) => put_word(INT, *value as u64, out),
-        Value::Float(value) => put_word(FLOAT, value.to_bits(), out),
-        Value::Duration(value) => {
+    put_view(value.into(), out);
+}
+
+#[inline]
+pub fn put_string(text: &[u8], out: &mut Vec<u8>) {
+    put_string_prefix(text.len(), out);
+    out.extend_from_slice(text);
+}
+
+/// Appends what precedes the `count` items of a list.
+pub fn put_list_prefix(count: usize, out: &mut Vec<u8>) {
+    put_word(LIST, count as u64, out);
+}
+
+/// Appends what precedes the `count` fields of a record.
+pub fn put_record_prefix(count: usize, out: &mut Vec<u8>) {
+    put_word(RECORD, count as u64, out);
+}
+
+#[inline]
+pub fn put_view(view: View<'_>, out: &mut Vec<u8>) {
+    match view {
+        View::String(text) => put_string(text, out),
+        View::Bool(value) => out.push(if value { TRUE } else { FALSE }),
+        View::Int(value) => put_word(INT, value as u64, out),
+        View::Float(value) => put_word(FLOAT, value.to_bits(), out),
+        View::Duration(value) => {
             put_word(DURATION, value.as_secs(), out);
             out.put_u32_le(value.subsec_nanos());
         }
-        Value::List(values) | Value::Record(values) => {
-            put_word(if matches!(value, Value::List(_)) { LIST } else { RECORD }, values.len() as u64, out);
-            values.iter().for_each(|value| put(value, out));
-        }
+        View::List(_) | View::Record(_) | View::Held(_) => put_compound(view, out),
     }
 }
 
+fn put_compound(view: View<'_>, out: &mut Vec<u8>) {
+    let items = view.items();
+    put_word(if view.is_record() { RECORD } else { LIST }, items.len() as u64, out);
+    items.for_each(|item| put_view(item, out));
+}
+
+#[inline]
 fn put_word(tag: u8, word: u64, out: &mut Vec<u8>) {
     out.push(tag);
     out.put_u64_le(word);
@@ -76,4 +98,62 @@ pub fn take(batch: &mut Bytes) -> Value {
         RECORD => Value::Record((0..batch.get_u64_le()).map(|_| take(batch)).collect()),
         length => Value::String(batch.split_to(length.into())),
     }
+}
+
+/// Like [`take`], but borrows from `batch`, and keeps lists and records in `arena`.
+#[inline]
+pub fn take_view<'a>(batch: &mut &'a [u8], arena: &'a Arena) -> View<'a> {
+    match batch[0] {
+        ..=STRING => View::String(take_string(batch)),
+        _ => take_tagged(batch, arena),
+    }
+}
+
+fn take_tagged<'a>(batch: &mut &'a [u8], arena: &'a Arena) -> View<'a> {
+    match batch.get_u8() {
+        FALSE => View::Bool(false),
+        TRUE => View::Bool(true),
+        INT => View::Int(batch.get_i64_le()),
+        FLOAT => View::Float(batch.get_f64_le()),
+        DURATION => View::Duration(Duration::new(batch.get_u64_le(), batch.get_u32_le())),
+        tag => {
+            let items = arena.alloc_slice_fill_with(batch.get_u64_le() as usize, |_| take_view(batch, arena));
+            if tag == LIST { View::List(items) } else { View::Record(items) }
+        }
+    }
+}
+
+/// Takes the first item, which must be a `String`.
+#[inline]
+pub fn take_string<'a>(batch: &mut &'a [u8]) -> &'a [u8] {
+    let length = match batch.get_u8() {
+        STRING => batch.get_u64_le() as usize,
+        length => length.into(),
+    };
+    let (text, rest) = batch.split_at(length);
+    *batch = rest;
+    text
+}
+
+/// Takes the first item without decoding it.
+#[inline]
+pub fn take_encoded<'a>(batch: &mut &'a [u8]) -> &'a [u8] {
+    let whole = *batch;
+    let mut values_left = 1;
+    while values_left > 0 {
+        values_left -= 1;
+        let length = match batch.get_u8() {
+            STRING => batch.get_u64_le() as usize,
+            FALSE | TRUE => 0,
+            INT | FLOAT => 8,
+            DURATION => 12,
+            LIST | RECORD => {
+                values_left += batch.get_u64_le();
+                0
+            }
+            length => length.into(),
+        };
+        batch.advance(length);
+    }
+    &whole[..whole.len() - batch.len()]
 }

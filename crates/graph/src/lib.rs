@@ -6,6 +6,7 @@
 mod command;
 mod eval;
 mod expr;
+mod function;
 pub mod item;
 mod needs;
 mod piece;
@@ -14,8 +15,9 @@ mod types;
 mod value;
 
 pub use command::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec};
-pub use eval::{EvalError, eval};
-pub use expr::{BinaryOp, Expr, Function};
+pub use eval::{Arena, EvalError, Items, Lambda, View, eval};
+pub use expr::{BinaryOp, Expr};
+pub use function::Function;
 pub use needs::Needs;
 pub use piece::{FileHeader, FileKind, Piece};
 pub use program::{Command, Graph, GraphId, NeedsExpr, Node, Op, Parameter, Place, Program, WireId};
