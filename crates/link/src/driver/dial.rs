@@ -1,0 +1,144 @@
+//! One attempt to get a pipe a connection: from the peer, to the peer, or through the relay.
+//!
+//! An attempt is never cancelled because another connection arrived. The peer may already have chosen this one.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::contact::Greeted;
+use super::hub::Hub;
+use super::pipe_task::PipeTask;
+use crate::Peer;
+use crate::protocol::{CONTROL, DialOutcome, Signal};
+use crate::wire::greeting::{self, Heard, Purpose};
+use crate::wire::handshake::Secured;
+
+/// With a relay to fall back on, TCP gets this long to connect: enough to resend one lost SYN.
+const DIRECT_CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
+
+pub enum Failure {
+    /// Nobody, or somebody else, is at the address.
+    Absent,
+    OtherVersion(String),
+    Other,
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        let other_keys = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>())
+            && error.kind() == io::ErrorKind::PermissionDenied;
+        if other_keys || error.kind() == io::ErrorKind::ConnectionRefused { Failure::Absent } else { Failure::Other }
+    }
+}
+
+async fn within<T>(time: Duration, attempt: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    timeout(time, attempt).await.unwrap_or(Err(Failure::Other))
+}
+
+pub async fn dial(task: PipeTask, patience: Duration) {
+    let outcome = match connect(&task, patience).await {
+        Ok(()) => DialOutcome::Connected,
+        Err(Failure::Other) => DialOutcome::Failed,
+        Err(Failure::Absent) => DialOutcome::Absent,
+        Err(Failure::OtherVersion(version)) => {
+            let mut state = task.contact.lock();
+            let (id, reported) = (state.peer.id, std::mem::replace(&mut state.refusal_reported, true));
+            drop(state);
+            if !reported {
+                task.hub.receiver.refused(id, task.hub.describe_other_version(&version));
+            }
+            DialOutcome::Absent
+        }
+    };
+    let now = Instant::now();
+    task.contact.lock().session.pipe(now, task.pipe).handle_dial_outcome(now, outcome);
+    task.contact.wake(&task.hub, task.pipe);
+}
+
+async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
+    let (peer, control) = {
+        let mut state = task.contact.lock();
+        (state.peer, state.session.control().terms().filter(|_| task.pipe != CONTROL))
+    };
+    // Bulk pipes go the way that is known to work: that of the control pipe.
+    if control.is_some_and(|control| !control.dialled_here) {
+        return within(patience, ask_peer_to_dial(task)).await;
+    }
+    let relay = task.hub.relay().filter(|relay| relay.id != peer.id);
+    let must_relay = task.hub.options.force_relay || control.is_some_and(|control| control.relayed);
+    let mut direct = Err(Failure::Other);
+    if peer.listens() && !(must_relay && relay.is_some()) {
+        let connect_time = if relay.is_some() { DIRECT_CONNECT_TIME_MAX } else { patience };
+        direct = within(patience, async {
+            let stream = within(connect_time, async { Ok(TcpStream::connect(peer.address).await?) }).await?;
+            open_pipe(task, stream, peer.id, false).await
+        })
+        .await;
+    }
+    if let Err(Failure::Absent) = direct {
+        report_unreachable(task);
+    }
+    let (Some(relay), Err(Failure::Absent | Failure::Other)) = (relay, &direct) else { return direct };
+    let relayed = within(patience, async {
+        let stream = call_relay(&task.hub, relay, Purpose::Call { target: peer.id }).await;
+        open_pipe(task, stream.map_err(|_| Failure::Other)?, peer.id, true).await
+    });
+    relayed.await.or(direct)
+}
+
+fn report_unreachable(task: &PipeTask) {
+    let mut state = task.contact.lock();
+    let suspect = state.session.control().terms().is_none() && !state.session.is_forgotten();
+    if suspect && std::mem::take(&mut state.seen_directly) {
+        let id = state.peer.id;
+        drop(state);
+        task.hub.receiver.unreachable(id);
+    }
+}
+
+async fn ask_peer_to_dial(task: &PipeTask) -> Result<(), Failure> {
+    let asked_over = {
+        let mut state = task.contact.lock();
+        state.session.control().request(Signal::Dial(task.pipe as u64));
+        state.session.control().terms().map(|terms| terms.rank)
+    };
+    task.contact.wake(&task.hub, CONTROL);
+    // The request may be lost with the control connection, so that ends the wait too.
+    let answered = task.contact.wait_until(|state| {
+        state.session.pipes()[task.pipe].terms().is_some()
+            || state.session.control().terms().map(|terms| terms.rank) != asked_over
+    });
+    answered.await;
+    Ok(())
+}
+
+async fn open_pipe(task: &PipeTask, stream: TcpStream, peer: u64, relayed: bool) -> Result<(), Failure> {
+    let mut secured = task.hub.tls.connect(stream).await?;
+    let ours = task.contact.make_offer(&task.hub, task.pipe);
+    let Purpose::Pipe(theirs) = exchange(&task.hub, &mut secured, peer, Purpose::Pipe(ours)).await? else {
+        return Err(Failure::Other);
+    };
+    task.contact.adopt(&task.hub, Greeted { secured, ours, theirs, dialled_here: true, relayed });
+    Ok(())
+}
+
+/// Returns a socket that the relay has joined to another engine's.
+pub async fn call_relay(hub: &Hub, relay: Peer, purpose: Purpose) -> Result<TcpStream, Failure> {
+    let mut secured = hub.tls.connect(TcpStream::connect(relay.address).await?).await?;
+    match exchange(hub, &mut secured, relay.id, purpose).await? {
+        Purpose::Joined => Ok(secured.stream),
+        _ => Err(Failure::Other),
+    }
+}
+
+async fn exchange(hub: &Hub, secured: &mut Secured, peer: u64, purpose: Purpose) -> Result<Purpose, Failure> {
+    hub.greet(secured, peer, purpose).await?;
+    match greeting::receive(secured, &hub.options.version).await? {
+        Heard::Greeting(answer) if answer.from.id == peer => Ok(answer.purpose),
+        Heard::OtherVersion { id, version } if id == peer => Err(Failure::OtherVersion(version)),
+        _ => Err(Failure::Absent),
+    }
+}

@@ -1,0 +1,105 @@
+//! Threads for the few busiest bulk connections.
+//!
+//! Encrypting and copying gigabytes a second takes whole cores, which the engine's few shared workers can't give
+//! without delaying control messages. A busy connection moves to a thread of its own, and back when it calms down.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::connection::Connection;
+use super::pipe_task::{PipeTask, Stop};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// A connection that moves this much within a period gets a thread.
+const HOT_BYTES: usize = 4 << 20;
+/// One that moves less than this in a period gives it up.
+const CALM_BYTES: usize = 1 << 20;
+/// A thread costs about 1 MiB, so together they take a sixteenth of the engine's memory at most.
+const MEMORY_BYTES_PER_THREAD: u64 = 16 << 20;
+const THREADS_MAX: u64 = 12;
+/// Small enough that sealed data is still in the core's cache when the kernel copies it.
+const OWN_SLICE_BYTES: usize = 256 << 10;
+/// Any number of connections may each hold one shared slice that their socket wouldn't take.
+const MEMORY_BYTES_PER_SHARED_BYTE: u64 = 4096;
+const SHARED_SLICE_BYTES_MIN: u64 = 16 << 10;
+const SHARED_SLICE_BYTES_MAX: u64 = 64 << 10;
+
+pub fn threads_max(memory_bytes: u64) -> usize {
+    (memory_bytes / MEMORY_BYTES_PER_THREAD).min(THREADS_MAX) as usize
+}
+
+/// Where a connection is being served.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Shared,
+    OwnThread,
+}
+
+impl Place {
+    /// How much is read or written at a time.
+    pub fn slice_bytes(self, memory_bytes: u64) -> usize {
+        let shared = memory_bytes / MEMORY_BYTES_PER_SHARED_BYTE;
+        match self {
+            Place::Shared => shared.clamp(SHARED_SLICE_BYTES_MIN, SHARED_SLICE_BYTES_MAX) as usize,
+            Place::OwnThread => OWN_SLICE_BYTES,
+        }
+    }
+}
+
+/// Counts a connection's traffic, to tell when it is in the wrong place.
+pub struct Meter {
+    place: Place,
+    period_end: Instant,
+    bytes: usize,
+}
+
+impl Meter {
+    pub fn new(now: Instant, place: Place) -> Meter {
+        Meter { place, period_end: now + PERIOD, bytes: 0 }
+    }
+
+    pub fn should_move(&mut self, now: Instant, bytes: usize) -> bool {
+        if now >= self.period_end {
+            if self.place == Place::OwnThread && self.bytes + bytes < CALM_BYTES {
+                return true;
+            }
+            *self = Meter::new(now, self.place);
+        }
+        self.bytes += bytes;
+        self.place == Place::Shared && self.bytes >= HOT_BYTES
+    }
+
+    /// When to ask again, even with no traffic.
+    pub fn review_at(&self) -> Option<Instant> {
+        (self.place == Place::OwnThread).then_some(self.period_end)
+    }
+}
+
+/// Serves the connection on a new thread until it ends or calms down. Dropping the future ends the thread.
+pub async fn serve_on_own_thread(
+    task: PipeTask,
+    connection: Connection,
+    permit: OwnedSemaphorePermit,
+) -> io::Result<(Connection, Stop)> {
+    let connection = connection.map_stream(TcpStream::into_std)?;
+    let (mut sender, outcome) = oneshot::channel();
+    std::thread::Builder::new().name("link-bulk".to_owned()).spawn(move || {
+        let _permit = permit;
+        let serve = async {
+            let mut connection = connection.map_stream(TcpStream::from_std)?;
+            let stop = tokio::select! {
+                stop = task.serve(&mut connection, Place::OwnThread) => stop?,
+                () = sender.closed() => return Err(io::ErrorKind::Interrupted.into()),
+            };
+            Ok((connection.map_stream(TcpStream::into_std)?, stop))
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let outcome = runtime.and_then(|runtime| runtime.block_on(serve));
+        let _ = sender.send(outcome);
+    })?;
+    let (connection, stop) = outcome.await.map_err(io::Error::other)??;
+    Ok((connection.map_stream(TcpStream::from_std)?, stop))
+}

@@ -1,0 +1,98 @@
+//! Connections between engines that can't dial each other.
+//!
+//! The caller dials the relay and names its target. The relay asks the target, over their control pipe, to dial in
+//! too, and then copies bytes between the two sockets. The engines shake hands through them as over any socket, so the
+//! relay neither decrypts nor stores anything, and TCP carries backpressure from end to end.
+
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::ReadBuf;
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::accept::{STRANGER_TIME_MAX, welcome};
+use super::connection::with_read_buffer;
+use super::dial::call_relay;
+use super::hub::Hub;
+use crate::protocol::{CONTROL, Signal};
+use crate::wire::greeting::Purpose;
+use crate::wire::handshake::Secured;
+use crate::wire::socket;
+
+const COPY_BYTES_MAX: usize = 256 << 10;
+/// The relay can't see whether a quiet tunnel's ends are alive, so after this long the kernel checks.
+const TUNNEL_QUIET_MAX: Duration = Duration::from_secs(60);
+
+/// Callers that wait for their targets, by ticket.
+#[derive(Default)]
+pub struct Switchboard(Mutex<HashMap<u64, oneshot::Sender<Secured>>>);
+
+impl Switchboard {
+    pub fn arrive(&self, ticket: u64, target: Secured) {
+        if let Some(caller) = self.0.lock().unwrap().remove(&ticket) {
+            let _ = caller.send(target);
+        }
+    }
+}
+
+/// The relay's part. Failing closes the caller's socket, and the caller tries again.
+pub async fn put_through(hub: Arc<Hub>, caller_id: u64, mut caller: Secured, target_id: u64) {
+    let Some(mut target) = summon(&hub, target_id).await else { return };
+    let _: io::Result<_> = async {
+        for (id, end) in [(caller_id, &mut caller), (target_id, &mut target)] {
+            SockRef::from(&end.stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TUNNEL_QUIET_MAX))?;
+            hub.greet(end, id, Purpose::Joined).await?;
+        }
+        tokio::try_join!(copy(&caller.stream, &target.stream), copy(&target.stream, &caller.stream))
+    }
+    .await;
+}
+
+async fn summon(hub: &Arc<Hub>, target: u64) -> Option<Secured> {
+    let contact = hub.contact(target)?;
+    let (ticket, (sender, arrival)) = (hub.next_serial(), oneshot::channel());
+    hub.switchboard.0.lock().unwrap().insert(ticket, sender);
+    let asked = contact.lock().session.control().request(Signal::Meet(ticket));
+    contact.wake(hub, CONTROL);
+    let arrived = timeout(if asked { STRANGER_TIME_MAX } else { Duration::ZERO }, arrival).await;
+    hub.switchboard.0.lock().unwrap().remove(&ticket);
+    arrived.ok()?.ok()
+}
+
+/// The target's part.
+pub async fn meet(hub: Arc<Hub>, ticket: u64) {
+    let Some(relay) = hub.relay() else { return };
+    let _ = timeout(STRANGER_TIME_MAX, async {
+        if let Ok(stream) = call_relay(&hub, relay, Purpose::Meet { ticket }).await {
+            let _ = welcome(hub.clone(), stream, true).await;
+        }
+    })
+    .await;
+}
+
+/// Copies until either socket ends, which is reported as an error.
+async fn copy(from: &TcpStream, to: &TcpStream) -> io::Result<()> {
+    loop {
+        from.readable().await?;
+        to.writable().await?;
+        with_read_buffer(COPY_BYTES_MAX, |buffer| copy_available(from, to, buffer))?;
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Bytes stay in `from` until `to` has taken them, so a stalled tunnel holds no memory here.
+fn copy_available(from: &TcpStream, to: &TcpStream, buffer: &mut [u8]) -> io::Result<()> {
+    let mut context = Context::from_waker(Waker::noop());
+    let Poll::Ready(peeked) = from.poll_peek(&mut context, &mut ReadBuf::new(buffer))? else { return Ok(()) };
+    if peeked == 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let written = socket::write_available(to, &buffer[..peeked])?;
+    (&*SockRef::from(from)).read_exact(&mut buffer[..written])
+}

@@ -1,0 +1,63 @@
+//! Reliable messages between the engines of one run, over TCP with mutual TLS 1.3.
+//!
+//! Two engines share a *session*, made of a few *pipes*: one for [`Lane::Control`] and some for [`Lane::Bulk`]. A pipe
+//! numbers its messages, keeps them until they are acknowledged, and outlives the connections that carry it.
+//!
+//! - `protocol` decides what to send, resend, acknowledge and dial. It has no I/O and no clock.
+//! - `wire` turns a socket into an authenticated stream of TLS records.
+//! - `driver` joins the two with tasks, threads and timers.
+//!
+//! Nothing here limits how much is queued: callers bound that by credit.
+
+mod driver;
+mod keys;
+mod network;
+mod options;
+mod protocol;
+mod wire;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use keys::RunKeys;
+pub use network::Network;
+pub use options::Options;
+
+/// The longest message. A longer one is dropped and reported through [`Receiver::refused`].
+pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
+
+/// An engine of the run, and where it listens. Port 0 means that it only dials out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: u64,
+    pub address: SocketAddr,
+}
+
+impl Peer {
+    fn listens(&self) -> bool {
+        self.address.port() != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Exactly once and in order, and never behind `Bulk`.
+    Control,
+    /// Exactly once, in any order.
+    Bulk,
+}
+
+/// Takes what a [`Network`] learns. It is called from several threads, with none of the network's locks held, so it
+/// may call back into the network. It should return quickly.
+pub trait Receiver: Send + Sync {
+    /// Messages that were read together. Each is the only owner of an allocation of its own size.
+    fn receive(&self, from: Peer, messages: Vec<Bytes>);
+
+    /// The peer can't be talked to, or a message can't be sent to it, and waiting won't help.
+    fn refused(&self, peer: u64, why: String);
+
+    /// The peer was connected and is no longer at its address, so its process is probably gone.
+    fn unreachable(&self, peer: u64);
+}

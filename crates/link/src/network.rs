@@ -1,0 +1,95 @@
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::runtime::Handle;
+
+use crate::driver::{self, Hub};
+use crate::protocol::{CONTROL, Message};
+use crate::wire::socket;
+use crate::{Lane, MESSAGE_BYTES_MAX, Options, Peer, Receiver, RunKeys};
+
+/// One engine's end of all its sessions. Dropping it closes the listener and every connection.
+pub struct Network {
+    hub: Arc<Hub>,
+}
+
+impl Network {
+    /// `id` must be unique in the run. `runtime` needs its I/O and time drivers.
+    pub fn bind(
+        runtime: Handle,
+        keys: &RunKeys,
+        id: u64,
+        options: Options,
+        receiver: Arc<dyn Receiver>,
+    ) -> io::Result<Network> {
+        let _in_runtime = runtime.enter();
+        let listener = options.listen.map(socket::listen).transpose()?;
+        let mut address = match &listener {
+            Some(listener) => listener.local_addr()?,
+            None => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+        };
+        address.set_ip(options.advertise.unwrap_or(address.ip()));
+        if listener.is_some() && address.ip().is_unspecified() {
+            let why = format!("listening on {address} needs an address to advertise to other engines");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+        }
+
+        let hub = Arc::new(Hub::new(runtime.clone(), keys, Peer { id, address }, options, receiver)?);
+        if let Some(listener) = listener {
+            hub.spawn(driver::accept_all(hub.clone(), listener));
+        }
+        if let Some(relay) = hub.relay() {
+            hub.with_contact(relay, |contact| contact.wake(&hub, CONTROL));
+        }
+        Ok(Network { hub })
+    }
+
+    pub fn local(&self) -> Peer {
+        self.hub.local
+    }
+
+    /// Queues the parts, joined, as one message. It never blocks, and never calls the receiver itself.
+    pub fn send(&self, to: Peer, lane: Lane, parts: Vec<Bytes>) {
+        let message = Message::new(parts);
+        if message.bytes() > MESSAGE_BYTES_MAX {
+            let (bytes, limit) = (message.bytes(), MESSAGE_BYTES_MAX >> 20);
+            return self.refuse(to, format!("a message of {bytes} bytes is over the limit of {limit} MiB"));
+        }
+        if to.id == self.hub.local.id {
+            return self.refuse(to, "an engine can't send to itself".to_owned());
+        }
+        self.hub.with_contact(to, |contact| {
+            let mut state = contact.lock();
+            state.peer = to;
+            let pipe = state.session.push(Instant::now(), lane, message);
+            drop(state);
+            contact.wake(&self.hub, pipe);
+        });
+    }
+
+    /// Drops what is queued for the peer and closes its connections. `Control` messages get a moment to leave first.
+    /// Messages sent afterwards, in either direction, are delivered as usual.
+    pub fn forget(&self, peer: u64) {
+        self.hub.forget(peer);
+    }
+
+    /// Waits, at most `within`, until all that was sent so far has been handed to its peer's receiver, and all that
+    /// was received has been acknowledged. Peers that are known to be gone aren't waited for.
+    pub async fn flush(&self, within: Duration) {
+        let _ = tokio::time::timeout(within, self.hub.flush()).await;
+    }
+
+    fn refuse(&self, peer: Peer, why: String) {
+        let receiver = self.hub.receiver.clone();
+        self.hub.spawn(async move { receiver.refused(peer.id, why) });
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.hub.close();
+    }
+}

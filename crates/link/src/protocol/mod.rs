@@ -1,0 +1,15 @@
+//! What to send, resend, acknowledge and dial, with no I/O and no clock.
+
+mod frame;
+mod outbox;
+mod pipe;
+mod redial;
+mod session;
+#[cfg(test)]
+mod tests;
+
+pub use frame::{Decoder, Frame, Piece, Signal, Violation};
+pub use outbox::Message;
+pub use pipe::{Action, Arrivals, Ending, Terms, Upkeep};
+pub use redial::DialOutcome;
+pub use session::{CONTROL, PIPES_MAX, Session};

@@ -1,0 +1,341 @@
+//! An ordered, exactly-once stream of messages in each direction, over one connection at a time.
+//!
+//! - A message stays in the outbox until it is acknowledged, and a new connection resends from the oldest. The
+//!   receiver drops numbers that it has already delivered.
+//! - Only a side that awaits an answer watches for silence, and any bytes count as an answer. The other side answers
+//!   even part of a message, so a slow link isn't taken for a dead one, and a resting pipe needs no timer.
+//! - Where connections compete, both sides keep the one of highest rank.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::frame::{Frame, Piece, Signal, Violation};
+use super::outbox::{Message, Outbox};
+use super::redial::{DialOutcome, Redial};
+
+/// An acknowledgement waits this long for a message to ride with.
+const ACK_DELAY: Duration = Duration::from_millis(5);
+/// It doesn't wait once the sender holds this much for it.
+const ACK_BYTES: usize = 512 << 10;
+/// Dials that find out whether a peer whose connection broke is still there.
+const CHECKING_DIALS: u32 = 3;
+/// Requests beyond this are dropped, and their callers try again.
+const REQUESTS_MAX: usize = 4096;
+
+/// What the two sides agreed when a connection was made.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// Given by the side with the lower id, and higher for each connection.
+    pub rank: u64,
+    /// Names the peer's session. A new one numbers its messages from zero again.
+    pub incarnation: u64,
+    pub dialled_here: bool,
+    pub relayed: bool,
+}
+
+/// What a pipe does about its connection while it has nothing to send.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Upkeep {
+    Nothing,
+    /// Dial a few times after a break.
+    CheckAfterBreak,
+    /// Stay connected, and probe after this much quiet.
+    KeepAlive(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Broken,
+    /// One of the sides meant to close it.
+    Closed,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    Dial { patience: Duration },
+    HangUp(Ending),
+}
+
+/// What frames brought, for the caller to deal with outside any lock.
+#[derive(Default)]
+pub struct Arrivals {
+    pub messages: Vec<Bytes>,
+    pub released: Vec<Message>,
+    /// Those that aren't the pipe's own business.
+    pub signals: Vec<Signal>,
+}
+
+struct Attachment {
+    terms: Terms,
+    since: Instant,
+    heard_at: Instant,
+    /// When the wait for an answer began, or was last renewed by hearing something.
+    waiting_since: Option<Instant>,
+    /// The number of the next message to arrive.
+    incoming: Option<u64>,
+    ack_due: Option<Instant>,
+    unacknowledged_bytes: usize,
+    probe_due: bool,
+    requests: Vec<Signal>,
+}
+
+/// Messages below `end` are to be dropped, once acknowledged or at `deadline`.
+#[derive(Clone, Copy)]
+struct Farewell {
+    end: u64,
+    deadline: Instant,
+}
+
+pub struct Pipe {
+    silence: Duration,
+    upkeep: Upkeep,
+    outbox: Outbox,
+    /// Every message of `peer_incarnation` below this number has been delivered.
+    delivered: u64,
+    peer_incarnation: Option<u64>,
+    attachment: Option<Attachment>,
+    redial: Redial,
+    /// Dials to make even with nothing to send.
+    dials_wanted: u32,
+    /// Whether the latest dial found the peer absent, with no connection since.
+    absent: bool,
+    farewell: Option<Farewell>,
+    /// The peer asked for a new connection, so it has given up the present one.
+    superseded: bool,
+}
+
+impl Pipe {
+    pub fn new(now: Instant, silence: Duration, upkeep: Upkeep, seed: u64) -> Pipe {
+        Pipe {
+            silence,
+            upkeep,
+            outbox: Outbox::default(),
+            delivered: 0,
+            peer_incarnation: None,
+            attachment: None,
+            redial: Redial::new(now, silence, seed),
+            dials_wanted: 0,
+            absent: false,
+            farewell: None,
+            superseded: false,
+        }
+    }
+
+    pub fn terms(&self) -> Option<Terms> {
+        self.attachment.as_ref().map(|attachment| attachment.terms)
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.outbox.unwritten_bytes()
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.attachment.is_none() && self.outbox.is_empty()
+    }
+
+    pub fn push(&mut self, message: Message) {
+        self.outbox.push(message);
+    }
+
+    /// Sends a signal on the present connection. Returns whether there is one, with room.
+    pub fn request(&mut self, signal: Signal) -> bool {
+        let attachment = self.attachment.as_mut().filter(|attachment| attachment.requests.len() < REQUESTS_MAX);
+        attachment.map(|attachment| attachment.requests.push(signal)).is_some()
+    }
+
+    pub fn connect(&mut self) {
+        self.dials_wanted = self.dials_wanted.max(1);
+    }
+
+    pub fn reconnect(&mut self) {
+        self.superseded = self.attachment.is_some();
+        self.connect();
+    }
+
+    /// Asks for acknowledgements at once in both directions. Returns a mark for [`Pipe::is_flushed`].
+    pub fn hurry(&mut self, now: Instant) -> u64 {
+        if let Some(attachment) = &mut self.attachment {
+            attachment.probe_due |= !self.outbox.is_empty();
+            attachment.ack_due = attachment.ack_due.map(|_| now);
+        }
+        self.outbox.end()
+    }
+
+    pub fn is_flushed(&self, mark: u64, hurried_at: Instant) -> bool {
+        let ack_due = self.attachment.as_ref().and_then(|attachment| attachment.ack_due);
+        self.absent || (self.outbox.first() >= mark && ack_due.is_none_or(|due| due > hurried_at))
+    }
+
+    /// Drops the messages queued so far and closes the connection, when they are acknowledged or after `grace`.
+    pub fn forget(&mut self, now: Instant, grace: Duration) {
+        self.farewell = Some(Farewell { end: self.hurry(now), deadline: now + grace });
+        self.dials_wanted = 0;
+        if let Upkeep::KeepAlive(_) = self.upkeep {
+            self.upkeep = Upkeep::CheckAfterBreak;
+        }
+    }
+
+    pub fn would_attach(&self, terms: Terms) -> bool {
+        self.terms().is_none_or(|present| terms.rank > present.rank)
+    }
+
+    /// Takes a new connection in place of any other.
+    pub fn attach(&mut self, now: Instant, terms: Terms, released: &mut Vec<Message>) {
+        if self.peer_incarnation.replace(terms.incarnation) != Some(terms.incarnation) {
+            self.delivered = 0;
+        }
+        self.outbox.rewind(released);
+        (self.dials_wanted, self.absent, self.superseded) = (0, false, false);
+        self.attachment = Some(Attachment {
+            terms,
+            since: now,
+            heard_at: now,
+            waiting_since: None,
+            incoming: None,
+            // Tells the peer early what it needn't resend.
+            ack_due: (self.delivered > 0).then_some(now),
+            unacknowledged_bytes: 0,
+            probe_due: self.farewell.is_some(),
+            requests: Vec::new(),
+        });
+    }
+
+    pub fn detach(&mut self, now: Instant, ending: Ending, released: &mut Vec<Message>) {
+        let Some(attachment) = self.attachment.take() else { return };
+        self.outbox.rewind(released);
+        self.redial.connection_ended(now, now.saturating_duration_since(attachment.since));
+        self.superseded = false;
+        if ending == Ending::Broken && self.upkeep == Upkeep::CheckAfterBreak && self.farewell.is_none() {
+            self.dials_wanted = CHECKING_DIALS;
+        }
+    }
+
+    pub fn handle_dial_outcome(&mut self, now: Instant, outcome: DialOutcome) {
+        self.redial.finish(now, outcome);
+        self.absent = outcome == DialOutcome::Absent && self.attachment.is_none();
+    }
+
+    /// Takes the frames completed by one read. `unfinished` says that the read stopped inside a frame or a record.
+    /// The caller must deliver the messages before it next calls [`Pipe::poll_transmit`], which acknowledges them.
+    pub fn handle_read(
+        &mut self,
+        now: Instant,
+        frames: Vec<Frame>,
+        unfinished: bool,
+        arrivals: &mut Arrivals,
+    ) -> Result<(), Violation> {
+        let Some(attachment) = &mut self.attachment else { return Ok(()) };
+        let (mut ack_soon, mut ack_now) = (unfinished, false);
+        for frame in frames {
+            match frame {
+                Frame::Message(message) => {
+                    let number = attachment.incoming.ok_or(Violation)?;
+                    let next = number.checked_add(1).ok_or(Violation)?;
+                    attachment.incoming = Some(next);
+                    attachment.unacknowledged_bytes += message.len();
+                    ack_soon = true;
+                    // A jump forwards passes over messages that the sender dropped, or that an earlier session took.
+                    if number >= self.delivered {
+                        self.delivered = next;
+                        arrivals.messages.push(message);
+                    }
+                }
+                Frame::Signal(Signal::Number(number)) => attachment.incoming = Some(number),
+                Frame::Signal(Signal::Ack(number)) => self.outbox.release_below(number, &mut arrivals.released)?,
+                Frame::Signal(Signal::Probe) => ack_now = true,
+                Frame::Signal(other) => arrivals.signals.push(other),
+            }
+        }
+        if ack_now || attachment.unacknowledged_bytes >= ACK_BYTES {
+            attachment.ack_due = Some(now);
+        } else if ack_soon {
+            attachment.ack_due.get_or_insert(now + ACK_DELAY);
+        }
+        attachment.heard_at = now;
+        attachment.waiting_since = self.outbox.has_unacknowledged().then_some(now);
+        Ok(())
+    }
+
+    /// Gives about `budget` bytes to write. `awaiting` is where an unfinished incoming record claims to end.
+    pub fn poll_transmit(&mut self, now: Instant, mut budget: usize, awaiting: Option<u64>, out: &mut Vec<Piece>) {
+        let Some(attachment) = &mut self.attachment else { return };
+        self.outbox.continue_message(&mut budget, out);
+        if self.outbox.is_inside_message() {
+            return;
+        }
+        if attachment.ack_due.is_some_and(|due| due <= now || self.outbox.unwritten_bytes() > 0) {
+            (attachment.ack_due, attachment.unacknowledged_bytes) = (None, 0);
+            out.push(Signal::Ack(self.delivered).into());
+            out.extend(awaiting.map(|offset| Signal::Awaiting(offset).into()));
+        }
+        attachment.probe_due |= !attachment.requests.is_empty();
+        out.extend(std::mem::take(&mut attachment.requests).into_iter().map(Piece::from));
+        self.outbox.start_messages(&mut budget, out);
+        let probing = attachment.probe_due && self.outbox.unwritten_bytes() == 0;
+        if probing {
+            attachment.probe_due = false;
+            out.push(Signal::Probe.into());
+        }
+        if probing || self.outbox.has_unacknowledged() {
+            attachment.waiting_since.get_or_insert(now);
+        }
+    }
+
+    /// The last frames of a connection that is closed on purpose, unless it stopped inside a message.
+    pub fn last_words(&self) -> Vec<Piece> {
+        if self.outbox.is_inside_message() {
+            return Vec::new();
+        }
+        vec![Signal::Ack(self.delivered).into(), Signal::Close.into()]
+    }
+
+    /// After [`Action::HangUp`], the caller must detach.
+    pub fn poll_action(&mut self, now: Instant, released: &mut Vec<Message>) -> Option<Action> {
+        let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
+        if let Some(Farewell { end, deadline }) = self.farewell
+            && (self.outbox.first() >= end || self.absent || deadline <= now)
+        {
+            self.farewell = None;
+            self.outbox.release_below(end, released).expect("the outbox's end never moves back");
+            if self.attachment.is_some() {
+                return Some(Action::HangUp(Ending::Closed));
+            }
+        }
+        if self.superseded || is_due(self.silent_at()) {
+            return Some(Action::HangUp(Ending::Broken));
+        }
+        if is_due(self.keep_alive_at())
+            && let Some(attachment) = &mut self.attachment
+        {
+            (attachment.probe_due, attachment.waiting_since) = (true, Some(now));
+        }
+        is_due(self.dial_at()).then(|| {
+            self.dials_wanted = self.dials_wanted.saturating_sub(1);
+            Action::Dial { patience: self.redial.start() }
+        })
+    }
+
+    /// When to poll again. A caller that can't write has no use for the time of an acknowledgement.
+    pub fn poll_timeout(&self, can_write: bool) -> Option<Instant> {
+        let ack_due = self.attachment.as_ref().and_then(|attachment| attachment.ack_due).filter(|_| can_write);
+        let farewell = self.farewell.map(|farewell| farewell.deadline);
+        [ack_due, farewell, self.silent_at(), self.keep_alive_at(), self.dial_at()].into_iter().flatten().min()
+    }
+
+    /// When the connection will be given up, if nothing is heard.
+    pub fn silent_at(&self) -> Option<Instant> {
+        Some(self.attachment.as_ref()?.waiting_since? + self.silence)
+    }
+
+    fn keep_alive_at(&self) -> Option<Instant> {
+        let Upkeep::KeepAlive(period) = self.upkeep else { return None };
+        let attachment = self.attachment.as_ref()?;
+        attachment.waiting_since.is_none().then_some(attachment.heard_at + period)
+    }
+
+    fn dial_at(&self) -> Option<Instant> {
+        let wanted = !self.outbox.is_empty() || self.dials_wanted > 0 || matches!(self.upkeep, Upkeep::KeepAlive(_));
+        self.redial.next_at().filter(|_| wanted && self.attachment.is_none())
+    }
+}

@@ -1,0 +1,6 @@
+//! From a TCP socket to an authenticated stream of TLS records.
+
+pub mod greeting;
+pub mod handshake;
+pub mod records;
+pub mod socket;

@@ -1,0 +1,142 @@
+//! TLS 1.3 application records (RFC 8446, section 5.2) under the keys that rustls negotiated.
+//!
+//! rustls's own record path keeps buffers for each connection and allocates for each record. Here the caller lends the
+//! buffer, and large payloads are encrypted straight from where they lie. Anything but application data, such as an
+//! alert or a key update, ends the connection.
+
+use std::io;
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use rustls::ConnectionTrafficSecrets;
+
+pub const HEADER_BYTES: usize = 5;
+const PLAIN_BYTES_MAX: usize = 1 << 14;
+const TAG_BYTES: usize = 16;
+/// The content type and the tag.
+const TRAILER_BYTES: usize = 1 + TAG_BYTES;
+pub const RECORD_BYTES_MAX: usize = HEADER_BYTES + PLAIN_BYTES_MAX + TRAILER_BYTES;
+const APPLICATION_DATA: u8 = 23;
+/// AES-GCM's limit for one key (RFC 8446, section 5.5). The connection then ends, and its successor has new keys.
+const RECORDS_MAX: u64 = 1 << 24;
+/// From this size, a record of its own costs less than a copy into a shared one.
+const OWN_RECORD_BYTES_MIN: usize = 4096;
+
+fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "damaged TLS record")
+}
+
+fn header(plain_bytes: usize) -> [u8; HEADER_BYTES] {
+    let [high, low] = ((plain_bytes + TRAILER_BYTES) as u16).to_be_bytes();
+    [APPLICATION_DATA, 3, 3, high, low]
+}
+
+/// The whole length of the record that starts `bytes`, once its header is there.
+pub fn record_bytes(bytes: &[u8]) -> io::Result<Option<usize>> {
+    let Some(&[_, _, _, high, low]) = bytes.first_chunk() else { return Ok(None) };
+    let length = HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
+    if length > RECORD_BYTES_MAX { Err(damaged()) } else { Ok(Some(length)) }
+}
+
+/// One direction's key and position.
+struct Cipher {
+    key: LessSafeKey,
+    iv: [u8; NONCE_LEN],
+    sequence: u64,
+    /// Bytes in all the records sealed or opened.
+    offset: u64,
+}
+
+impl Cipher {
+    fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> io::Result<Cipher> {
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
+            return Err(io::Error::other("unexpected cipher suite"));
+        };
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(io::Error::other)?);
+        Ok(Cipher { key, iv: iv.as_ref().try_into().map_err(io::Error::other)?, sequence, offset: 0 })
+    }
+
+    fn next_nonce(&mut self, plain_bytes: usize) -> io::Result<Nonce> {
+        if self.sequence >= RECORDS_MAX {
+            return Err(io::Error::other("the connection's keys are used up"));
+        }
+        let mut nonce = self.iv;
+        nonce[4..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, count)| *byte ^= count);
+        self.sequence += 1;
+        self.offset += (HEADER_BYTES + plain_bytes + TRAILER_BYTES) as u64;
+        Ok(Nonce::assume_unique_for_key(nonce))
+    }
+}
+
+pub struct Sealer(Cipher);
+
+impl Sealer {
+    pub fn new(secrets: (u64, ConnectionTrafficSecrets)) -> io::Result<Sealer> {
+        Cipher::new(secrets).map(Sealer)
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.0.offset
+    }
+
+    /// Appends records that hold the pieces, in order. After an error, `out` must not be sent.
+    pub fn seal<'a>(&mut self, pieces: impl IntoIterator<Item = &'a [u8]>, out: &mut Vec<u8>) -> io::Result<()> {
+        // Small pieces gather as plain text at the end of `out`, from here.
+        let mut gathering = out.len();
+        for chunk in pieces.into_iter().flat_map(|piece| piece.chunks(PLAIN_BYTES_MAX)) {
+            let own_record = chunk.len() >= OWN_RECORD_BYTES_MIN;
+            if own_record || out.len() - gathering + chunk.len() > HEADER_BYTES + PLAIN_BYTES_MAX {
+                self.seal_gathered(gathering, out)?;
+                gathering = out.len();
+            }
+            if own_record {
+                self.seal_alone(chunk, out)?;
+                gathering = out.len();
+            } else {
+                out.resize(out.len().max(gathering + HEADER_BYTES), 0);
+                out.extend_from_slice(chunk);
+            }
+        }
+        self.seal_gathered(gathering, out)
+    }
+
+    fn seal_alone(&mut self, plain: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+        let (header, nonce) = (header(plain.len()), self.0.next_nonce(plain.len())?);
+        out.extend_from_slice(&header);
+        let sealed = self.0.key.seal_out_of_place_append(nonce, Aad::from(header), plain, &[APPLICATION_DATA], out);
+        sealed.map_err(io::Error::other)
+    }
+
+    fn seal_gathered(&mut self, start: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        let Some(plain_bytes) = (out.len() - start).checked_sub(HEADER_BYTES) else { return Ok(()) };
+        let (header, nonce) = (header(plain_bytes), self.0.next_nonce(plain_bytes)?);
+        out.push(APPLICATION_DATA);
+        let (header_room, plain) = out[start..].split_at_mut(HEADER_BYTES);
+        header_room.copy_from_slice(&header);
+        let tag = self.0.key.seal_in_place_separate_tag(nonce, Aad::from(header), plain).map_err(io::Error::other)?;
+        out.extend_from_slice(tag.as_ref());
+        Ok(())
+    }
+}
+
+pub struct Opener(Cipher);
+
+impl Opener {
+    pub fn new(secrets: (u64, ConnectionTrafficSecrets)) -> io::Result<Opener> {
+        Cipher::new(secrets).map(Opener)
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.0.offset
+    }
+
+    /// Checks one whole record and decrypts it in place. Peers don't pad, so padding is refused.
+    pub fn open<'a>(&mut self, record: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let plain_bytes = record.len().checked_sub(HEADER_BYTES + TRAILER_BYTES).ok_or_else(damaged)?;
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        let nonce = self.0.next_nonce(plain_bytes)?;
+        match self.0.key.open_in_place(nonce, Aad::from(&*header), body) {
+            Ok([plain @ .., APPLICATION_DATA]) => Ok(plain),
+            _ => Err(damaged()),
+        }
+    }
+}

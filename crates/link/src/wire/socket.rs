@@ -1,0 +1,62 @@
+//! Sockets, and the options that they are given.
+
+use std::io::{self, Read};
+use std::net::SocketAddr;
+
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Room for every engine of a large run to dial at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+pub fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        // Data that waits in the kernel can't move to another pipe, and goes cold in the cache.
+        const UNSENT_BYTES_MAX: u32 = 512 << 10;
+        let socket = SockRef::from(stream);
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        let peer = stream.peer_addr()?.ip();
+        if peer.is_loopback() || peer == stream.local_addr()?.ip() {
+            // Within one machine, pacing only costs timers. A system that forbids the choice keeps its default.
+            let _ = socket.set_tcp_congestion(b"reno");
+        }
+    }
+    Ok(())
+}
+
+/// Reads what has arrived, which may be nothing. The end of the stream is an error. With `insist` it asks the kernel
+/// even if the runtime has seen no data.
+pub fn read_available(stream: &TcpStream, buffer: &mut [u8], insist: bool) -> io::Result<usize> {
+    let mut filled = 0;
+    let mut read = || {
+        filled = (&*SockRef::from(stream)).read(buffer)?;
+        match filled {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            // A short read emptied the socket. Saying so saves the call that would find it out.
+            _ if filled < buffer.len() => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        }
+    };
+    match if insist { read() } else { stream.try_io(Interest::READABLE, read) } {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(filled),
+    }
+}
+
+/// Writes what the socket will take, which may be nothing.
+pub fn write_available(stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    match stream.try_write(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
+}
