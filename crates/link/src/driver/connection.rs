@@ -107,12 +107,12 @@ impl Connection {
         Ok(())
     }
 
-    /// Seals and writes the pieces, and returns their sealed size. The connection must not be blocked.
+    /// Seals and writes the pieces, and returns their sealed size. A blocked connection must be given none.
     pub fn write(&mut self, pieces: &[Piece]) -> io::Result<usize> {
-        assert!(!self.is_blocked());
         if pieces.is_empty() {
             return Ok(0);
         }
+        assert!(!self.is_blocked());
         WRITE_BUFFER.with_borrow_mut(|buffer| {
             buffer.clear();
             self.sealer.seal(pieces.iter().map(Piece::as_slice), buffer)?;
