@@ -134,7 +134,7 @@ impl Broker {
     fn release(&mut self, now: Duration, engine: EngineId) {
         if let Some(record) = self.engines.remove(&engine) {
             self.spent += now - record.since;
-            self.decisions.push_back(Decision::Order(Order::Release { engine }));
+            self.decisions.push_back(Decision::Order(Order::Release { engine, unused: !record.assigned }));
         }
     }
 }

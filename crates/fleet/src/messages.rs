@@ -40,8 +40,8 @@ pub enum Priority {
 pub enum Order {
     /// Repeated for a queued engine when its priority changes.
     Start { engine: EngineId, needs: Needs, priority: Priority },
-    /// Cancels the request, or ends the engine.
-    Release { engine: EngineId },
+    /// Cancels the request, or ends the engine: at once if it is `unused`, and otherwise after time to stop by itself.
+    Release { engine: EngineId, unused: bool },
 }
 
 /// From an orchestrator to a run.
@@ -57,7 +57,7 @@ pub enum Notice {
         reason: String,
         among: Needs,
     },
-    /// The request is over. Unless `permanent`, another may succeed.
+    /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
     Refused {
         engine: EngineId,
         reason: String,
