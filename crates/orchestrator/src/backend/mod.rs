@@ -1,0 +1,93 @@
+//! The ways to start an engine.
+
+pub(crate) mod process;
+
+use crate::protocol::Session;
+use offshoot_fleet::EngineId;
+use offshoot_graph::Needs;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// An engine, among those of all runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub session: Session,
+    pub engine: EngineId,
+}
+
+/// A name that suits a folder, a pod or a cloud's machine.
+impl std::fmt::Display for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "offshoot-{}-{}", self.session, self.engine)
+    }
+}
+
+impl Key {
+    pub fn from_name(name: &str) -> Option<Self> {
+        let (session, engine) = name.strip_prefix("offshoot-")?.split_once('-')?;
+        let key = Self { session: session.to_owned().try_into().ok()?, engine: engine.parse().ok()? };
+        (key.to_string() == name).then_some(key)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Launch {
+    pub key: Key,
+    pub needs: Needs,
+    #[serde(with = "crate::ticket::base64_text")]
+    pub bootstrap: Arc<[u8]>,
+    /// How long to wait first, so as to imitate a cloud.
+    pub delay: Duration,
+}
+
+pub enum Placement {
+    Started,
+    /// There is no room until one of the engines `among` these ends.
+    Full {
+        reason: String,
+        among: Needs,
+    },
+    Refused {
+        reason: String,
+        permanent: bool,
+    },
+}
+
+/// Neither call may block. What comes of them is reported later, in [`Report`]s.
+pub trait Backend {
+    /// `passed_over` are the kinds that more urgent requests are waiting for. Room that they could grow into
+    /// should be left to them.
+    fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement;
+
+    /// Leads to [`Report::Gone`], even if the engine is unknown. Unless `at_once`, it may first end by itself.
+    fn stop(&mut self, key: Key, at_once: bool);
+}
+
+impl Backend for Box<dyn Backend + Send> {
+    fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement {
+        (**self).start(launch, passed_over)
+    }
+
+    fn stop(&mut self, key: Key, at_once: bool) {
+        (**self).stop(key, at_once);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Report {
+    /// It exists, though this orchestrator may not have started it.
+    Found { key: Key, needs: Needs },
+    /// It could not be started, or it can no longer be watched. It keeps its place until it is stopped.
+    Unaccounted { key: Key, reason: String },
+    /// It has surely ended.
+    Exited { key: Key, reason: String },
+    /// Its place is free.
+    Gone { key: Key },
+    /// There may be room that there wasn't.
+    Room,
+}
+
+/// It holds at most a few reports for each engine.
+pub(crate) type Reports = tokio::sync::mpsc::UnboundedSender<Report>;

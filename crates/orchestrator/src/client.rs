@@ -1,0 +1,192 @@
+//! A run's connection to its orchestrator.
+
+use crate::protocol::{Claim, Hello, Reply, Request, Session, VERSION};
+use crate::transport::{self, Dialer, PING_PERIOD, RUNS_NAME, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
+use offshoot_fleet::{EngineId, Notice, Order};
+use offshoot_graph::Needs;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+const RECONNECT_WAIT_MIN: Duration = Duration::from_millis(50);
+const RECONNECT_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Longer than a released engine's grace, and the removal of its folder.
+const CLOSE_TIME_MAX: Duration = Duration::from_secs(15);
+const ORDERS_PER_WRITE_MAX: usize = 1024;
+
+/// Reconnects for as long as it lives. While the orchestrator is out of reach, starts are refused, and nothing is
+/// said about the engines that exist.
+pub struct Client {
+    /// `None` closes. A broker has at most a few orders here for each engine that it has asked for.
+    orders: mpsc::UnboundedSender<Option<Order>>,
+}
+
+impl Client {
+    /// Returns at once, and fails only if the URL is wrong. `on_notice` is called on the runtime, and may call `order`.
+    pub fn connect(
+        runtime: &Handle,
+        url: &str,
+        token: &str,
+        run: String,
+        bootstrap: Vec<u8>,
+        on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
+    ) -> io::Result<Self> {
+        let hello = Hello {
+            version: VERSION.to_owned(),
+            token: token.to_owned(),
+            session: Session(transport::random()?),
+            run,
+            age_ms: 0,
+            bootstrap: bootstrap.into(),
+            engines: Vec::new(),
+        };
+        let (orders, receiver) = mpsc::unbounded_channel();
+        let task = Task {
+            url: url.to_owned(),
+            dialer: Dialer::new(url, token, RUNS_NAME)?,
+            hello,
+            born: Instant::now(),
+            orders: receiver,
+            on_notice,
+            engines: BTreeMap::new(),
+            welcomed: false,
+        };
+        runtime.spawn(task.run());
+        Ok(Self { orders })
+    }
+
+    /// Never blocks.
+    pub fn order(&self, order: Order) {
+        _ = self.orders.send(Some(order));
+    }
+
+    /// Releases everything, and waits until a local orchestrator's engines and their folders are gone.
+    pub async fn close(&self) {
+        _ = self.orders.send(None);
+        _ = timeout(CLOSE_TIME_MAX, self.orders.closed()).await;
+    }
+}
+
+struct Task {
+    url: String,
+    dialer: Dialer,
+    hello: Hello,
+    born: Instant,
+    orders: mpsc::UnboundedReceiver<Option<Order>>,
+    on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
+    /// Those whose `Start` may have reached the orchestrator, until they are released.
+    engines: BTreeMap<EngineId, Needs>,
+    welcomed: bool,
+}
+
+impl Task {
+    async fn run(mut self) {
+        // A run that never wants an engine never connects.
+        let Some(Some(first)) = self.orders.recv().await else { return };
+        let mut backlog = vec![Some(first)];
+        let mut wait = RECONNECT_WAIT_MIN;
+        loop {
+            let error = match within(STEP_TIME_MAX, self.greet()).await {
+                Ok((reader, writer)) => {
+                    wait = RECONNECT_WAIT_MIN;
+                    match self.exchange(reader, writer, std::mem::take(&mut backlog)).await {
+                        Ok(()) => return,
+                        Err(error) => error,
+                    }
+                }
+                Err(error) => error,
+            };
+            while let Ok(order) = self.orders.try_recv() {
+                backlog.push(order);
+            }
+            if !self.refuse(std::mem::take(&mut backlog), &error) || self.orders.is_closed() {
+                return;
+            }
+            sleep(wait.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+            wait = (wait * 2).min(RECONNECT_WAIT_MAX);
+        }
+    }
+
+    async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
+        let (mut reader, mut writer, _) = self.dialer.dial().await?;
+        let engines = self.engines.iter().map(|(&engine, needs)| Claim { engine, needs: needs.clone() }).collect();
+        let age_ms = self.born.elapsed().as_millis() as u64;
+        writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
+        match reader.receive().await? {
+            Reply::Welcome => self.welcomed = true,
+            Reply::Denied { reason } => return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
+            _ => return Err(io::Error::other("its first message is neither `welcome` nor `denied`")),
+        }
+        Ok((reader, writer))
+    }
+
+    /// Deals with orders that can't be sent. False if one of them is to close.
+    fn refuse(&mut self, orders: Vec<Option<Order>>, error: &io::Error) -> bool {
+        // An orchestrator that has served this run may be back with the right settings soon.
+        let permanent = error.kind() == io::ErrorKind::PermissionDenied && !self.welcomed;
+        let reason = format!("cannot use the orchestrator at {}: {error}", self.url);
+        for order in orders {
+            match order {
+                Some(Order::Start { engine, .. }) if self.engines.contains_key(&engine) => {}
+                Some(Order::Start { engine, .. }) => {
+                    (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
+                }
+                Some(Order::Release { engine, .. }) => _ = self.engines.remove(&engine),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Returns without an error once the session is over.
+    async fn exchange(
+        &mut self,
+        mut reader: Reader,
+        mut writer: Writer,
+        mut orders: Vec<Option<Order>>,
+    ) -> io::Result<()> {
+        let mut pings = tokio::time::interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
+        let mut heard = Instant::now();
+        loop {
+            if !orders.is_empty() {
+                let requests: Vec<_> = orders.drain(..).map(|order| self.request(order)).collect();
+                let sent = writer.send(&requests).await;
+                if requests.contains(&Request::Close) {
+                    while sent.is_ok() && reader.receive().await.is_ok_and(|reply: Reply| reply != Reply::Closed) {}
+                    return Ok(());
+                }
+                sent?;
+            }
+            tokio::select! {
+                biased;
+                reply = reader.receive::<Reply>() => {
+                    heard = Instant::now();
+                    reply?.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice));
+                }
+                count = self.orders.recv_many(&mut orders, ORDERS_PER_WRITE_MAX) => if count == 0 {
+                    orders.push(None);
+                },
+                _ = pings.tick() => writer.send(&[Request::Ping]).await?,
+                _ = sleep_until(heard + SILENCE_MAX) => return Err(transport::silence(SILENCE_MAX)),
+            }
+        }
+    }
+
+    fn request(&mut self, order: Option<Order>) -> Request {
+        match order {
+            Some(Order::Start { engine, needs, priority }) => match self.engines.insert(engine, needs.clone()) {
+                None => Request::Start { engine, needs, priority },
+                Some(_) => Request::Prioritize { engine, priority },
+            },
+            Some(Order::Release { engine, unused }) => {
+                self.engines.remove(&engine);
+                Request::Release { engine, unused }
+            }
+            None => Request::Close,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The orchestrator that a run starts for itself.
+
+use crate::backend::process::{LocalBackend, Processes};
+use crate::scheduler::Scheduler;
+use crate::server::{Server, serve_run};
+use crate::{LocalOptions, transport};
+use std::io;
+use std::net::Ipv4Addr;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+/// Serves on loopback, with a random token, until it is dropped. Close its clients first: dropping it leaves their
+/// engines to stop by their leases.
+pub struct Local {
+    url: String,
+    token: String,
+    server: JoinHandle<()>,
+}
+
+impl Local {
+    /// The runtime needs its I/O and time drivers.
+    pub fn start(runtime: &Handle, options: LocalOptions) -> io::Result<Self> {
+        let _context = runtime.enter();
+        let socket = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        socket.set_nonblocking(true)?;
+        let url = format!("tcp://{}", socket.local_addr()?);
+        let token = format!("{:016x}{:016x}", transport::random()?, transport::random()?);
+        let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
+        let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), sender)?;
+        let server = Server::new(Scheduler::new(&options, LocalBackend(processes)), true);
+        let expected = token.clone();
+        let serve = move |socket, inputs| {
+            let token = expected.clone();
+            async move { serve_run(transport::split(socket), &token, inputs).await }
+        };
+        let server = runtime.spawn(server.run(tokio::net::TcpListener::from_std(socket)?, reports, serve));
+        Ok(Self { url, token, server })
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+}
+
+impl Drop for Local {
+    fn drop(&mut self) {
+        self.server.abort();
+    }
+}

@@ -1,0 +1,139 @@
+//! The messages between a run and its orchestrator: one JSON object a line, named by its `type`.
+
+use offshoot_fleet::{EngineId, Priority};
+use offshoot_graph::Needs;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
+
+/// Runs, hosts, engines and their orchestrator must all have the same.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// One root engine's dealings with an orchestrator, across reconnections. A resumed run has a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Session(pub u64);
+
+impl fmt::Display for Session {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl From<Session> for String {
+    fn from(session: Session) -> Self {
+        session.to_string()
+    }
+}
+
+impl TryFrom<String> for Session {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        u64::from_str_radix(&text, 16).map(Self).map_err(|_| "a session is 16 hex digits")
+    }
+}
+
+/// The first line on every connection. The rest of it depends on who speaks.
+#[derive(Deserialize)]
+pub(crate) struct Credentials {
+    pub version: String,
+    pub token: String,
+}
+
+/// A run's first line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename = "hello")]
+pub struct Hello {
+    pub version: String,
+    pub token: String,
+    pub session: Session,
+    /// For people to read.
+    pub run: String,
+    /// How long ago the session began. Older runs are served first.
+    pub age_ms: u64,
+    /// In base64. It goes into each engine's ticket, and holds the run's keys.
+    #[serde(with = "crate::ticket::base64_text")]
+    pub bootstrap: Arc<[u8]>,
+    /// Every engine asked for on earlier connections and not yet released. Any other is released by this.
+    pub engines: Vec<Claim>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub engine: EngineId,
+    pub needs: Needs,
+}
+
+/// From a run, after its [`Hello`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Request {
+    /// Sent at most once for each engine, so that none is started twice.
+    Start {
+        engine: EngineId,
+        needs: Needs,
+        priority: Priority,
+    },
+    Prioritize {
+        engine: EngineId,
+        priority: Priority,
+    },
+    Release {
+        engine: EngineId,
+        unused: bool,
+    },
+    /// Releases everything, and ends the session.
+    Close,
+    Ping,
+}
+
+/// To a run. Those that name an engine, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Reply {
+    Welcome,
+    Denied {
+        reason: String,
+    },
+    Accepted {
+        engine: EngineId,
+    },
+    Queued {
+        engine: EngineId,
+        reason: String,
+        #[serde(default)]
+        among: Needs,
+    },
+    Refused {
+        engine: EngineId,
+        reason: String,
+        #[serde(default)]
+        permanent: bool,
+    },
+    Exited {
+        engine: EngineId,
+        reason: String,
+    },
+    Reclaim {
+        #[serde(default)]
+        among: Needs,
+        up_to: Priority,
+    },
+    Closed,
+    Pong,
+}
+
+impl Reply {
+    pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
+        use offshoot_fleet::Notice;
+        Some(match self {
+            Self::Accepted { engine } => Notice::Accepted { engine },
+            Self::Queued { engine, reason, among } => Notice::Queued { engine, reason, among },
+            Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
+            Self::Exited { engine, reason } => Notice::Exited { engine, reason },
+            Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
+            Self::Welcome | Self::Denied { .. } | Self::Closed | Self::Pong => return None,
+        })
+    }
+}

@@ -1,0 +1,360 @@
+//! Decides whose engine starts next. It has no I/O or clock of its own.
+//!
+//! Essential requests go first, oldest run first, so the oldest run can always gather what it needs to finish. Other
+//! requests go to the run that holds the fewest engines. [`reclaim`] takes engines back when that isn't enough.
+
+mod limits;
+mod reclaim;
+mod run;
+
+use crate::LocalOptions;
+use crate::backend::{Backend, Key, Launch, Placement, Report};
+use crate::protocol::{Claim, Reply, Request, Session};
+use limits::Limits;
+use offshoot_fleet::{EngineId, Priority};
+use offshoot_graph::Needs;
+use run::{Engine, Rank, Run, Waiting};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a run's engines outlive its connection, unless the operator says otherwise.
+pub const REAP_AFTER: Duration = Duration::from_secs(60);
+/// Requests and engines together. It bounds what one run can make the orchestrator remember.
+pub const ENGINES_PER_RUN_MAX: usize = 20_000;
+/// How many waiting essential kinds a back end is asked to leave room for.
+const PASSED_OVER_MAX: usize = 4;
+
+/// After a batch of calls, call `tick`, and then take replies from `poll`. Also call `tick` at `poll_timeout`.
+pub struct Scheduler<B> {
+    pub backend: B,
+    pub reap_after: Duration,
+    delay: Range<f64>,
+    refuse: f64,
+    rng: fastrand::Rng,
+    limits: Limits,
+    runs: BTreeMap<Session, Run>,
+    /// Only the kinds that somebody waits for.
+    queues: BTreeMap<Needs, Queue>,
+    /// Runs with no connection, by when they lost it.
+    absent: BTreeSet<(Duration, Session)>,
+    /// Whether a request may be grantable that wasn't at the last `tick`.
+    changed: bool,
+    review_at: Duration,
+    replies: VecDeque<(Session, Reply)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each waiting run, by its most urgent request of this kind.
+    ranks: BTreeSet<Rank>,
+    /// Requests that have had no reply yet.
+    unanswered: Vec<Key>,
+    /// The engines that stood in the way at the last try.
+    blocked_by: Option<Needs>,
+    granted_at: Duration,
+}
+
+impl<B: Backend> Scheduler<B> {
+    pub fn new(options: &LocalOptions, backend: B) -> Self {
+        Self {
+            backend,
+            reap_after: REAP_AFTER,
+            delay: options.delay.clone(),
+            refuse: options.refuse,
+            rng: options.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed),
+            limits: Limits::new(options),
+            runs: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            absent: BTreeSet::new(),
+            changed: false,
+            review_at: Duration::ZERO,
+            replies: VecDeque::new(),
+        }
+    }
+
+    /// False if the session is another run's.
+    pub fn connect(
+        &mut self,
+        now: Duration,
+        session: Session,
+        age: Duration,
+        bootstrap: Arc<[u8]>,
+        claims: Vec<Claim>,
+    ) -> bool {
+        if self.runs.get(&session).and_then(|run| run.bootstrap.as_ref()).is_some_and(|known| *known != bootstrap) {
+            return false;
+        }
+        self.disconnect(now, session);
+        let run = self.runs.entry(session).or_default();
+        if let Some(since) = run.absent_since.take() {
+            self.absent.remove(&(since, session));
+        }
+        run.born_ms = now.as_millis() as i128 - age.as_millis() as i128;
+        run.bootstrap = Some(bootstrap);
+        run.closed = false;
+        let claimed: BTreeSet<_> = claims.iter().map(|claim| claim.engine).collect();
+        let unclaimed: Vec<_> = run.engines.keys().copied().filter(|engine| !claimed.contains(engine)).collect();
+        for engine in unclaimed {
+            self.release(Key { session, engine }, false);
+        }
+        for Claim { engine, needs } in claims.into_iter().take(ENGINES_PER_RUN_MAX) {
+            let key = Key { session, engine };
+            if self.engine(key).is_none() {
+                // It may be alive where the back end can't see it yet, so it holds a place until it is released.
+                self.hold(key, needs, false);
+            }
+            match self.engine(key) {
+                Some(Engine { confirmed: true, .. }) => self.reply(session, Reply::Accepted { engine }),
+                _ => self.refuse(key, "the orchestrator has lost track of it".to_owned(), false),
+            }
+        }
+        true
+    }
+
+    /// Drops the run's requests. Its engines are kept for `reap_after`.
+    pub fn disconnect(&mut self, now: Duration, session: Session) {
+        self.edit(session, Run::clear_waiting);
+        if let Some(run) = self.runs.get_mut(&session).filter(|run| run.absent_since.is_none()) {
+            run.absent_since = Some(now);
+            self.absent.insert((now, session));
+        }
+    }
+
+    pub fn request(&mut self, now: Duration, session: Session, request: Request) {
+        match request {
+            Request::Start { engine, needs, priority } => self.enqueue(now, Key { session, engine }, needs, priority),
+            Request::Prioritize { engine, priority } => {
+                self.edit(session, |run| {
+                    if let Some(waiting) = run.take_waiting(engine) {
+                        run.add_waiting(engine, Waiting { priority, since: now, ..waiting });
+                    }
+                });
+            }
+            Request::Release { engine, unused } => self.release(Key { session, engine }, unused),
+            Request::Close => self.close(session, false),
+            Request::Ping => self.reply(session, Reply::Pong),
+        }
+    }
+
+    pub fn report(&mut self, now: Duration, report: Report) {
+        match report {
+            Report::Found { key, needs } => self.found(now, key, needs),
+            Report::Unaccounted { key, reason } => {
+                if let Some(engine) = self.engine(key).filter(|engine| !engine.stopping) {
+                    engine.confirmed = false;
+                    self.refuse(key, reason, false);
+                }
+            }
+            Report::Exited { key, reason } => {
+                if self.engine(key).is_some_and(|engine| !engine.stopping) {
+                    self.reply(key.session, Reply::Exited { engine: key.engine, reason });
+                }
+            }
+            Report::Gone { key } => {
+                if let Some(Some(engine)) = self.edit(key.session, |run| run.engines.remove(&key.engine)) {
+                    self.limits.give_back(&engine.needs);
+                    self.forget_if_closed(key.session);
+                }
+            }
+            Report::Room => self.changed = true,
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        while let Some(&(since, session)) = self.absent.first().filter(|(since, _)| *since + self.reap_after <= now) {
+            self.absent.remove(&(since, session));
+            self.close(session, true);
+        }
+        if self.changed && self.limits.next_start() <= now {
+            self.dispatch(now);
+        }
+        if !self.queues.is_empty() && self.review_at <= now {
+            self.review_at = now + reclaim::REVIEW_PERIOD;
+            self.reclaim(now);
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<(Session, Reply)> {
+        self.replies.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let waiting = !self.queues.is_empty();
+        let reap = self.absent.first().map(|(since, _)| *since + self.reap_after);
+        let start = (waiting && self.changed).then(|| self.limits.next_start());
+        [reap, start, waiting.then_some(self.review_at)].into_iter().flatten().min()
+    }
+
+    /// Those that are starting, running or ending.
+    pub fn engines_held(&self) -> u32 {
+        self.limits.held()
+    }
+
+    fn enqueue(&mut self, now: Duration, key: Key, needs: Needs, priority: Priority) {
+        let Some(run) = self.runs.get(&key.session).filter(|run| !run.closed && !run.knows(key.engine)) else { return };
+        if run.len() >= ENGINES_PER_RUN_MAX {
+            return self.refuse(key, format!("a run may ask for at most {ENGINES_PER_RUN_MAX} engines at once"), false);
+        }
+        if let Some(reason) = self.limits.forbids(&needs) {
+            return self.refuse(key, reason, true);
+        }
+        if self.rng.f64() < self.refuse {
+            return self.refuse(key, "the orchestrator refuses a share of all requests (--refuse)".to_owned(), false);
+        }
+        let delay = Duration::from_secs_f64(self.delay.start + self.rng.f64() * (self.delay.end - self.delay.start));
+        self.queues.entry(needs.clone()).or_default().unanswered.push(key);
+        self.edit(key.session, |run| run.add_waiting(key.engine, Waiting { needs, priority, since: now, delay }));
+    }
+
+    /// Grants requests in the order of their ranks, until every kind is blocked.
+    fn dispatch(&mut self, now: Duration) {
+        let mut heads: BTreeSet<_> = self.queues.keys().filter_map(|needs| self.head(needs)).collect();
+        let mut passed_over = Vec::new();
+        while let Some((rank, needs)) = heads.pop_first() {
+            if self.limits.next_start() > now {
+                return;
+            }
+            // A grant of another kind may have moved this run back.
+            if self.head(&needs).is_some_and(|(current, _)| current == rank)
+                && !self.try_grant(now, rank, &needs, &passed_over)
+            {
+                if rank.priority.0 == Priority::Essential && passed_over.len() < PASSED_OVER_MAX {
+                    passed_over.push(needs);
+                }
+                continue;
+            }
+            heads.extend(self.head(&needs));
+        }
+        self.changed = false;
+    }
+
+    fn head(&self, needs: &Needs) -> Option<(Rank, Needs)> {
+        Some((*self.queues.get(needs)?.ranks.first()?, needs.clone()))
+    }
+
+    /// False if the request still waits.
+    fn try_grant(&mut self, now: Duration, rank: Rank, needs: &Needs, passed_over: &[Needs]) -> bool {
+        let key = rank.key;
+        let run = &self.runs[&key.session];
+        let bootstrap = run.bootstrap.clone().unwrap_or_default();
+        let launch = Launch { key, needs: needs.clone(), bootstrap, delay: run.waiting(key.engine).delay };
+        match self.limits.full(needs).unwrap_or_else(|| self.backend.start(&launch, passed_over)) {
+            Placement::Full { reason, among } => {
+                self.block(needs, &reason, among);
+                return false;
+            }
+            Placement::Started => {
+                self.limits.note_start(now);
+                self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
+                self.hold(key, launch.needs, true);
+                self.reply(key.session, Reply::Accepted { engine: key.engine });
+            }
+            Placement::Refused { reason, permanent } => self.refuse(key, reason, permanent),
+        }
+        self.edit(key.session, |run| run.take_waiting(key.engine));
+        true
+    }
+
+    fn block(&mut self, needs: &Needs, reason: &str, among: Needs) {
+        let Some(queue) = self.queues.get_mut(needs) else { return };
+        for Key { session, engine } in queue.unanswered.drain(..) {
+            if self.runs.get(&session).is_some_and(|run| run.is_waiting(engine)) {
+                self.replies
+                    .push_back((session, Reply::Queued { engine, reason: reason.to_owned(), among: among.clone() }));
+            }
+        }
+        queue.blocked_by = Some(among);
+    }
+
+    fn found(&mut self, now: Duration, key: Key, needs: Needs) {
+        if let Some(engine) = self.engine(key) {
+            engine.confirmed = true;
+            if engine.stopping {
+                self.backend.stop(key, false);
+            }
+            return;
+        }
+        if let std::collections::btree_map::Entry::Vacant(entry) = self.runs.entry(key.session) {
+            entry.insert(Run::default());
+            self.disconnect(now, key.session);
+        }
+        self.hold(key, needs, true);
+        // A run that is here has claimed all the engines that it wants.
+        if self.runs.get(&key.session).is_some_and(|run| run.closed || run.absent_since.is_none()) {
+            self.release(key, false);
+        }
+    }
+
+    fn hold(&mut self, key: Key, needs: Needs, confirmed: bool) {
+        self.limits.take(&needs);
+        self.edit(key.session, |run| run.engines.insert(key.engine, Engine { needs, confirmed, stopping: false }));
+    }
+
+    fn release(&mut self, key: Key, at_once: bool) {
+        let stop = self.edit(key.session, |run| {
+            run.take_waiting(key.engine);
+            let engine = run.engines.get_mut(&key.engine).filter(|engine| !engine.stopping)?;
+            engine.stopping = true;
+            // It has given way, and may be asked to again.
+            run.pressed_at = None;
+            Some(())
+        });
+        if stop.flatten().is_some() {
+            self.backend.stop(key, at_once);
+        }
+    }
+
+    fn close(&mut self, session: Session, at_once: bool) {
+        let engines = self.edit(session, |run| {
+            run.closed = true;
+            run.clear_waiting();
+            run.engines.keys().copied().collect::<Vec<EngineId>>()
+        });
+        for engine in engines.unwrap_or_default() {
+            self.release(Key { session, engine }, at_once);
+        }
+        self.forget_if_closed(session);
+    }
+
+    fn forget_if_closed(&mut self, session: Session) {
+        if let Some(run) = self.runs.get(&session).filter(|run| run.closed && run.engines.is_empty()) {
+            self.absent.remove(&(run.absent_since.unwrap_or_default(), session));
+            self.runs.remove(&session);
+            self.reply(session, Reply::Closed);
+        }
+    }
+
+    /// Changes a run, and keeps its places in the queues true.
+    fn edit<T>(&mut self, session: Session, change: impl FnOnce(&mut Run) -> T) -> Option<T> {
+        let run = self.runs.get_mut(&session)?;
+        let before = run.ranks(session);
+        let outcome = change(run);
+        for (needs, rank) in &before {
+            self.queues.get_mut(needs).map(|queue| queue.ranks.remove(rank));
+        }
+        for (needs, rank) in run.ranks(session) {
+            self.queues.entry(needs).or_default().ranks.insert(rank);
+        }
+        for (needs, _) in before {
+            if self.queues.get(&needs).is_some_and(|queue| queue.ranks.is_empty()) {
+                self.queues.remove(&needs);
+            }
+        }
+        self.changed = true;
+        Some(outcome)
+    }
+
+    fn engine(&mut self, key: Key) -> Option<&mut Engine> {
+        self.runs.get_mut(&key.session)?.engines.get_mut(&key.engine)
+    }
+
+    fn refuse(&mut self, key: Key, reason: String, permanent: bool) {
+        self.reply(key.session, Reply::Refused { engine: key.engine, reason, permanent });
+    }
+
+    fn reply(&mut self, session: Session, reply: Reply) {
+        self.replies.push_back((session, reply));
+    }
+}

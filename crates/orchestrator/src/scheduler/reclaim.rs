@@ -1,0 +1,96 @@
+//! Asks runs to give engines back. The runs choose which, since only they know what each is doing.
+
+use super::{Run, Scheduler};
+use crate::backend::Backend;
+use crate::protocol::{Reply, Session};
+use offshoot_fleet::Priority;
+use offshoot_graph::Needs;
+use std::time::Duration;
+
+pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+/// Each kind costs a pass over all engines, so only the most urgent are looked at.
+const KINDS_REVIEWED_MAX: usize = 4;
+/// A request that has waited this long costs other runs their idle engines. If every holder is stuck too, nothing
+/// will come of waiting longer, and the youngest gives way.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// While some holder can still finish, work in progress is given this long before any is thrown away.
+const WORK_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a run that had nothing to give is left alone.
+const RESPITE: Duration = Duration::from_secs(5);
+
+impl<B: Backend> Scheduler<B> {
+    pub(super) fn reclaim(&mut self, now: Duration) {
+        let heads = self
+            .queues
+            .values()
+            .filter_map(|queue| Some((*queue.ranks.first()?, queue.blocked_by.as_ref()?, queue.granted_at)));
+        let mut heads: Vec<_> = heads.filter(|(rank, ..)| rank.priority.0 > Priority::Ahead).collect();
+        heads.sort();
+        let mut heads: Vec<_> = heads.into_iter().map(|(rank, among, at)| (rank, among.clone(), at)).collect();
+        heads.dedup_by(|later, earlier| later.1 == earlier.1);
+        for (rank, among, granted_at) in heads.into_iter().take(KINDS_REVIEWED_MAX) {
+            let since = self.runs[&rank.key.session].waiting(rank.key.engine).since;
+            let wait = Wait {
+                session: rank.key.session,
+                essential: rank.priority.0 == Priority::Essential,
+                waited: now - since,
+                stalled: now - since.max(granted_at),
+            };
+            if wait.waited >= PATIENCE {
+                self.make_room(now, &wait, &among);
+            }
+        }
+    }
+
+    fn make_room(&mut self, now: Duration, wait: &Wait, among: &Needs) {
+        let holders = self.runs.iter().map(|(&session, run)| Holder { session, run, held: run.held_among(among) });
+        let holders: Vec<_> = holders.filter(|holder| holder.held > 0 && holder.session != wait.session).collect();
+        let rested = |at: Option<Duration>| at.is_none_or(|at| at + RESPITE <= now);
+        // Idle engines cost nothing to lose, so they go first.
+        let mut asked: Vec<_> = holders
+            .iter()
+            .filter(|holder| rested(holder.run.tidied_at))
+            .map(|holder| (holder.session, Priority::Ahead))
+            .collect();
+        if wait.waited >= PATIENCE + REVIEW_PERIOD {
+            let waiter = &self.runs[&wait.session];
+            let candidates =
+                || holders.iter().filter(|holder| rested(holder.run.pressed_at) && !holder.run.is_shrinking());
+            let deadlocked = holders.iter().all(|holder| holder.run.is_stuck())
+                && !holders.iter().any(|holder| holder.run.is_shrinking())
+                && !waiter.is_shrinking();
+            let patience = if deadlocked { PATIENCE } else { WORK_PATIENCE };
+            let younger = candidates()
+                .filter(|holder| wait.essential && wait.stalled >= patience && holder.run.is_stuck())
+                .map(|holder| (holder.run.born_ms, holder.session))
+                .filter(|birth| *birth > (waiter.born_ms, wait.session));
+            let fair_share = waiter.held_among(among) + 1;
+            let greedy = candidates().filter(|holder| wait.waited >= WORK_PATIENCE && holder.held > fair_share);
+            let youngest = younger.max().map(|(_, session)| (session, Priority::Essential));
+            asked.extend(
+                youngest.or_else(|| Some((greedy.max_by_key(|holder| holder.held)?.session, Priority::Wanted))),
+            );
+        }
+        for (session, up_to) in asked {
+            if let Some(run) = self.runs.get_mut(&session) {
+                *(if up_to == Priority::Ahead { &mut run.tidied_at } else { &mut run.pressed_at }) = Some(now);
+            }
+            self.reply(session, Reply::Reclaim { among: among.clone(), up_to });
+        }
+    }
+}
+
+/// The request at the head of a blocked queue.
+struct Wait {
+    session: Session,
+    essential: bool,
+    waited: Duration,
+    /// How long its queue has stood still.
+    stalled: Duration,
+}
+
+struct Holder<'a> {
+    session: Session,
+    run: &'a Run,
+    held: usize,
+}

@@ -1,0 +1,115 @@
+//! What the scheduler knows of one run.
+
+use crate::backend::Key;
+use crate::protocol::Session;
+use offshoot_fleet::{EngineId, Priority, is_among};
+use offshoot_graph::Needs;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct Run {
+    /// On the scheduler's clock, so negative for a run that is older than the scheduler.
+    pub born_ms: i128,
+    /// None for a run that is known only from engines that a back end found.
+    pub bootstrap: Option<Arc<[u8]>>,
+    pub absent_since: Option<Duration>,
+    /// It is forgotten once its engines are gone.
+    pub closed: bool,
+    /// Each of these holds a place.
+    pub engines: BTreeMap<EngineId, Engine>,
+    /// When it was last asked for its idle engines.
+    pub tidied_at: Option<Duration>,
+    /// When it was asked for a working engine, if it has released none since.
+    pub pressed_at: Option<Duration>,
+    waiting: BTreeMap<EngineId, Waiting>,
+    /// The same requests by kind, most urgent first.
+    kinds: BTreeMap<Needs, BTreeSet<(Reverse<Priority>, EngineId)>>,
+}
+
+pub(super) struct Engine {
+    pub needs: Needs,
+    /// Whether the back end knows of it.
+    pub confirmed: bool,
+    pub stopping: bool,
+}
+
+pub(super) struct Waiting {
+    pub needs: Needs,
+    pub priority: Priority,
+    pub since: Duration,
+    pub delay: Duration,
+}
+
+/// A request's turn: the least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    pub priority: Reverse<Priority>,
+    /// The engines that its run holds. Zero for essential requests, which go by age alone.
+    share: usize,
+    born_ms: i128,
+    pub key: Key,
+}
+
+impl Run {
+    pub fn len(&self) -> usize {
+        self.engines.len() + self.waiting.len()
+    }
+
+    pub fn knows(&self, engine: EngineId) -> bool {
+        self.is_waiting(engine) || self.engines.contains_key(&engine)
+    }
+
+    pub fn is_waiting(&self, engine: EngineId) -> bool {
+        self.waiting.contains_key(&engine)
+    }
+
+    pub fn waiting(&self, engine: EngineId) -> &Waiting {
+        &self.waiting[&engine]
+    }
+
+    pub fn add_waiting(&mut self, engine: EngineId, waiting: Waiting) {
+        self.kinds.entry(waiting.needs.clone()).or_default().insert((Reverse(waiting.priority), engine));
+        self.waiting.insert(engine, waiting);
+    }
+
+    pub fn take_waiting(&mut self, engine: EngineId) -> Option<Waiting> {
+        let waiting = self.waiting.remove(&engine)?;
+        let kind = self.kinds.get_mut(&waiting.needs)?;
+        kind.remove(&(Reverse(waiting.priority), engine));
+        if kind.is_empty() {
+            self.kinds.remove(&waiting.needs);
+        }
+        Some(waiting)
+    }
+
+    pub fn clear_waiting(&mut self) {
+        self.waiting.clear();
+        self.kinds.clear();
+    }
+
+    /// The rank of its most urgent request of each kind.
+    pub fn ranks(&self, session: Session) -> Vec<(Needs, Rank)> {
+        let rank = |&(priority, engine): &(Reverse<Priority>, EngineId)| {
+            let share = if priority.0 == Priority::Essential { 0 } else { self.engines.len() };
+            Rank { priority, share, born_ms: self.born_ms, key: Key { session, engine } }
+        };
+        self.kinds.iter().filter_map(|(needs, requests)| Some((needs.clone(), rank(requests.first()?)))).collect()
+    }
+
+    /// Whether it waits for an essential engine, and so may never free those that it has.
+    pub fn is_stuck(&self) -> bool {
+        self.kinds.values().any(|requests| requests.first().is_some_and(|first| first.0.0 == Priority::Essential))
+    }
+
+    /// Whether a place that it holds is about to be free.
+    pub fn is_shrinking(&self) -> bool {
+        self.engines.values().any(|engine| engine.stopping)
+    }
+
+    pub fn held_among(&self, among: &Needs) -> usize {
+        self.engines.values().filter(|engine| is_among(&engine.needs, among)).count()
+    }
+}

@@ -1,0 +1,103 @@
+//! What a new engine is told.
+
+use crate::protocol::VERSION;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use offshoot_fleet::EngineId;
+use serde::{Deserialize, Serialize};
+use std::io::{self, BufRead, BufReader, Read};
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+/// A run's addresses and keys take a few kilobytes.
+pub(crate) const BOOTSTRAP_BYTES_MAX: usize = 32 << 10;
+const TICKET_BYTES_MAX: u64 = 2 * BOOTSTRAP_BYTES_MAX as u64;
+
+/// One JSON line on the engine's standard input. It holds the run's keys, so it never goes on a command line.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub engine: EngineId,
+    /// What the run gave its orchestrator: how to reach the root, and the keys.
+    #[serde(with = "base64_text")]
+    pub bootstrap: Vec<u8>,
+    /// The engine's own folder. If it is missing, the engine makes it.
+    pub scratch: PathBuf,
+    /// Where the engine accepts connections, or none if it can only dial out. An unspecified address (`0.0.0.0`)
+    /// means all of the machine's, and the engine gives others the one by which it reached the root.
+    pub listen: Option<IpAddr>,
+    /// The run's version of Offshoot.
+    pub version: Option<String>,
+}
+
+impl Ticket {
+    /// Names a file to read the ticket from, where an engine can't be given a standard input.
+    pub const FILE_VARIABLE: &str = "OFFSHOOT_TICKET_FILE";
+
+    /// This process's ticket: from the file that [`Self::FILE_VARIABLE`] names, or else from standard input.
+    pub fn receive() -> io::Result<Self> {
+        match std::env::var_os(Self::FILE_VARIABLE) {
+            Some(path) => {
+                let named = |error| io::Error::other(format!("cannot read the ticket in {}: {error}", path.display()));
+                Self::read(std::fs::File::open(&path).map_err(named)?)
+            }
+            None => Self::read(io::stdin()),
+        }
+    }
+
+    /// Reads one line, and refuses a ticket for another version.
+    pub fn read(input: impl Read) -> io::Result<Self> {
+        let mut line = Vec::new();
+        BufReader::new(input.take(TICKET_BYTES_MAX)).read_until(b'\n', &mut line)?;
+        let ticket: Self = serde_json::from_slice(&line)
+            .map_err(|error| io::Error::other(format!("expected a ticket from an orchestrator: {error}")))?;
+        match &ticket.version {
+            Some(version) if version != VERSION => {
+                Err(io::Error::other(format!("this engine is Offshoot {VERSION}, but the run is Offshoot {version}")))
+            }
+            _ => Ok(ticket),
+        }
+    }
+
+    /// Fails if the scratch folder's name isn't UTF-8.
+    pub fn to_line(&self) -> io::Result<Vec<u8>> {
+        let mut line = serde_json::to_vec(self)?;
+        line.push(b'\n');
+        Ok(line)
+    }
+}
+
+pub(crate) mod base64_text {
+    use super::*;
+    use serde::{Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: From<Vec<u8>>>(deserializer: D) -> Result<T, D::Error> {
+        BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(T::from).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_a_ticket_with_only_the_required_fields() {
+        let ticket = Ticket::read(&b"{\"engine\": 7, \"bootstrap\": \"aGk=\", \"scratch\": \"/a b\"}\r\n"[..]).unwrap();
+        assert_eq!((ticket.engine, &ticket.bootstrap[..], ticket.listen), (7, &b"hi"[..], None));
+        assert!(Ticket::read(&ticket.to_line().unwrap()[..]).unwrap() == ticket);
+    }
+
+    #[test]
+    fn names_both_versions_when_they_differ() {
+        let line = br#"{"engine": 7, "bootstrap": "", "scratch": "/a", "version": "9.9.9"}"#;
+        let error = Ticket::read(&line[..]).err().unwrap().to_string();
+        assert!(error.contains("9.9.9") && error.contains(VERSION), "{error}");
+    }
+
+    #[test]
+    fn refuses_endless_input() {
+        assert!(Ticket::read(io::repeat(b' ')).is_err());
+    }
+}

@@ -1,0 +1,173 @@
+//! Connections that carry JSON lines: plain on loopback, and TLS 1.3 anywhere.
+//!
+//! The orchestrator's TLS key is derived from the token that its client holds. So there are no certificates to hand
+//! out, a restart changes nothing, and a client tells its token only to a server that has proved that it knows it.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
+use serde::{Serialize, de::DeserializeOwned};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+/// Room for a greeting that lists tens of thousands of engines.
+const LINE_BYTES_MAX: u64 = 4 << 20;
+/// The longest wait to connect and be greeted, or for a peer to take what is written.
+pub(crate) const STEP_TIME_MAX: Duration = Duration::from_secs(10);
+/// A run's side of a connection pings this often, and either side drops it after four silent periods.
+pub(crate) const PING_PERIOD: Duration = Duration::from_secs(5);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(20);
+
+/// The name in the certificate that runs expect.
+pub(crate) const RUNS_NAME: &str = "runs.offshoot";
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub(crate) struct Reader {
+    input: BufReader<ReadHalf<Box<dyn Stream>>>,
+    /// What has come of the next line.
+    line: Vec<u8>,
+}
+
+pub(crate) struct Writer(WriteHalf<Box<dyn Stream>>);
+
+pub(crate) fn split(stream: impl Stream + 'static) -> (Reader, Writer) {
+    let (input, output) = tokio::io::split(Box::new(stream) as Box<dyn Stream>);
+    (Reader { input: BufReader::new(input), line: Vec::new() }, Writer(output))
+}
+
+impl Reader {
+    /// Cancelling this loses nothing.
+    pub async fn line(&mut self) -> io::Result<Vec<u8>> {
+        let room = LINE_BYTES_MAX - self.line.len() as u64;
+        (&mut self.input).take(room).read_until(b'\n', &mut self.line).await?;
+        match self.line.last() {
+            Some(b'\n') => Ok(std::mem::take(&mut self.line)),
+            _ if self.line.len() as u64 == LINE_BYTES_MAX => Err(io::Error::other("a message is over 4 MiB")),
+            _ => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
+        }
+    }
+
+    /// Cancelling this loses nothing.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        parse(&self.line().await?)
+    }
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(line: &[u8]) -> io::Result<T> {
+    serde_json::from_slice(line).map_err(|error| io::Error::other(format!("a message is not understood: {error}")))
+}
+
+impl Writer {
+    pub async fn send<T: Serialize>(&mut self, messages: &[T]) -> io::Result<()> {
+        let mut lines = Vec::new();
+        for message in messages {
+            serde_json::to_writer(&mut lines, message)?;
+            lines.push(b'\n');
+        }
+        let write = async {
+            self.0.write_all(&lines).await?;
+            self.0.flush().await
+        };
+        within(STEP_TIME_MAX, write).await
+    }
+}
+
+pub(crate) async fn within<T>(time: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(time, work).await.unwrap_or_else(|_| Err(silence(time)))
+}
+
+pub(crate) fn silence(time: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {time:?}"))
+}
+
+/// How to reach an orchestrator.
+pub(crate) struct Dialer {
+    address: String,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+}
+
+impl Dialer {
+    /// `name` is the one that the orchestrator's certificate bears for holders of this token.
+    pub fn new(url: &str, token: &str, name: &'static str) -> io::Result<Self> {
+        let invalid =
+            |why| io::Error::new(io::ErrorKind::InvalidInput, format!("the orchestrator's URL `{url}` {why}"));
+        let malformed = || invalid("should look like tls://HOST:PORT or tcp://127.0.0.1:PORT");
+        let (scheme, address) = url.trim_end_matches('/').split_once("://").ok_or_else(malformed)?;
+        let (host, port) = address.rsplit_once(':').ok_or_else(malformed)?;
+        port.parse::<u16>().map_err(|_| malformed())?;
+        let host = host.trim_matches(['[', ']']);
+        let loopback = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+        let tls = match scheme {
+            "tcp" if loopback => None,
+            "tcp" => return Err(invalid("would send keys unencrypted to another machine: use tls://")),
+            "tls" => Some((connector(token, name)?, ServerName::try_from(name).map_err(io::Error::other)?)),
+            _ => return Err(malformed()),
+        };
+        Ok(Self { address: address.to_owned(), tls })
+    }
+
+    /// Also gives this machine's address on the way to the orchestrator. A wrong token is `PermissionDenied`.
+    pub async fn dial(&self) -> io::Result<(Reader, Writer, std::net::IpAddr)> {
+        let socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        let local = socket.local_addr()?.ip();
+        let (reader, writer) = match &self.tls {
+            None => split(socket),
+            Some((connector, name)) => split(connector.connect(name.clone(), socket).await.map_err(explain)?),
+        };
+        Ok((reader, writer, local))
+    }
+}
+
+fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            io::Error::new(io::ErrorKind::PermissionDenied, "the token is not the orchestrator's")
+        }
+        _ => error,
+    }
+}
+
+fn connector(token: &str, name: &str) -> io::Result<TlsConnector> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(identity(token, name)?.0).map_err(io::Error::other)?;
+    let config = rustls::ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(io::Error::other)?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+}
+
+/// A self-signed certificate whose Ed25519 seed is the SHA-256 of the name, a colon and the token.
+fn identity(token: &str, name: &str) -> io::Result<(CertificateDer<'static>, PrivatePkcs8KeyDer<'static>)> {
+    /// What comes before the seed in PKCS #8 (RFC 8410).
+    const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    let seed = digest(&SHA256, format!("{name}:{token}").as_bytes());
+    let key = PrivatePkcs8KeyDer::from([KEY_PREFIX, seed.as_ref()].concat());
+    let certify = || {
+        let mut params = rcgen::CertificateParams::new([name.to_owned()])?;
+        params.distinguished_name = rcgen::DistinguishedName::new();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        params.self_signed(&rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?)
+    };
+    Ok((certify().map_err(io::Error::other)?.der().clone(), key))
+}
+
+/// Takes the same time wherever the two differ.
+pub(crate) fn same_token(given: &str, expected: &str) -> bool {
+    aws_lc_rs::constant_time::verify_slices_are_equal(given.as_bytes(), expected.as_bytes()).is_ok()
+}
+
+pub(crate) fn random() -> io::Result<u64> {
+    getrandom::u64().map_err(|error| io::Error::other(format!("no random numbers: {error}")))
+}
