@@ -1,0 +1,119 @@
+//! Matches one name against one part of a glob: `*`, `?`, `[a-z]`, `[!a-z]` and `\` before a literal character.
+
+/// The name that `pattern` stands for, if it has no wildcard.
+pub fn literal(mut pattern: &[u8]) -> Option<Vec<u8>> {
+    let mut name = Vec::new();
+    while let Some((token, rest)) = next_token(pattern) {
+        let Token::Literal(character) = token else { return None };
+        name.extend(character);
+        pattern = rest;
+    }
+    Some(name)
+}
+
+/// A name also matches its own spelling, so `[id].js` finds the file of that name.
+pub fn matches(mut pattern: &[u8], mut name: &[u8]) -> bool {
+    if pattern == name {
+        return true;
+    }
+    // Only the latest star ever needs to take more, which keeps the work quadratic at worst.
+    let mut latest_star: Option<(&[u8], &[u8])> = None;
+    loop {
+        match (next_token(pattern), next_character(name)) {
+            (None, None) | (Some((Token::Star, [])), _) => return true,
+            (Some((Token::Star, rest)), _) => (pattern, latest_star) = (rest, Some((rest, name))),
+            (Some((token, rest)), Some((character, others))) if token.accepts(character) => {
+                (pattern, name) = (rest, others);
+            }
+            _ => {
+                let Some((after_star, taken_to)) = latest_star else { return false };
+                let Some((_, others)) = next_character(taken_to) else { return false };
+                (pattern, name, latest_star) = (after_star, others, Some((after_star, others)));
+            }
+        }
+    }
+}
+
+enum Token<'a> {
+    Star,
+    Any,
+    Literal(&'a [u8]),
+    Class { negated: bool, members: &'a [u8] },
+}
+
+impl Token<'_> {
+    fn accepts(&self, character: &[u8]) -> bool {
+        match *self {
+            Token::Star | Token::Any => true,
+            Token::Literal(wanted) => wanted == character,
+            Token::Class { negated, members } => class_contains(members, character) != negated,
+        }
+    }
+}
+
+/// UTF-8 sorts as its code points do, so ranges compare bytes.
+fn class_contains(mut members: &[u8], character: &[u8]) -> bool {
+    while let Some((low, rest)) = next_character(members) {
+        let (high, rest) = rest.strip_prefix(b"-").and_then(next_character).unwrap_or((low, rest));
+        if (low..=high).contains(&character) {
+            return true;
+        }
+        members = rest;
+    }
+    false
+}
+
+fn next_token(pattern: &[u8]) -> Option<(Token<'_>, &[u8])> {
+    let literal = |text| next_character(text).map(|(character, rest)| (Token::Literal(character), rest));
+    match pattern {
+        [b'*', rest @ ..] => Some((Token::Star, rest)),
+        [b'?', rest @ ..] => Some((Token::Any, rest)),
+        [b'[', rest @ ..] => class(rest).or_else(|| literal(pattern)),
+        [b'\\', rest @ ..] if !rest.is_empty() => literal(rest),
+        _ => literal(pattern),
+    }
+}
+
+fn class(text: &[u8]) -> Option<(Token<'_>, &[u8])> {
+    let negated = matches!(text.first(), Some(b'!' | b'^'));
+    let text = &text[usize::from(negated)..];
+    // A `]` in first place is a member.
+    let end = 1 + text.get(1..)?.iter().position(|&byte| byte == b']')?;
+    Some((Token::Class { negated, members: &text[..end] }, &text[end + 1..]))
+}
+
+/// Splits off one UTF-8 character, or one byte where the text isn't UTF-8.
+fn next_character(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    let width = (text.first()?.leading_ones() as usize).max(1);
+    let whole = width > 1 && text.get(..width).is_some_and(|bytes| str::from_utf8(bytes).is_ok());
+    Some(text.split_at(if whole { width } else { 1 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wildcards_match_whole_names() {
+        for (pattern, name, expected) in [
+            ("*.ts", "a.b.ts", true),
+            ("*.ts", "a.tsx", false),
+            ("*", ".hidden", true),
+            ("a*b*c", "abcbcxc", true),
+            ("caf?", "café", true),
+            ("caf??", "café", false),
+            ("[a-c]x", "bx", true),
+            ("[!a-c]x", "bx", false),
+            ("[]-]", "-", true),
+            ("[à-ü]", "é", true),
+            ("a[", "a[", true),
+            ("[id].js", "[id].js", true),
+            (r"\*", "*", true),
+            (r"\*", "a", false),
+        ] {
+            assert_eq!(matches(pattern.as_bytes(), name.as_bytes()), expected, "{pattern} on {name}");
+        }
+        assert!(matches(b"a?c", b"a\xffc"));
+        assert!(!matches(&b"*a".repeat(50), &[b"a".repeat(200), b"b".to_vec()].concat()));
+    }
+}
