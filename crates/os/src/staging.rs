@@ -1,0 +1,101 @@
+//! What sinks and journals need of files: reads and writes at an offset, labels, and a sync of a whole disk.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+/// Whether [`sync_disk_of`] works here.
+pub const CAN_SYNC_DISK: bool = cfg!(target_os = "linux");
+
+/// Makes everything durable on the file system that holds `path`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn sync_disk_of(path: &Path) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return Ok(rustix::fs::syncfs(File::open(path)?)?);
+    #[cfg(not(target_os = "linux"))]
+    return Err(io::ErrorKind::Unsupported.into());
+}
+
+pub use system::*;
+
+#[cfg(unix)]
+mod system {
+    use super::*;
+    use rustix::buffer::spare_capacity;
+    use rustix::io::{Errno, pread, retry_on_intr};
+
+    const LABEL_NAME: &str = "user.offshoot";
+    #[cfg(target_os = "linux")]
+    const NO_LABEL: Errno = Errno::NODATA;
+    #[cfg(not(target_os = "linux"))]
+    const NO_LABEL: Errno = Errno::NOATTR;
+
+    /// Reads `length` bytes into fresh memory that isn't zeroed first. Fewer mean that the file ends there.
+    pub fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut data = Vec::with_capacity(length);
+        while data.len() < length {
+            let at = offset + data.len() as u64;
+            if retry_on_intr(|| pread(file, spare_capacity(&mut data), at))? == 0 {
+                break;
+            }
+        }
+        data.truncate(length);
+        Ok(data)
+    }
+
+    pub fn write_at(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+        std::os::unix::fs::FileExt::write_all_at(file, data, offset)
+    }
+
+    /// Attaches a few bytes to a file, which stay with it when it is renamed. Not every file system can.
+    pub fn set_label(file: &File, label: &[u8]) -> io::Result<()> {
+        Ok(rustix::fs::fsetxattr(file, LABEL_NAME, label, rustix::fs::XattrFlags::empty())?)
+    }
+
+    /// A file's label, of at most 64 bytes. An error means that there is no telling.
+    pub fn label(path: &Path) -> io::Result<Option<Vec<u8>>> {
+        let mut label = Vec::with_capacity(64);
+        match rustix::fs::lgetxattr(path, LABEL_NAME, spare_capacity(&mut label)) {
+            Ok(_) => Ok(Some(label)),
+            Err(NO_LABEL) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+#[cfg(windows)]
+mod system {
+    use super::*;
+    use std::os::windows::fs::FileExt;
+
+    pub fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let (mut data, mut filled) = (vec![0; length], 0);
+        while filled < length {
+            match file.seek_read(&mut data[filled..], offset + filled as u64)? {
+                0 => break,
+                count => filled += count,
+            }
+        }
+        data.truncate(filled);
+        Ok(data)
+    }
+
+    pub fn write_at(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+        let mut written = 0;
+        while written < data.len() {
+            match file.seek_write(&data[written..], offset + written as u64)? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => written += count,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn set_label(_file: &File, _label: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn label(_path: &Path) -> io::Result<Option<Vec<u8>>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}

@@ -1,0 +1,75 @@
+//! Acknowledgement: check and sync, journal, publish.
+
+use crate::encoding::decode;
+use crate::error::Result;
+use crate::journal::{Entry, Summary};
+use crate::root::Root;
+use crate::sinks::{Kind, SharedSink, SinkState, Sinks};
+use crate::store::OutputEvent;
+use crate::syncs::Syncs;
+use std::collections::BTreeMap;
+
+pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
+    let mut newest = BTreeMap::<u64, SinkState>::new();
+    for ack in acks {
+        let state: SinkState = decode(ack)?;
+        if newest.get(&state.id).is_none_or(|known| known.position() < state.position()) {
+            newest.insert(state.id, state);
+        }
+    }
+    let mut syncs = std::mem::take(&mut *root.unsynced.lock());
+    let (mut sinks, mut acks) = (Vec::new(), Vec::new());
+    let prepared = newest.into_values().try_for_each(|state| {
+        if let Some(sink) = Sinks::find(root, &state)?
+            && sink.lock().prepare(root, &state, &mut syncs)?
+        {
+            sinks.push(sink);
+            acks.push(state);
+        }
+        Ok(())
+    });
+    // Even after a refusal, since the new folders of other sinks are among them.
+    syncs.run().and(prepared)?;
+    root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;
+    root.journal.sync()?;
+    publish(root, sinks.into_iter().zip(acks).collect())
+}
+
+/// Makes journalled states visible. Every step of it can be done again.
+fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
+    let mut syncs = Syncs::default();
+    for (sink, state) in &batch {
+        sink.lock().publish(root, state, &mut syncs)?;
+    }
+    syncs.run()?;
+    for (sink, state) in batch {
+        let settles = state.complete && state.kind != Kind::Stdout;
+        let entry = if settles { Entry::Settled } else { Entry::Published };
+        root.journal.append(&entry(state.clone()))?;
+        sink.lock().tidy(&state);
+        if settles {
+            root.sinks.lock().settle(&state);
+        }
+        if let Some(path) = state.shown_path() {
+            (root.observer)(OutputEvent::Acknowledged { path, bytes: state.received.len, complete: state.complete });
+        }
+    }
+    Ok(())
+}
+
+/// Takes over the sinks that the journal has open, and finishes their commits.
+pub fn recover(root: &Root, summary: Summary) -> Result<()> {
+    let mut unfinished = Vec::new();
+    for open in summary.sinks.into_values() {
+        let acknowledged = open.acknowledged.clone();
+        if acknowledged.kind == Kind::Stdout {
+            root.stdout.resume(root, acknowledged.id, summary.printed, acknowledged.received.len)?;
+        }
+        let is_published = open.published.position() == acknowledged.position();
+        let sink = root.sinks.lock().recall(open);
+        if !is_published {
+            unfinished.push((sink, acknowledged));
+        }
+    }
+    publish(root, unfinished)
+}

@@ -1,0 +1,54 @@
+//! Errors that name their file and their true cause.
+
+use offshoot_treatment::Fault;
+use std::io;
+use std::path::Path;
+
+pub(crate) type Result<T, E = Fault> = std::result::Result<T, E>;
+
+/// Why a state folder can't be made, opened or read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Error(pub String);
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Failed(message) | Fault::OverLimit(message) | Fault::Diverged(message) => Self(message),
+            Fault::StaleState => Self("staged data is missing".into()),
+        }
+    }
+}
+
+pub(crate) trait Context<T> {
+    /// Describes a failure as "can't `verb` `path`".
+    fn cant(self, verb: &str, path: &Path) -> Result<T>;
+}
+
+impl<T> Context<T> for io::Result<T> {
+    fn cant(self, verb: &str, path: &Path) -> Result<T> {
+        self.map_err(|error| {
+            let message = format!("can't {verb} `{}`: {error}", path.display());
+            if offshoot_os::is_disk_full(&error) { Fault::OverLimit(message) } else { Fault::Failed(message) }
+        })
+    }
+}
+
+pub(crate) fn fail<T>(message: impl Into<String>) -> Result<T> {
+    Err(Fault::Failed(message.into()))
+}
+
+pub(crate) fn diverged<T>(output: impl std::fmt::Display) -> Result<T> {
+    Err(Fault::Diverged(format!(
+        "this run has already acknowledged other bytes for `{output}`, and they are kept. Either a step doesn't \
+         repeat, or the state folder is older than the outputs"
+    )))
+}
+
+/// Turns "not found" into `None`.
+pub(crate) fn found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,85 @@
+//! The state folder: its lock, its names, and the quota on the data that it holds.
+//!
+//! | Name | Content |
+//! |---|---|
+//! | `lock` | Empty. The root holds a lock on it. |
+//! | `journal` | What has happened since the last compaction. |
+//! | `ledger` | Facts that compaction keeps for good: finished outputs and the identities of sources. |
+//! | `data/` | Standard input, stored streams, and what `append` and `stdout` have staged. |
+
+use crate::error::{Context, Result, fail, found};
+use offshoot_treatment::Fault;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+pub const JOURNAL: &str = "journal";
+pub const NEXT_JOURNAL: &str = "journal.next";
+pub const LEDGER: &str = "ledger";
+pub const DATA: &str = "data";
+const LOCK: &str = "lock";
+
+pub struct Folder {
+    pub path: PathBuf,
+    lock: File,
+    data_bytes: AtomicU64,
+    pub data_bytes_max: AtomicU64,
+}
+
+impl Folder {
+    pub fn lock(path: &Path) -> Result<Self> {
+        let path = fs::canonicalize(path).cant("open the state folder", path)?;
+        let lock = open_private(&path.join(LOCK))?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => {
+                return fail(format!("the run in `{}` is still going: another root holds its lock", path.display()));
+            }
+            Err(TryLockError::Error(error)) => Err(error).cant("lock", &path)?,
+        }
+        let data_bytes = size_of_tree(&path.join(DATA)).cant("read", &path)?.into();
+        Ok(Self { path, lock, data_bytes, data_bytes_max: u64::MAX.into() })
+    }
+
+    /// Closing the file isn't enough, since a command that is being started has a copy of it.
+    pub fn unlock(&self) {
+        let _ = self.lock.unlock();
+    }
+
+    /// Whether `path` is one of the names above.
+    pub fn owns(&self, path: &Path) -> bool {
+        let is_own = |name: &Path| [JOURNAL, NEXT_JOURNAL, LEDGER, DATA, LOCK].iter().any(|own| name.starts_with(own));
+        path.strip_prefix(&self.path).is_ok_and(is_own)
+    }
+
+    /// Counts more data against the quota.
+    pub fn reserve(&self, bytes: u64, purpose: &str) -> Result<()> {
+        let quota = self.data_bytes_max.load(Relaxed);
+        match self.data_bytes.fetch_update(Relaxed, Relaxed, |used| Some(used + bytes).filter(|sum| *sum <= quota)) {
+            Ok(_) => Ok(()),
+            Err(_) => Err(Fault::OverLimit(format!(
+                "{purpose} must be kept in the state folder, and doesn't fit in the spool's {quota} bytes. Raise `--spool`"
+            ))),
+        }
+    }
+
+    pub fn release(&self, bytes: u64) {
+        let _ = self.data_bytes.fetch_update(Relaxed, Relaxed, |used| Some(used.saturating_sub(bytes)));
+    }
+
+    pub fn remove_data(&self) {
+        let _ = fs::remove_dir_all(self.path.join(DATA));
+    }
+}
+
+/// Opens a file to read and write, and makes it for this user only if it is missing.
+pub fn open_private(path: &Path) -> Result<File> {
+    offshoot_os::private_file_options().read(true).write(true).create(true).open(path).cant("open", path)
+}
+
+fn size_of_tree(path: &Path) -> std::io::Result<u64> {
+    match found(fs::symlink_metadata(path))? {
+        Some(metadata) if metadata.is_dir() => fs::read_dir(path)?.map(|entry| size_of_tree(&entry?.path())).sum(),
+        metadata => Ok(metadata.map_or(0, |metadata| metadata.len())),
+    }
+}

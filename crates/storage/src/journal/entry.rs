@@ -1,0 +1,110 @@
+//! What the journal and the ledger hold. The order of fields and variants is part of the format.
+
+use crate::sinks::SinkState;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Serialize, Deserialize)]
+pub enum Entry<'a> {
+    /// The journal's first entry.
+    Begin(Header),
+    Incarnation(u32),
+    /// The engine's own.
+    Record(&'a [u8]),
+    Commit {
+        record: &'a [u8],
+        acks: Vec<SinkState>,
+    },
+    /// A sink has started to stage here.
+    Opened {
+        state: SinkState,
+        staging: Vec<u8>,
+    },
+    /// An acknowledged state, without the engine's record, as compaction keeps it.
+    Acknowledged(SinkState),
+    /// Everything up to an acknowledged state is visible and durable.
+    Published(SinkState),
+    /// A sink is complete and published, and has nothing more staged. Kept in the ledger.
+    Settled(SinkState),
+    /// This much has been written to standard output.
+    Printed(u64),
+    /// A source's identity when it was first read. Kept in the ledger.
+    Source {
+        key: u64,
+        identity: u64,
+    },
+    /// The identities of a glob's matches from `first` on. Kept in the ledger.
+    Listed {
+        key: u64,
+        first: u64,
+        identities: Vec<u32>,
+    },
+}
+
+impl Entry<'_> {
+    pub fn belongs_in_ledger(&self) -> bool {
+        matches!(self, Self::Settled(_) | Self::Source { .. } | Self::Listed { .. })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Header {
+    /// Random, and shared by every copy of the state folder.
+    pub run_id: u64,
+    /// Nanoseconds since 1970.
+    pub created_ns: i64,
+    pub base: Vec<u8>,
+    pub run: Vec<u8>,
+    /// How much of the ledger belongs to this journal. More is from a compaction that didn't finish.
+    pub ledger_len: u64,
+}
+
+/// What a journal's entries add up to, apart from records and the ledger's facts.
+#[derive(Default)]
+pub struct Summary {
+    pub header: Option<Header>,
+    pub incarnation: u32,
+    pub printed: u64,
+    pub sinks: BTreeMap<u64, OpenSink>,
+}
+
+/// A sink that hasn't settled.
+pub struct OpenSink {
+    pub staging: Vec<u8>,
+    pub acknowledged: SinkState,
+    pub published: SinkState,
+}
+
+impl Summary {
+    pub fn apply(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Begin(header) => (self.header, self.incarnation) = (Some(header.clone()), 1),
+            Entry::Incarnation(incarnation) => self.incarnation = *incarnation,
+            Entry::Commit { acks, .. } => acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone()),
+            Entry::Opened { state, staging } => {
+                let sink = OpenSink { staging: staging.clone(), acknowledged: state.clone(), published: state.clone() };
+                self.sinks.insert(state.id, sink);
+            }
+            Entry::Acknowledged(state) => self.sink(state).acknowledged = state.clone(),
+            Entry::Published(state) => self.sink(state).published = state.clone(),
+            Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
+            Entry::Printed(offset) => self.printed = *offset,
+            Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } => {}
+        }
+    }
+
+    fn sink(&mut self, state: &SinkState) -> &mut OpenSink {
+        let empty = || OpenSink { staging: Vec::new(), acknowledged: state.first(), published: state.first() };
+        self.sinks.entry(state.id).or_insert_with(empty)
+    }
+
+    /// Entries that add up to the same.
+    pub fn into_entries(self) -> impl Iterator<Item = Entry<'static>> {
+        let sinks = self.sinks.into_values().flat_map(|OpenSink { staging, acknowledged, published }| {
+            let opened = Entry::Opened { state: acknowledged.first(), staging };
+            [opened, Entry::Acknowledged(acknowledged), Entry::Published(published)]
+        });
+        let totals = [Entry::Incarnation(self.incarnation), Entry::Printed(self.printed)];
+        self.header.map(Entry::Begin).into_iter().chain(totals).chain(sinks)
+    }
+}

@@ -1,0 +1,116 @@
+//! A file of frames that one thread can append to while another syncs it.
+
+use super::frames;
+use crate::error::{Context, Result, fail};
+use crate::folder::{Folder, open_private};
+use offshoot_os::{sync_dir, write_at};
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub struct Log {
+    folder: Arc<Folder>,
+    path: PathBuf,
+    file: File,
+    tail: Mutex<Tail>,
+    /// Held while syncing. It says whether the file's name is durable.
+    named: Mutex<bool>,
+}
+
+struct Tail {
+    len: u64,
+    durable: u64,
+    /// After a failed sync the system may have dropped any write, so nothing more is accepted.
+    fault: Option<Fault>,
+}
+
+impl Log {
+    /// Opens or makes a log, replays its first `limit` bytes, and cuts off what follows the last whole frame.
+    pub fn open(folder: &Arc<Folder>, name: &str, limit: u64, visit: impl FnMut(&[u8]) -> Result<()>) -> Result<Self> {
+        let path = folder.path.join(name);
+        let file = open_private(&path)?;
+        let mut len = frames::scan(&file, &path, limit, visit)?;
+        if limit != u64::MAX && len < limit {
+            return frames::damaged(&path, len);
+        }
+        if file.metadata().cant("read", &path)?.len() > len {
+            file.set_len(len).cant("write", &path)?;
+        }
+        if len == 0 {
+            write_at(&file, 0, frames::MAGIC).cant("write", &path)?;
+            len = frames::MAGIC.len() as u64;
+        }
+        let tail = Mutex::new(Tail { len, durable: 0, fault: None });
+        Ok(Self { folder: folder.clone(), path, file, tail, named: Mutex::new(false) })
+    }
+
+    pub fn len(&self) -> u64 {
+        self.tail.lock().len
+    }
+
+    pub fn durable_len(&self) -> u64 {
+        self.tail.lock().durable
+    }
+
+    pub fn append(&self, payload: &[u8]) -> Result<()> {
+        let mut tail = self.tail.lock();
+        tail.fault.clone().map_or(Ok(()), Err)?;
+        let frame = frames::encode(tail.len, tail.durable, payload)?;
+        write_at(&self.file, tail.len, &frame).cant("write", &self.path)?;
+        tail.len += frame.len() as u64;
+        Ok(())
+    }
+
+    pub fn read(&self, offset: u64) -> Result<Vec<u8>> {
+        frames::read(&self.file, &self.path, offset)
+    }
+
+    pub fn scan(&self, visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let len = self.len();
+        let end = frames::scan(&self.file, &self.path, len, visit)?;
+        if end < len { frames::damaged(&self.path, end) } else { Ok(()) }
+    }
+
+    /// Makes all that has been appended durable, and the file's name too.
+    pub fn sync(&self) -> Result<()> {
+        let mut named = self.named.lock();
+        let (durable, len) = {
+            let tail = self.tail.lock();
+            tail.fault.clone().map_or(Ok(()), Err)?;
+            (tail.durable, tail.len)
+        };
+        if durable == len && *named {
+            return Ok(());
+        }
+        let outcome = self.file.sync_data().and_then(|()| if *named { Ok(()) } else { self.sync_name() });
+        let outcome = outcome.cant("sync", &self.path);
+        *named = true;
+        let mut tail = self.tail.lock();
+        match &outcome {
+            Ok(()) => tail.durable = len,
+            Err(fault) => tail.fault = Some(fault.clone()),
+        }
+        outcome
+    }
+
+    fn sync_name(&self) -> std::io::Result<()> {
+        self.path.ancestors().skip(1).take_while(|folder| folder.starts_with(&self.folder.path)).try_for_each(sync_dir)
+    }
+
+    /// Takes the place of `other` in one step.
+    pub fn replace(mut self, other: &Log) -> Result<Self> {
+        self.file.sync_data().cant("sync", &self.path)?;
+        fs::rename(&self.path, &other.path).cant("replace", &other.path)?;
+        other.close();
+        self.path.clone_from(&other.path);
+        self.sync()?;
+        Ok(self)
+    }
+
+    /// Refuses all further writes.
+    pub fn close(&self) {
+        self.tail.lock().fault = fail::<()>("the journal is closed").err();
+    }
+}

@@ -1,0 +1,114 @@
+//! The run's record: a journal that compaction replaces, and a ledger that only grows.
+
+mod entry;
+pub mod frames;
+mod log;
+
+use crate::encoding::{decode, encode};
+use crate::error::{Context, Result, fail, found};
+use crate::folder::{Folder, JOURNAL, LEDGER, NEXT_JOURNAL};
+pub use entry::{Entry, Header, OpenSink, Summary};
+pub use log::Log;
+use parking_lot::RwLock;
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+pub struct Journal {
+    folder: Arc<Folder>,
+    logs: RwLock<Logs>,
+}
+
+struct Logs {
+    journal: Log,
+    /// Made by the first compaction.
+    ledger: Option<Log>,
+}
+
+impl Journal {
+    /// Nothing is durable before the first sync.
+    pub fn create(folder: &Arc<Folder>, header: Header) -> Result<Self> {
+        let refuse = |_: &[u8]| {
+            let path = folder.path.display();
+            fail(format!(
+                "`{path}` already holds a run. Carry on with `offshoot resume {path}`, or choose another folder"
+            ))
+        };
+        let journal = Log::open(folder, JOURNAL, u64::MAX, refuse)?;
+        journal.append(&encode(&Entry::Begin(header)))?;
+        Ok(Self { folder: folder.clone(), logs: RwLock::new(Logs { journal, ledger: None }) })
+    }
+
+    /// Gives every entry to `visit`, the ledger's first.
+    pub fn open(folder: &Arc<Folder>, visit: impl FnMut(&Entry)) -> Result<(Self, Header, Summary)> {
+        let (header, summary) = read(&folder.path, visit)?;
+        let journal = Log::open(folder, JOURNAL, u64::MAX, |_| Ok(()))?;
+        let ledger = (header.ledger_len > 0).then(|| Log::open(folder, LEDGER, header.ledger_len, |_| Ok(())));
+        let logs = RwLock::new(Logs { journal, ledger: ledger.transpose()? });
+        Ok((Self { folder: folder.clone(), logs }, header, summary))
+    }
+
+    pub fn append(&self, entry: &Entry) -> Result<()> {
+        self.logs.read().journal.append(&encode(entry))
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.logs.read().journal.sync()
+    }
+
+    pub fn compact(&self, snapshot: &[u8]) -> Result<()> {
+        let logs = &mut *self.logs.write();
+        let ledger = match &logs.ledger {
+            Some(ledger) => ledger,
+            None => logs.ledger.insert(Log::open(&self.folder, LEDGER, 0, |_| Ok(()))?),
+        };
+        let mut summary = Summary::default();
+        logs.journal.scan(|payload| {
+            let entry: Entry = decode(payload)?;
+            summary.apply(&entry);
+            if entry.belongs_in_ledger() { ledger.append(payload) } else { Ok(()) }
+        })?;
+        ledger.sync()?;
+        summary.header.iter_mut().for_each(|header| header.ledger_len = ledger.len());
+        let next = Log::open(&self.folder, NEXT_JOURNAL, 0, |_| Ok(()))?;
+        let incarnation = summary.incarnation;
+        summary.into_entries().try_for_each(|entry| next.append(&encode(&entry)))?;
+        next.append(&encode(&Entry::Record(snapshot)))?;
+        logs.journal = next.replace(&logs.journal)?;
+        // A frame after the sync is what tells damage to the snapshot from a torn tail.
+        logs.journal.append(&encode(&Entry::Incarnation(incarnation)))
+    }
+
+    pub fn close(&self) {
+        self.logs.read().journal.close();
+    }
+}
+
+/// Reads a run's record without changing it, so the run may be live.
+pub fn read(folder: &Path, mut visit: impl FnMut(&Entry)) -> Result<(Header, Summary)> {
+    let (path, ledger_path) = (folder.join(JOURNAL), folder.join(LEDGER));
+    let mut summary = Summary::default();
+    if let Some(file) = found(File::open(&path)).cant("read", &path)? {
+        frames::scan(&file, &path, u64::MAX, |payload| {
+            let entry = decode(payload)?;
+            if let Entry::Begin(Header { ledger_len: len @ 1.., .. }) = entry {
+                let ledger = File::open(&ledger_path).cant("read", &ledger_path)?;
+                let end = frames::scan(&ledger, &ledger_path, len, |fact| decode(fact).map(|fact| visit(&fact)))?;
+                if end < len {
+                    return frames::damaged(&ledger_path, end);
+                }
+            }
+            summary.apply(&entry);
+            visit(&entry);
+            Ok(())
+        })?;
+    }
+    match summary.header.take() {
+        Some(header) => Ok((header, summary)),
+        None => no_run(folder),
+    }
+}
+
+pub fn no_run<T>(folder: &Path) -> Result<T> {
+    fail(format!("`{}` holds no run. Give the folder that `offshoot run` used for `--state`", folder.display()))
+}

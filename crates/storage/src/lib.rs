@@ -1,0 +1,28 @@
+//! Sources, sinks, the journal and the state folder.
+//!
+//! A sink only *stages* what it receives. Its saved state describes the staged prefix, and asks for it to be
+//! acknowledged. [`Store::commit`] acknowledges it in three steps: sync what is staged, sync one journal record, and
+//! *publish* it under its final name. A crash before the record leaves nothing visible. After one behind it,
+//! [`Store::open`] publishes the rest.
+
+mod builtins;
+mod claims;
+mod commit;
+mod encoding;
+mod error;
+mod folder;
+mod journal;
+mod prefix;
+mod root;
+mod sinks;
+mod sources;
+mod staging;
+mod status;
+mod store;
+mod syncs;
+mod table;
+
+pub use builtins::register;
+pub use error::Error;
+pub use status::{OutputStatus, outputs};
+pub use store::{Observer, OutputEvent, Recovered, Store};

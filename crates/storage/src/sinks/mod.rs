@@ -1,0 +1,75 @@
+//! Sinks. Each kind is a [`Destination`], and everything that they share is written once: fencing and acknowledged
+//! states in [`sink`], and the treatment in [`writer`].
+
+mod append;
+mod file;
+mod printer;
+mod sink;
+mod state;
+mod stdout;
+pub mod stored;
+mod writer;
+
+use crate::error::Result;
+use crate::root::Root;
+use crate::syncs::Syncs;
+use offshoot_graph::Piece;
+pub use printer::Printer;
+pub use sink::{SharedSink, Sinks};
+pub use state::{Kind, SinkState};
+use std::path::Path;
+pub use writer::start;
+
+/// Its methods are called under the sink's lock. States that are given together belong to one stream.
+trait Destination: Send {
+    /// Where it stages.
+    fn staging(&self) -> &Path;
+
+    /// Gets ready to stage what follows `to`, which isn't below `acknowledged`. It returns false, and keeps what it
+    /// has, if `to` doesn't describe what is staged.
+    fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool>;
+
+    /// Stages the piece that follows `state`, and updates the state's `log` and `open_file`.
+    fn stage(&mut self, root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()>;
+
+    /// Notes that `state` describes what is staged, so that it can be checked later without reading. The state
+    /// before it is forgotten, unless it `was_saved`.
+    fn remember(&mut self, state: &SinkState, was_saved: bool);
+
+    /// Closes its files.
+    fn pause(&mut self);
+
+    /// Checks that everything from `from` to `to` can be published, and says what must be synced first.
+    fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()>;
+
+    /// Makes that visible. After a crash it is called again, with any part of it done.
+    fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()>;
+
+    /// Removes what is no longer needed, now that publishing is durable.
+    fn tidy(&mut self, _from: &SinkState, _to: &SinkState) {}
+
+    /// Removes what is staged, and gives up its claim.
+    fn discard(&mut self, root: &Root);
+}
+
+/// Claims the path, and makes missing folders.
+fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Destination>> {
+    Ok(match state.kind {
+        Kind::File => Box::new(file::WholeFile::new(root, state)?),
+        Kind::Append => Box::new(append::GrowingFile::new(root, state)?),
+        Kind::Stdout => Box::new(stdout::Stdout::new(root, state)?),
+        Kind::Tree => return crate::error::fail("`write_files` isn't built yet"),
+        Kind::Stored => Box::new(stored::Stored::new(root, state)),
+    })
+}
+
+/// The bytes of a piece of a `Stream<Byte>`.
+fn bytes_of(piece: &Piece) -> Result<&[u8]> {
+    let Piece::Data(data) = piece else { return crate::error::fail("a sink of bytes was given a file") };
+    Ok(data)
+}
+
+fn not_staged<T>(state: &SinkState, staging: &Path) -> Result<T> {
+    let (name, staging) = (state.name(), staging.display());
+    crate::error::fail(format!("what was staged for `{name}` in `{staging}` has been changed or removed"))
+}

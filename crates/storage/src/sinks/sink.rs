@@ -1,0 +1,224 @@
+//! What is known of a sink across its attempts.
+
+use super::{Destination, Kind, SinkState, destination};
+use crate::error::{Result, diverged, fail};
+use crate::journal::{Entry, OpenSink};
+use crate::root::Root;
+use crate::syncs::Syncs;
+use crate::table::Table;
+use offshoot_graph::Piece;
+use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub type SharedSink = Arc<Mutex<Sink>>;
+
+#[derive(Default)]
+pub struct Sinks {
+    open: HashMap<u64, SharedSink>,
+    /// All that is kept of a finished sink: the digest of its last state.
+    settled: Table,
+    /// The length of each stored stream that has settled.
+    stored: Table,
+}
+
+impl Sinks {
+    /// The sink that `state` belongs to, unless it has settled.
+    pub fn find(root: &Root, state: &SinkState) -> Result<Option<SharedSink>> {
+        let mut sinks = root.sinks.lock();
+        match sinks.settled.get(state.id) {
+            Some(digest) if state.complete && digest != state.digest() => diverged(state.name()),
+            Some(_) => Ok(None),
+            None => Ok(Some(sinks.open.entry(state.id).or_insert_with(|| Sink::shared(state.first())).clone())),
+        }
+    }
+
+    pub fn stored_len(&self, id: u64) -> Option<u64> {
+        self.stored.get(id)
+    }
+
+    pub fn settle(&mut self, state: &SinkState) {
+        self.open.remove(&state.id);
+        self.settled.insert(state.id, state.digest());
+        if state.kind == Kind::Stored {
+            self.stored.insert(state.id, state.log.len);
+        }
+    }
+
+    /// Takes over a sink from the journal.
+    pub fn recall(&mut self, open: OpenSink) -> SharedSink {
+        let shared = Sink::shared(open.published);
+        let mut sink = shared.lock();
+        (sink.acknowledged, sink.staging) = (open.acknowledged, Some(path_from_bytes(&open.staging)));
+        self.open.insert(sink.acknowledged.id, shared.clone());
+        drop(sink);
+        shared
+    }
+
+    /// Removes what abandoned attempts have staged.
+    pub fn discard_all(root: &Root) {
+        let open = std::mem::take(&mut root.sinks.lock().open);
+        for sink in open.values() {
+            let mut sink = sink.lock();
+            sink.generation = u64::MAX;
+            sink.discard(root);
+        }
+    }
+}
+
+pub struct Sink {
+    /// Only the instance that was started with this may stage.
+    generation: u64,
+    /// The highest state that a commit has accepted. Nothing below it is staged again.
+    acknowledged: SinkState,
+    /// The highest state that is visible and durable.
+    published: SinkState,
+    /// Made when it is first needed.
+    destination: Option<Box<dyn Destination>>,
+    /// As the journal has it.
+    staging: Option<PathBuf>,
+    progress_reported: Option<Instant>,
+}
+
+impl Sink {
+    fn shared(published: SinkState) -> SharedSink {
+        let (acknowledged, destination, staging, progress_reported) = (published.clone(), None, None, None);
+        Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination, staging, progress_reported }))
+    }
+
+    pub fn check_generation(&self, generation: u64) -> Result<()> {
+        if generation < self.generation { fail("a newer attempt has taken this sink over") } else { Ok(()) }
+    }
+
+    /// Hands the sink to a new instance. If `state` is below what is acknowledged, it returns that: the instance
+    /// must stage nothing until it gets there.
+    pub fn start(&mut self, root: &Root, generation: u64, state: &SinkState) -> Result<Option<SinkState>> {
+        self.check_generation(generation)?;
+        self.generation = generation;
+        self.follow_path(root, state)?;
+        let acknowledged = self.acknowledged.clone();
+        if state.position() == acknowledged.position() && state.digest() != acknowledged.digest() {
+            return Err(Fault::StaleState);
+        }
+        let is_behind = state.position() <= acknowledged.position();
+        if !acknowledged.complete {
+            let destination = self.destination(root)?;
+            let rewound = destination.rewind(root, &acknowledged, if is_behind { &acknowledged } else { state });
+            if state.complete || rewound != Ok(true) {
+                destination.pause();
+            }
+            match rewound? {
+                true => {}
+                false if is_behind => return super::not_staged(state, destination.staging()),
+                false => return Err(Fault::StaleState),
+            }
+        } else if !is_behind {
+            return Err(Fault::StaleState);
+        }
+        Ok(is_behind.then_some(acknowledged))
+    }
+
+    /// An attempt may compute another path than the last one did, as long as nothing is acknowledged.
+    fn follow_path(&mut self, root: &Root, state: &SinkState) -> Result<()> {
+        if state.path != self.acknowledged.path {
+            if !self.acknowledged.is_first() {
+                return diverged(self.acknowledged.name());
+            }
+            self.discard(root);
+            (self.acknowledged, self.published) = (state.first(), state.first());
+        }
+        Ok(())
+    }
+
+    fn destination(&mut self, root: &Root) -> Result<&mut dyn Destination> {
+        let made = match self.destination.take() {
+            Some(made) => made,
+            None => destination(root, &self.acknowledged)?,
+        };
+        let made = self.destination.insert(made);
+        if self.staging.is_none() {
+            let (state, staging) = (self.acknowledged.first(), path_bytes(made.staging()).to_vec());
+            root.journal.append(&Entry::Opened { state, staging })?;
+            self.staging = Some(made.staging().to_owned());
+        }
+        Ok(made.as_mut())
+    }
+
+    /// Stages the piece that follows `state`, or the end, and advances the state.
+    pub fn stage(&mut self, root: &Root, state: &mut SinkState, was_saved: bool, piece: Option<&Piece>) -> Result<()> {
+        if self.acknowledged.complete {
+            return diverged(state.name());
+        }
+        let destination = self.destination(root)?;
+        if let Some(piece) = piece {
+            destination.stage(root, state, piece)?;
+            state.count(piece);
+            destination.remember(state, was_saved);
+        } else {
+            destination.pause();
+            state.complete = true;
+        }
+        Ok(())
+    }
+
+    pub fn pause(&mut self, generation: u64) {
+        if let (true, Some(destination)) = (generation == self.generation, &mut self.destination) {
+            destination.pause();
+        }
+    }
+
+    pub fn is_progress_due(&mut self) -> bool {
+        let is_due = self.progress_reported.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL);
+        if is_due {
+            self.progress_reported = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Returns false if `state` has been published already.
+    pub fn prepare(&mut self, root: &Root, state: &SinkState, syncs: &mut Syncs) -> Result<bool> {
+        if state.position() == self.acknowledged.position()
+            && !state.is_first()
+            && state.digest() != self.acknowledged.digest()
+        {
+            return diverged(state.name());
+        }
+        if state.position() <= self.published.position() || state.position() < self.acknowledged.position() {
+            return Ok(false);
+        }
+        self.follow_path(root, state)?;
+        let from = self.published.clone();
+        self.destination(root)?.prepare(root, &from, state, syncs)?;
+        self.acknowledged = state.clone();
+        Ok(true)
+    }
+
+    pub fn publish(&mut self, root: &Root, state: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let from = self.published.clone();
+        self.destination(root)?.publish(root, &from, state, syncs)
+    }
+
+    /// Follows `publish`, once that is durable.
+    pub fn tidy(&mut self, state: &SinkState) {
+        let from = std::mem::replace(&mut self.published, state.clone());
+        if let Some(destination) = &mut self.destination {
+            destination.tidy(&from, state);
+        }
+    }
+
+    fn discard(&mut self, root: &Root) {
+        if let Some(mut destination) = self.destination.take() {
+            destination.discard(root);
+        }
+        if let Some(staging) = self.staging.take() {
+            let _ = fs::remove_file(&staging).or_else(|_| fs::remove_dir_all(&staging));
+        }
+    }
+}

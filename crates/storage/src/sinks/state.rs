@@ -1,0 +1,80 @@
+//! A sink's saved state, which is also its request to be acknowledged.
+
+use crate::encoding::key_of;
+use crate::prefix::Prefix;
+use bytes::Bytes;
+use offshoot_graph::Piece;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    File,
+    Append,
+    Stdout,
+    Tree,
+    Stored,
+}
+
+/// It names its destination, so a root can acknowledge it without having started the sink.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinkState {
+    /// The same on every attempt.
+    pub id: u64,
+    pub kind: Kind,
+    /// As the program gave it.
+    pub path: Bytes,
+    /// All the data so far. In a stream of files, the CRC covers their headers too.
+    pub received: Prefix,
+    /// How many starts and ends of files there have been.
+    pub boundaries: u64,
+    pub complete: bool,
+    /// What has been staged, by sinks that stage something other than the bytes that they receive.
+    pub log: Prefix,
+    /// The header and the body so far of a file that has started and not ended.
+    pub open_file: Option<(Bytes, Prefix)>,
+}
+
+impl SinkState {
+    pub fn new(id: u64, kind: Kind, path: Bytes) -> Self {
+        let (received, log) = Default::default();
+        Self { id, kind, path, received, boundaries: 0, complete: false, log, open_file: None }
+    }
+
+    /// The state that this sink starts in.
+    pub fn first(&self) -> Self {
+        Self::new(self.id, self.kind, self.path.clone())
+    }
+
+    /// Orders the states of one stream.
+    pub fn position(&self) -> (u64, u64, bool) {
+        (self.received.len, self.boundaries, self.complete)
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.position() == (0, 0, false)
+    }
+
+    /// Equal for equal streams to one path, however they were cut.
+    pub fn digest(&self) -> u64 {
+        key_of(&(&self.path, self.received, self.position()))
+    }
+
+    pub fn count(&mut self, piece: &Piece) {
+        let boundary: &[u8] = match piece {
+            Piece::Data(data) => return self.received = self.received.then(data),
+            Piece::FileStart(header) => header,
+            Piece::FileEnd => &self.received.len.to_le_bytes(),
+        };
+        self.received.crc = self.received.then(boundary).crc;
+        self.boundaries += 1;
+    }
+
+    /// Its name in events and in `status`, if it is an output.
+    pub fn shown_path(&self) -> Option<String> {
+        (self.kind != Kind::Stored).then(|| self.name())
+    }
+
+    pub fn name(&self) -> String {
+        String::from_utf8_lossy(&self.path).into_owned()
+    }
+}

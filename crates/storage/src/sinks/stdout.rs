@@ -1,0 +1,58 @@
+//! `stdout`: stages in the state folder, and lets the printer have what is acknowledged.
+
+use super::{Destination, SinkState, bytes_of, not_staged};
+use crate::error::Result;
+use crate::root::Root;
+use crate::staging::Spool;
+use crate::syncs::Syncs;
+use offshoot_graph::Piece;
+use std::path::Path;
+
+/// There is one standard output, so its spool has a fixed name.
+pub const SPOOL: u64 = 0;
+
+pub struct Stdout {
+    spool: Spool,
+}
+
+impl Stdout {
+    pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
+        root.stdout.claim(state.id)?;
+        Ok(Self { spool: Spool::new(root, SPOOL, "what isn't yet printed of `stdout`".into()) })
+    }
+}
+
+impl Destination for Stdout {
+    fn staging(&self) -> &Path {
+        &self.spool.segments.path
+    }
+
+    fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
+        self.spool.rewind(acknowledged.received, to.received)
+    }
+
+    fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
+        self.spool.write(state.received.len, bytes_of(piece)?)
+    }
+
+    fn remember(&mut self, state: &SinkState, was_saved: bool) {
+        self.spool.remember(state.received, was_saved);
+    }
+
+    fn pause(&mut self) {
+        self.spool.close();
+    }
+
+    fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        root.stdout.check()?;
+        if self.spool.prepare(from.received, to.received, syncs)? { Ok(()) } else { not_staged(to, self.staging()) }
+    }
+
+    fn publish(&mut self, root: &Root, _from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        root.stdout.allow(root, to.received.len)
+    }
+
+    fn discard(&mut self, _root: &Root) {
+        self.spool.discard();
+    }
+}

@@ -1,0 +1,104 @@
+//! `read`: a local file.
+
+use super::READ_BYTES_MAX;
+use super::identities::changed;
+use crate::claims::read_and_written;
+use crate::encoding::{decode_state, encode, key_of};
+use crate::error::{Context, Result, fail};
+use crate::staging::Label;
+use crate::store::Store;
+use offshoot_os::{file_identity, path_bytes, read_at};
+use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use std::fs::{self, File, Metadata};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let root = store.root()?;
+    let given = root.locate(start.args[0].as_bytes());
+    let metadata = fs::metadata(&given).cant("read", &given)?;
+    if !metadata.is_file() {
+        let why = if metadata.is_dir() {
+            "it is a folder. Use `read_files`"
+        } else {
+            "it is a pipe or a device, which can't be read again after a fault. Use `stdin()`"
+        };
+        return fail(format!("can't read `{}`: {why}", given.display()));
+    }
+    let path = fs::canonicalize(&given).cant("read", &given)?;
+    root.claims.lock().read(&path)?;
+    if let Ok(Some(_)) = Label::read(root, &path) {
+        return read_and_written(&path);
+    }
+    let (identity, offset) = decode_state(start.state)?.unwrap_or((identity(&metadata), 0));
+    let file = OpenFile::open(&given, identity)?;
+    if !root.identities.lock().is_unchanged(&root.journal, key_of(&path_bytes(&given)), identity)? {
+        return changed(given.display());
+    }
+    Ok(Box::new(Reader { file, offset, is_done: false }))
+}
+
+/// Any write changes a file's times, and no program can set the second of them back.
+pub fn identity(metadata: &Metadata) -> u64 {
+    let identity = file_identity(metadata);
+    key_of(&(identity.size, identity.modified_ns, identity.changed_ns))
+}
+
+/// A file that gives only bytes of the version with one identity.
+pub struct OpenFile {
+    path: PathBuf,
+    file: File,
+    identity: u64,
+    pub len: u64,
+}
+
+impl OpenFile {
+    pub fn open(path: &Path, identity: u64) -> Result<Self> {
+        let mut file = Self { path: path.to_owned(), file: File::open(path).cant("read", path)?, identity, len: 0 };
+        file.len = file.check()?;
+        if file.len == 0 && !read_at(&file.file, 0, 1).cant("read", path)?.is_empty() {
+            return fail(format!(
+                "can't read `{}`: its content isn't fixed. Use `stdin()` or a command",
+                path.display()
+            ));
+        }
+        Ok(file)
+    }
+
+    fn check(&self) -> Result<u64> {
+        let metadata = self.file.metadata().cant("read", &self.path)?;
+        if identity(&metadata) == self.identity { Ok(metadata.len()) } else { changed(self.path.display()) }
+    }
+
+    pub fn read(&self, offset: u64, room: usize) -> Result<Vec<u8>> {
+        let length = self.len.saturating_sub(offset).min(room.min(READ_BYTES_MAX) as u64) as usize;
+        let data = read_at(&self.file, offset, length).cant("read", &self.path)?;
+        // A writer changes the times before the bytes, so checking afterwards covers what was just read.
+        self.check()?;
+        if data.len() < length { changed(self.path.display()) } else { Ok(data) }
+    }
+}
+
+struct Reader {
+    file: OpenFile,
+    offset: u64,
+    is_done: bool,
+}
+
+impl Treatment for Reader {
+    fn wants(&self) -> Want {
+        if self.is_done { Want::Nothing } else { Want::Room }
+    }
+
+    fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
+        let data = self.file.read(self.offset, out.room())?;
+        self.offset += data.len() as u64;
+        self.is_done = self.offset >= self.file.len;
+        out.data(data);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(encode(&(self.file.identity, self.offset)))
+    }
+}

@@ -1,0 +1,184 @@
+//! Copies standard input to a log in the state folder, on a thread that the process never has to wait for.
+//!
+//! Bytes that a root had read and not yet saved die with it, so what is left of the same pipe can't be trusted. If the
+//! input hadn't ended, a resumed run wants it again from its start, and checks it against the log.
+
+use crate::error::{Context, Result, fail};
+use crate::folder::{DATA, Folder};
+use crate::journal::{Journal, Log, frames};
+use crate::root::Root;
+use offshoot_os::create_private_dir;
+use offshoot_treatment::Fault;
+use parking_lot::{Condvar, Mutex};
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A frame is one of these, and then any data.
+const BEGIN: u8 = 0;
+const MORE: u8 = 1;
+const END: u8 = 2;
+
+const FRAME_BYTES_MAX: usize = 256 << 10;
+/// How far it reads beyond the furthest reader. One sync covers up to this much.
+const READ_AHEAD_BYTES_MAX: u64 = 8 << 20;
+/// How long a step waits for input before it returns with nothing.
+const WAIT_MAX: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Intake {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    input: Option<Box<dyn Read + Send>>,
+    log: Option<Arc<Log>>,
+    /// The furthest offset in the log that a reader has asked for.
+    wanted: u64,
+    fault: Option<Fault>,
+}
+
+pub enum Arrival {
+    /// With the offset of the next frame.
+    Data(Vec<u8>, u64),
+    NothingYet,
+    End,
+}
+
+impl Intake {
+    pub const FIRST_OFFSET: u64 = (frames::MAGIC.len() + frames::HEADER_BYTES + 1) as u64;
+
+    pub fn read_from(&self, input: Box<dyn Read + Send>) {
+        self.state.lock().input = Some(input);
+    }
+
+    pub fn stop(&self) {
+        self.fail(Fault::Failed("the run has ended".into()));
+    }
+
+    fn fail(&self, fault: Fault) {
+        self.state.lock().fault.get_or_insert(fault);
+        self.changed.notify_all();
+    }
+
+    /// The first call starts reading.
+    pub fn log(self: &Arc<Self>, root: &Root) -> Result<Arc<Log>> {
+        let mut state = self.state.lock();
+        if let Some(log) = &state.log {
+            return Ok(log.clone());
+        }
+        create_private_dir(&root.folder.path.join(DATA)).cant("write in", &root.folder.path)?;
+        let mut last_tag = None;
+        let note = |frame: &[u8]| {
+            last_tag = frame.first().copied();
+            Ok(())
+        };
+        let log = Arc::new(Log::open(&root.folder, &format!("{DATA}/stdin"), u64::MAX, note)?);
+        if last_tag != Some(END) {
+            let input = state.input.take().unwrap_or_else(|| Box::new(io::stdin()));
+            let (folder, journal) = (root.folder.clone(), root.journal.clone());
+            let copier = Copier { intake: self.clone(), log: log.clone(), folder, journal, input };
+            let intake = self.clone();
+            let run = move || copier.run(last_tag.is_some()).unwrap_or_else(|fault| intake.fail(fault));
+            std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
+        }
+        Ok(state.log.insert(log).clone())
+    }
+
+    /// The frame at `offset`, once it is durable.
+    pub fn next(&self, log: &Log, offset: u64, may_wait: bool) -> Result<Arrival> {
+        let mut state = self.state.lock();
+        state.wanted = state.wanted.max(offset);
+        self.changed.notify_all();
+        if !may_wait && log.durable_len() <= offset {
+            return Ok(Arrival::NothingYet);
+        }
+        self.changed.wait_while_for(&mut state, |state| log.len() <= offset && state.fault.is_none(), WAIT_MAX);
+        if log.len() <= offset {
+            return state.fault.clone().map_or(Ok(Arrival::NothingYet), Err);
+        }
+        drop(state);
+        if log.durable_len() <= offset {
+            log.sync()?;
+        }
+        let mut frame = log.read(offset)?;
+        let next = offset + (frames::HEADER_BYTES + frame.len()) as u64;
+        Ok(if frame.remove(0) == END { Arrival::End } else { Arrival::Data(frame, next) })
+    }
+}
+
+struct Copier {
+    intake: Arc<Intake>,
+    log: Arc<Log>,
+    folder: Arc<Folder>,
+    journal: Arc<Journal>,
+    input: Box<dyn Read + Send>,
+}
+
+impl Copier {
+    fn run(mut self, is_resumed: bool) -> Result<()> {
+        let mut is_silent_resume = is_resumed && self.skip_saved()? == 0;
+        if !is_resumed {
+            // Before anything is taken from the pipe, so that a resumed run knows that something may be missing.
+            self.journal.sync()?;
+            self.log.append(&[BEGIN])?;
+            self.log.sync()?;
+        }
+        let mut frame = vec![MORE; 1 + FRAME_BYTES_MAX];
+        loop {
+            self.wait_for_readers()?;
+            let length = match self.input.read(&mut frame[1..]) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                length => length.cant("read", Path::new("stdin"))?,
+            };
+            if length == 0 && is_silent_resume {
+                return not_repeated("is empty");
+            }
+            is_silent_resume = false;
+            self.folder.reserve((frames::HEADER_BYTES + 1 + length) as u64, "`stdin`")?;
+            let state = self.intake.state.lock();
+            state.fault.clone().map_or(Ok(()), Err)?;
+            self.log.append(if length == 0 { &[END] } else { &frame[..=length] })?;
+            self.intake.changed.notify_all();
+            if length == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn wait_for_readers(&self) -> Result<()> {
+        let mut state = self.intake.state.lock();
+        let is_ahead =
+            |state: &mut State| self.log.len() > state.wanted + READ_AHEAD_BYTES_MAX && state.fault.is_none();
+        self.intake.changed.wait_while(&mut state, is_ahead);
+        state.fault.clone().map_or(Ok(()), Err)
+    }
+
+    /// Reads past what the log holds, and returns how much that is.
+    fn skip_saved(&mut self) -> Result<u64> {
+        let (mut skipped, mut again) = (0, Vec::new());
+        self.log.scan(|frame| {
+            again.clear();
+            let saved = &frame[1..];
+            self.input.by_ref().take(saved.len() as u64).read_to_end(&mut again).cant("read", Path::new("stdin"))?;
+            let same = saved.iter().zip(&again).take_while(|(a, b)| a == b).count();
+            skipped += same as u64;
+            match same {
+                _ if same == saved.len() => Ok(()),
+                _ if same == again.len() => not_repeated(&format!("ends after {skipped} bytes")),
+                _ => not_repeated(&format!("differs at byte {skipped}")),
+            }
+        })?;
+        Ok(skipped)
+    }
+}
+
+fn not_repeated<T>(problem: &str) -> Result<T> {
+    fail(format!(
+        "`stdin` hadn't ended when the run stopped, so `resume` needs the same input again, from its start. \
+         What it was given {problem}"
+    ))
+}

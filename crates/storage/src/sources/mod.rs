@@ -1,0 +1,13 @@
+//! Sources. One that is started again gives the same bytes, or fails and says what has changed.
+
+pub mod file;
+mod identities;
+mod intake;
+pub mod stdin;
+pub mod stored;
+
+pub use identities::Identities;
+pub use intake::Intake;
+
+/// The most that a source reads in one step.
+const READ_BYTES_MAX: usize = 1 << 20;

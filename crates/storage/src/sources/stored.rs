@@ -1,0 +1,44 @@
+//! `_stored`: replays what `_store` has kept.
+
+use crate::encoding::{decode_state, encode};
+use crate::error::{Result, fail};
+use crate::sinks::stored::{id, read_piece};
+use crate::staging::Segments;
+use crate::store::Store;
+use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use std::sync::Arc;
+
+pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let (root, id) = (store.root()?, id(start.args[0].as_bytes()));
+    let Some(len) = root.sinks.lock().stored_len(id) else {
+        return fail(format!("the output of `{}` is wanted before it has been stored", start.args[0].to_text()));
+    };
+    let offset = decode_state(start.state)?.unwrap_or(0);
+    Ok(Box::new(Replay { segments: Segments::new(root, id), offset, len }))
+}
+
+struct Replay {
+    segments: Segments,
+    offset: u64,
+    len: u64,
+}
+
+impl Treatment for Replay {
+    fn wants(&self) -> Want {
+        if self.offset < self.len { Want::Room } else { Want::Nothing }
+    }
+
+    fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
+        let end = self.len.min(self.offset.saturating_add(out.room() as u64));
+        while self.offset < end {
+            let (piece, next) = read_piece(&mut self.segments, self.offset, self.len)?;
+            out.piece(piece);
+            self.offset = next;
+        }
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(encode(&self.offset))
+    }
+}

@@ -1,0 +1,9 @@
+//! Where bytes wait to be acknowledged.
+
+mod label;
+mod spool;
+mod staged;
+
+pub use label::{Label, Occupant, occupant};
+pub use spool::{Segments, Spool};
+pub use staged::{LockedFile, Staged};

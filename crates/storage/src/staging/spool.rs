@@ -1,0 +1,185 @@
+//! Staged bytes in the state folder. They are kept in numbered segments, so that the first can be removed once they
+//! have been published.
+
+use crate::error::{Context, Result, found};
+use crate::folder::{DATA, Folder, open_private};
+use crate::prefix::{Checkpoints, Prefix};
+use crate::root::Root;
+use crate::syncs::Syncs;
+use offshoot_os::{create_private_dir, read_at, start_writeback, write_at};
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Small against any sensible quota, since up to this much is kept after it has been published.
+const SEGMENT_BYTES: u64 = 4 << 20;
+
+/// Reads and trims a spool, which may be written at the same time.
+pub struct Segments {
+    folder: Arc<Folder>,
+    pub path: PathBuf,
+    open: Option<(u64, File)>,
+}
+
+impl Segments {
+    pub fn new(root: &Root, sink: u64) -> Self {
+        Self { folder: root.folder.clone(), path: root.folder.path.join(DATA).join(format!("{sink:016x}")), open: None }
+    }
+
+    fn segment(&self, index: u64) -> PathBuf {
+        self.path.join(index.to_string())
+    }
+
+    /// From the start of the first segment to the end of the last.
+    pub fn extent(&self) -> Result<Range<u64>> {
+        let entries = found(fs::read_dir(&self.path)).cant("read", &self.path)?.into_iter().flatten().flatten();
+        let indexes: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+        let (Some(first), Some(last)) = (indexes.iter().min(), indexes.iter().max()) else { return Ok(0..0) };
+        let size = found(fs::metadata(self.segment(*last))).cant("read", &self.path)?.map_or(0, |file| file.len());
+        Ok(first * SEGMENT_BYTES..last * SEGMENT_BYTES + size)
+    }
+
+    /// Fewer bytes than `length` mean that the rest is missing.
+    pub fn read(&mut self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut data = Vec::new();
+        for (index, range) in split(offset..offset + length as u64) {
+            if self.open.as_ref().is_none_or(|(open, _)| *open != index) {
+                self.open = found(File::open(self.segment(index))).cant("read", &self.path)?.map(|file| (index, file));
+            }
+            let Some((_, file)) = &self.open else { break };
+            let wanted = (range.end - range.start) as usize;
+            let part = read_at(file, range.start, wanted).cant("read", &self.path)?;
+            let is_short = part.len() < wanted;
+            if data.is_empty() {
+                data = part
+            } else {
+                data.extend(part)
+            }
+            if is_short {
+                break;
+            }
+        }
+        Ok(data)
+    }
+
+    /// Removes the segments that publishing `range` has finished with.
+    pub fn trim(&mut self, range: Range<u64>) {
+        (range.start / SEGMENT_BYTES..range.end / SEGMENT_BYTES).for_each(|index| self.remove(index));
+    }
+
+    fn remove(&mut self, index: u64) {
+        self.open = None;
+        let path = self.segment(index);
+        if let Ok(metadata) = fs::metadata(&path)
+            && fs::remove_file(&path).is_ok()
+        {
+            self.folder.release(metadata.len());
+        }
+    }
+}
+
+pub struct Spool {
+    pub segments: Segments,
+    /// What it holds, for messages.
+    purpose: String,
+    known: Checkpoints,
+    writing: Option<(u64, File)>,
+}
+
+impl Spool {
+    pub fn new(root: &Root, sink: u64, purpose: String) -> Self {
+        Self { segments: Segments::new(root, sink), purpose, known: Checkpoints::default(), writing: None }
+    }
+
+    /// Whether it holds what leads from `acknowledged` to `prefix`.
+    pub fn holds(&mut self, acknowledged: Prefix, prefix: Prefix) -> Result<bool> {
+        self.known.start_at(acknowledged);
+        self.segments.open = None;
+        let is_present = |(index, range): (u64, Range<u64>)| {
+            fs::metadata(self.segments.segment(index)).is_ok_and(|segment| segment.len() >= range.end)
+        };
+        Ok(split(acknowledged.len..prefix.len).all(is_present)
+            && self.known.holds(prefix, |offset, length| self.segments.read(offset, length))?)
+    }
+
+    pub fn remember(&mut self, prefix: Prefix, was_saved: bool) {
+        self.known.advance(prefix, was_saved);
+    }
+
+    /// Drops what follows `prefix`, if it holds that.
+    pub fn rewind(&mut self, acknowledged: Prefix, prefix: Prefix) -> Result<bool> {
+        Ok(self.holds(acknowledged, prefix)? && self.truncate(prefix.len).map(|()| true)?)
+    }
+
+    fn truncate(&mut self, len: u64) -> Result<()> {
+        self.close();
+        self.known.truncate(len);
+        for (index, range) in split(len..self.segments.extent()?.end).rev() {
+            let path = self.segments.segment(index);
+            if range.start == 0 {
+                self.segments.remove(index);
+            } else if let Some(size) =
+                fs::metadata(&path).ok().map(|file| file.len()).filter(|size| *size > range.start)
+            {
+                open_private(&path)?.set_len(range.start).cant("write", &path)?;
+                self.segments.folder.release(size - range.start);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, offset: u64, mut data: &[u8]) -> Result<()> {
+        self.segments.folder.reserve(data.len() as u64, &self.purpose)?;
+        for (index, range) in split(offset..offset + data.len() as u64) {
+            let path = self.segments.segment(index);
+            let (_, file) = match &self.writing {
+                Some(open) if open.0 == index => open,
+                _ => {
+                    create_private_dir(&self.segments.path).cant("make the folder", &self.segments.path)?;
+                    self.writing.insert((index, open_private(&path)?))
+                }
+            };
+            let (part, rest) = data.split_at((range.end - range.start) as usize);
+            write_at(file, range.start, part).cant("write", &path)?;
+            if range.end == SEGMENT_BYTES {
+                start_writeback(file, 0, SEGMENT_BYTES);
+            }
+            data = rest;
+        }
+        Ok(())
+    }
+
+    /// Has what leads from `from` to `to` synced, if it holds that.
+    pub fn prepare(&mut self, from: Prefix, to: Prefix, syncs: &mut Syncs) -> Result<bool> {
+        if !self.holds(from, to)? {
+            return Ok(false);
+        }
+        for (index, within) in split(from.len..to.len) {
+            let path = self.segments.segment(index);
+            syncs.content(&path);
+            if within.start == 0 {
+                path.ancestors().take(if index == 0 { 3 } else { 1 }).for_each(|made| syncs.name(made));
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn close(&mut self) {
+        (self.writing, self.segments.open) = (None, None);
+    }
+
+    pub fn discard(&mut self) {
+        let _ = self.truncate(0);
+        let _ = fs::remove_dir(&self.segments.path);
+    }
+}
+
+/// Each segment that `range` touches, with the range within it.
+fn split(range: Range<u64>) -> impl DoubleEndedIterator<Item = (u64, Range<u64>)> {
+    let indexes = if range.is_empty() { 0..0 } else { range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES) };
+    indexes.map(move |index| {
+        let start = index * SEGMENT_BYTES;
+        (index, range.start.saturating_sub(start)..(range.end - start).min(SEGMENT_BYTES))
+    })
+}

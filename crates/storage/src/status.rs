@@ -1,0 +1,53 @@
+//! What a run has saved, read from its state folder.
+
+use crate::error::Error;
+use crate::journal::{self, Entry, OpenSink};
+use crate::sinks::{Kind, SinkState};
+use offshoot_os::path_from_bytes;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputStatus {
+    /// As the program gave it.
+    pub path: String,
+    pub acknowledged_bytes: u64,
+    pub complete: bool,
+    /// Where an unfinished output's bytes are.
+    pub staging: Option<PathBuf>,
+}
+
+/// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
+pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
+    let mut outputs = Vec::new();
+    let (header, summary) = journal::read(dir, |entry| {
+        if let Entry::Settled(state) = entry {
+            outputs.extend(describe(state, None));
+        }
+    })?;
+    let base = path_from_bytes(&header.base);
+    for sink in summary.sinks.values() {
+        let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
+        let state = if is_visible(sink, &base, staging.as_deref()) { &sink.acknowledged } else { &sink.published };
+        outputs.extend(describe(state, staging.filter(|_| !state.complete)));
+    }
+    outputs.sort_by(|a, b| a.path.cmp(&b.path));
+    outputs.dedup();
+    Ok(outputs)
+}
+
+/// A root that died between its journal record and publishing has not shown that state yet.
+fn is_visible(sink: &OpenSink, base: &Path, staging: Option<&Path>) -> bool {
+    let state = &sink.acknowledged;
+    match state.kind {
+        Kind::File => !state.complete || staging.is_none(),
+        Kind::Append => {
+            base.join(path_from_bytes(&state.path)).metadata().is_ok_and(|file| file.len() >= state.received.len)
+        }
+        _ => true,
+    }
+}
+
+fn describe(state: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {
+    let path = state.shown_path()?;
+    Some(OutputStatus { path, acknowledged_bytes: state.received.len, complete: state.complete, staging })
+}

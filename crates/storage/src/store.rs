@@ -1,0 +1,168 @@
+//! The engine's handle on the state folder.
+
+use crate::commit;
+use crate::error::{Context, Error, Result, fail};
+use crate::folder::{Folder, JOURNAL};
+use crate::journal::{self, Entry, Header, Journal};
+use crate::root::Root;
+use crate::sinks::Sinks;
+use crate::sources::Identities;
+use offshoot_os::{create_private_dir, path_bytes, sync_dir};
+use offshoot_treatment::Fault;
+use std::io::{Read, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+/// Paths are as the program gave them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OutputEvent {
+    /// A sink has received this much. Ten times a second at most, for each sink.
+    Progress { path: String, bytes: u64 },
+    /// This much is saved for good.
+    Acknowledged { path: String, bytes: u64, complete: bool },
+    /// Something that the user should be told.
+    Notice(String),
+}
+
+/// Called from any thread, with no lock held.
+pub type Observer = Arc<dyn Fn(OutputEvent) + Send + Sync>;
+
+/// What earlier incarnations of the root left.
+#[derive(Debug)]
+pub struct Recovered {
+    pub run: Vec<u8>,
+    /// In order, from the last snapshot on.
+    pub records: Vec<Vec<u8>>,
+}
+
+/// The run's record and its local sources and sinks. `append`, `commit` and `compact` are for one thread.
+pub struct Store {
+    root: Option<Root>,
+}
+
+impl Store {
+    /// A store with no folder, for checking programs and for engines other than the root.
+    pub fn detached() -> Arc<Self> {
+        Arc::new(Self { root: None })
+    }
+
+    /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
+    pub fn create(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
+        let new_folders =
+            std::path::absolute(dir).cant("find", dir)?.ancestors().take_while(|dir| !dir.exists()).count();
+        create_private_dir(dir).cant("make the state folder", dir)?;
+        let folder = Arc::new(Folder::lock(dir)?);
+        let header = Header {
+            run_id: fastrand::u64(..),
+            created_ns: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64),
+            base: path_bytes(&std::path::absolute(base).cant("find", base)?).to_vec(),
+            run: run.to_vec(),
+            ledger_len: 0,
+        };
+        let journal = Journal::create(&folder, header.clone())?;
+        let root = Root::new(folder, journal, &header, 1, observer);
+        root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
+        // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
+        let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
+        let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
+        Ok(Arc::new(Self { root: Some(root) }))
+    }
+
+    /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped.
+    pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
+        if !dir.join(JOURNAL).exists() {
+            return Ok(journal::no_run(dir)?);
+        }
+        let folder = Arc::new(Folder::lock(dir)?);
+        let (mut records, mut identities, mut sinks) = (Vec::new(), Identities::default(), Sinks::default());
+        let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
+            Entry::Record(record) | Entry::Commit { record, .. } => records.push(record.to_vec()),
+            Entry::Settled(state) => sinks.settle(state),
+            entry => identities.recall(entry),
+        })?;
+        let root = Root::new(folder, journal, &header, summary.incarnation + 1, observer);
+        (*root.identities.lock(), *root.sinks.lock()) = (identities, sinks);
+        let store = Arc::new(Self { root: Some(root) });
+        let root = store.root()?;
+        root.journal.append(&Entry::Incarnation(root.incarnation))?;
+        root.journal.sync()?;
+        commit::recover(root, summary)?;
+        Ok((store, Recovered { run: header.run, records }))
+    }
+
+    /// 1 for the root that started the run, and one more for each that resumed it.
+    pub fn incarnation(&self) -> u32 {
+        self.root.as_ref().map_or(0, |root| root.incarnation)
+    }
+
+    /// Limits what `stdin`, `stdout`, `append` and stored streams together may keep in the state folder.
+    pub fn set_spool_quota(&self, bytes: u64) {
+        if let Some(root) = &self.root {
+            root.folder.data_bytes_max.store(bytes, Relaxed);
+        }
+    }
+
+    /// Replaces the process's own streams for `stdin()` and `stdout()`, before either has started.
+    pub fn set_stdio(&self, input: Box<dyn Read + Send>, output: Box<dyn Write + Send>) {
+        if let Some(root) = &self.root {
+            root.stdin.read_from(input);
+            root.stdout.write_to(output);
+        }
+    }
+
+    /// Adds a record to the journal. Without `sync`, a power loss may drop it and those after it.
+    pub fn append(&self, record: &[u8], sync: bool) -> Result<(), Fault> {
+        let root = self.root()?;
+        root.journal.append(&Entry::Record(record))?;
+        if sync {
+            let new_folders = std::mem::take(&mut *root.unsynced.lock());
+            new_folders.run()?;
+            root.journal.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Acknowledges the saved states of sinks together with a record: after a crash, all of them count or none.
+    /// A state at or below what is acknowledged changes nothing.
+    pub fn commit(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
+        commit::commit(self.root()?, record, acks)
+    }
+
+    /// Replaces all earlier records by this one, in one step.
+    pub fn compact(&self, snapshot: &[u8]) -> Result<(), Fault> {
+        self.root()?.journal.compact(snapshot)
+    }
+
+    /// Ends the run, and wakes every step that waits. It first writes out what `stdout` has acknowledged: all of it
+    /// after a success, and otherwise for as long as it is being read. An error means that stdout was closed first,
+    /// so that the run has failed after all. Only a success removes staged and stored data.
+    pub fn finish(&self, succeeded: bool) -> Result<(), Fault> {
+        let Some(root) = &self.root else { return Ok(()) };
+        root.stdin.stop();
+        let drained = root.stdout.drain(root, succeeded);
+        root.stdout.stop();
+        if succeeded {
+            drained?;
+            Sinks::discard_all(root);
+            root.folder.remove_data();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn root(&self) -> Result<&Root> {
+        self.root.as_ref().map_or_else(|| fail("local files can be read and written only by the root engine"), Ok)
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        if let Some(root) = &self.root {
+            root.stdin.stop();
+            root.stdout.stop();
+            root.journal.close();
+            root.folder.unlock();
+        }
+    }
+}
