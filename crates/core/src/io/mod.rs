@@ -1,0 +1,150 @@
+//! Everything that passes between an engine's core and whatever drives it: real sockets and disks, or the simulator.
+
+mod job;
+mod report;
+mod settings;
+
+pub use job::{Job, JobDone};
+pub use report::{EngineReport, Event, Outcome, Part, Reply, Request, Status, Wait};
+pub use settings::{Limits, Settings};
+
+use crate::Message;
+use bytes::Bytes;
+use offshoot_fleet::{EngineId, Notice, Order};
+use offshoot_graph::{CommandEvent, CommandOutput, CommandSpec, Piece};
+use offshoot_treatment::Fault;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// A reading of a clock that never goes back and counts suspend. Engines never compare their clocks.
+pub type Time = std::time::Duration;
+
+/// An engine, and where it listens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: EngineId,
+    pub address: SocketAddr,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    /// The time that `poll_timeout` gave has come. A spare tick does no harm.
+    Tick,
+    Message {
+        from: Peer,
+        message: Message,
+    },
+    /// Its port now refuses connections, so its process is gone.
+    Unreachable(EngineId),
+    JobDone(JobDone),
+    Command {
+        id: u64,
+        event: CommandEvent,
+    },
+    /// `saved` is false if the disk is full or failing.
+    PageWritten {
+        page: u64,
+        saved: bool,
+    },
+    /// `None` if the page is missing or damaged.
+    PageRead {
+        page: u64,
+        pieces: Option<Vec<Piece>>,
+    },
+    /// The machine is going away or is short of disk: move everything off this engine. The root ignores it.
+    Leave,
+    /// Root only: from the orchestrator.
+    Notice(Notice),
+    /// Root only: answers a [`JournalOrder`] that has an id.
+    Journalled {
+        id: u64,
+        result: Result<(), Fault>,
+    },
+    /// Root only: answers an [`Action::Log`].
+    Logged {
+        id: u64,
+    },
+    /// Root only: from the user. It is answered by an [`Action::Reply`].
+    Request {
+        id: u64,
+        request: Request,
+    },
+    /// Root only: something outside the core, such as the journal or the log, failed for good.
+    Fault(Fault),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Deliver it exactly once, unless either end dies or forgets the other. Messages that aren't
+    /// [`Message::is_bulk`] keep their order.
+    Send {
+        to: Peer,
+        message: Message,
+    },
+    /// Nothing that is still queued for this engine matters any more.
+    Forget(EngineId),
+    /// Call [`Job::run`] on a thread that may block, and hand in the result.
+    Run(Job),
+    Command {
+        id: u64,
+        order: CommandOrder,
+    },
+    /// Commands may run until then.
+    LeaseUntil(Time),
+    /// A page is written once, read any number of times after it is saved, and dropped when nothing is under way.
+    WritePage {
+        page: u64,
+        pieces: Vec<Piece>,
+    },
+    ReadPage {
+        page: u64,
+    },
+    DropPage {
+        page: u64,
+    },
+    /// Root only: for the orchestrator.
+    Order(Order),
+    /// Root only: carry these out in order.
+    Journal(JournalOrder),
+    /// Root only.
+    Event(Event),
+    /// Root only: add to the log of this attempt at a command. Attempts count from 1 in each incarnation.
+    Log {
+        id: u64,
+        name: String,
+        attempt: u32,
+        text: Bytes,
+    },
+    /// Root only.
+    Reply {
+        id: u64,
+        reply: Reply,
+    },
+    /// The root's last action. Let the journal and queued messages finish, and end every command.
+    Finish(Outcome),
+    /// The last action of any other engine. With an `orphaned` reason, kill commands without any grace.
+    Exit {
+        orphaned: Option<String>,
+    },
+}
+
+#[derive(Debug)]
+pub enum CommandOrder {
+    Spawn(CommandSpec),
+    Feed { input: usize, pieces: Vec<Piece> },
+    EndInput { input: usize },
+    Read { output: CommandOutput, bytes_max: usize },
+    LogSaved,
+    Kill,
+}
+
+#[derive(Debug)]
+pub enum JournalOrder {
+    /// It needn't be synced.
+    Append { record: Vec<u8> },
+    /// Sync the sinks that `acks` describe, append and sync the record, and then publish them. Commits that follow
+    /// one another may be merged by joining their records end to end, and their `acks`.
+    Commit { id: u64, record: Vec<u8>, acks: Vec<Bytes> },
+    /// Replaces every earlier record.
+    Compact { record: Vec<u8> },
+}

@@ -1,0 +1,118 @@
+//! What the root tells its user, and what the user can ask of it.
+
+use offshoot_fleet::EngineId;
+use offshoot_treatment::Fault;
+use serde::{Deserialize, Serialize};
+
+/// The events about engines. Those about outputs come from the sinks' storage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    EngineRequested { subgraph: String, parent: EngineId, attempt: u32 },
+    EngineStarted { engine: EngineId, parent: EngineId, depth: u32, pid: u32, subgraph: String, attempt: u32 },
+    EngineLost { engine: EngineId, reason: String },
+    EngineFinished { engine: EngineId },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Succeeded,
+    Failed,
+    Invalid,
+    NoEngine,
+    Diverged,
+    OverLimit,
+    Cancelled,
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub status: Status,
+    pub message: String,
+    pub subgraph: Option<String>,
+    /// The status of the command that failed.
+    pub exit_code: Option<i64>,
+    pub engine_seconds: f64,
+    pub bytes_redone: u64,
+}
+
+impl Outcome {
+    pub fn new(status: Status, message: impl Into<String>) -> Self {
+        Self { status, message: message.into(), subgraph: None, exit_code: None, engine_seconds: 0.0, bytes_redone: 0 }
+    }
+
+    /// A failure of one subgraph, whose name starts the message.
+    pub(crate) fn of(subgraph: &str, status: Status, message: &str) -> Self {
+        let subgraph = if subgraph.is_empty() { "main" } else { subgraph };
+        Self { subgraph: Some(subgraph.into()), ..Self::new(status, format!("{subgraph}: {message}")) }
+    }
+}
+
+impl From<Fault> for Outcome {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Failed(message) => Self::new(Status::Failed, message),
+            Fault::OverLimit(message) => Self::new(Status::OverLimit, message),
+            Fault::Diverged(message) => Self::new(Status::Diverged, message),
+            Fault::StaleState => Self::new(Status::Failed, "acknowledged output is missing or was changed"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Status,
+    Cancel,
+    /// Move the running subgraph of this name. It is answered once the move is under way.
+    HandOff(String),
+    /// It is answered once the move is under way.
+    Drain(EngineId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Refused(String),
+    Status(Vec<EngineReport>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EngineReport {
+    pub engine: EngineId,
+    /// `None` for the root, and for an engine that has no work yet.
+    pub parent: Option<EngineId>,
+    pub depth: u32,
+    pub pid: u32,
+    /// False if it didn't answer in time, so that the rest is empty.
+    pub answered: bool,
+    pub buffered_bytes: u64,
+    pub spooled_bytes: u64,
+    /// What is unfinished there: the first thousand at most.
+    pub parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub name: String,
+    pub wait: Wait,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+}
+
+/// What a part is waiting for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wait {
+    /// It is working.
+    Nothing,
+    /// With the reason that it hasn't got one.
+    Engine(String),
+    /// It runs on this other engine.
+    Delegate(EngineId),
+    Input,
+    /// A reader on this engine.
+    Reader,
+    /// A reader on another engine.
+    Credit,
+    Disk,
+}

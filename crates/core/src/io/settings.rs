@@ -1,0 +1,68 @@
+//! What a user chooses for a run, and the limits that follow from it.
+
+use offshoot_fleet::Policy;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// The same on every engine of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    /// Ignore every `on`.
+    pub single: bool,
+    pub lease: Duration,
+    /// The most engines that one subgraph may lose.
+    pub attempts: u32,
+    /// Whether data goes straight from its producer's engine to its consumer's, or through each engine between
+    /// them in the tree.
+    pub direct: bool,
+    pub policy: Policy,
+    pub limits: Limits,
+}
+
+/// Sizes in bytes. Any positive values give right answers: they only trade memory for speed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    /// Stream data in memory, over the whole engine.
+    pub buffer_bytes: u64,
+    /// Stream data on disk, over the whole engine.
+    pub spool_bytes: u64,
+    /// One value, or one treatment's own buffers.
+    pub value_bytes_max: u64,
+    /// How far a producer may run ahead of its slowest reader while few connections share the buffer.
+    pub window_bytes_max: u64,
+    /// Every connection's reserved share, and all that one may hold for an engine that hasn't arrived.
+    pub window_bytes_min: u64,
+    /// What a treatment is asked to emit in one step, and what one message carries.
+    pub chunk_bytes_max: u64,
+    /// What is spooled in one write.
+    pub page_bytes: u64,
+    /// How much a treatment reads and writes between two marks.
+    pub mark_every_bytes: u64,
+    /// A complete connection up to this size travels inside control messages and marks.
+    pub whole_bytes_max: u64,
+}
+
+impl Limits {
+    /// The smallest `memory` that the limits fit in.
+    pub const MEMORY_MIN: u64 = 64 * MIB;
+
+    /// Limits that keep an engine's resident size under `memory`. What the buffer leaves is for the program's own
+    /// code, values, connections, bookkeeping and the allocator's slack.
+    pub fn new(memory: u64, spool: u64) -> Self {
+        let buffer_bytes = memory.saturating_sub(32 * MIB) / 2;
+        Self {
+            buffer_bytes,
+            spool_bytes: spool,
+            value_bytes_max: memory / 16,
+            window_bytes_max: (buffer_bytes / 4).min(32 * MIB),
+            window_bytes_min: 4 * KIB,
+            chunk_bytes_max: 256 * KIB,
+            page_bytes: (buffer_bytes / 32).min(2 * MIB),
+            mark_every_bytes: 4 * MIB,
+            whole_bytes_max: 4 * KIB,
+        }
+    }
+}
