@@ -102,14 +102,14 @@ pub fn take(batch: &mut Bytes) -> Value {
 
 /// Like [`take`], but borrows from `batch`, and keeps lists and records in `arena`.
 #[inline]
-pub fn take_view<'a>(batch: &mut &'a [u8], arena: &'a Arena) -> View<'a> {
+pub fn take_view<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> View<'a> {
     match batch[0] {
         ..=STRING => View::String(take_string(batch)),
         _ => take_tagged(batch, arena),
     }
 }
 
-fn take_tagged<'a>(batch: &mut &'a [u8], arena: &'a Arena) -> View<'a> {
+fn take_tagged<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> View<'a> {
     match batch.get_u8() {
         FALSE => View::Bool(false),
         TRUE => View::Bool(true),

@@ -36,6 +36,10 @@ impl<'a> From<&'a Value> for View<'a> {
 }
 
 impl<'a> View<'a> {
+    /// What a list or a record takes for each item, besides its contents. It is fixed rather than measured, so that
+    /// every engine of a run draws the line in the same place.
+    pub const ITEM_BYTES: usize = 40;
+
     /// Copies strings, so the result never keeps a whole batch alive.
     pub fn to_value(self) -> Value {
         match self {
@@ -100,9 +104,7 @@ impl<'a> View<'a> {
     /// What it adds to the footprint of a list or a record.
     #[inline]
     pub fn footprint_as_item(self) -> usize {
-        // Fixed rather than measured, so that every engine of a run draws the line in the same place.
-        const VALUE_BYTES: usize = 40;
-        VALUE_BYTES + self.footprint()
+        Self::ITEM_BYTES + self.footprint()
     }
 
     /// The order of two values of one type. No `Float` is ever NaN.

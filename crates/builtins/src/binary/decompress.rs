@@ -1,0 +1,145 @@
+//! Decompression, no faster than there is room. A decoder's state can be saved only between frames.
+
+use crate::Entry;
+use crate::support::{Limit, Stage, Started, drive, emit, room};
+use bytes::{Buf, Bytes};
+use flate2::{Decompress, FlushDecompress, Status};
+use offshoot_treatment::{Cost, Fault, Output, Start};
+use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
+use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
+
+pub const UNZSTD: Entry = Entry {
+    signature: "unzstd(data: Stream<Byte>) -> Stream<Byte>",
+    doc: "Decompresses Zstandard, with any number of frames. Input that is empty, damaged or cut short fails the run. A\n\
+          window over 8 MiB, as from `zstd --long`, must fit in the limit for one value.",
+    cost: Cost::Heavy,
+    start: |start| decompress(start, Zstd::new(Limit::of(start))?),
+};
+
+pub const GUNZIP: Entry = Entry {
+    signature: "gunzip(data: Stream<Byte>) -> Stream<Byte>",
+    doc: "Decompresses gzip, with any number of members. Input that is empty, damaged or cut short fails the run.",
+    cost: Cost::Heavy,
+    start: |start| decompress(start, Gzip::default()),
+};
+
+trait Decoder: Send + 'static {
+    const FORMAT: &str;
+
+    /// Takes from `input` and fills `output`'s spare capacity. It stops at the end of a frame, and says if it did.
+    fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault>;
+
+    fn damaged(reason: impl std::fmt::Display) -> Fault {
+        Fault::Failed(format!("the input is damaged, or isn't {}: {reason}", Self::FORMAT))
+    }
+}
+
+struct Zstd {
+    context: DCtx<'static>,
+    limit: Limit,
+}
+
+impl Zstd {
+    fn new(limit: Limit) -> Result<Self, Fault> {
+        // From what every ordinary level needs, to the most that the library takes.
+        let window_log = limit.0.clamp(8 << 20, 1 << 31).ilog2();
+        let mut context = DCtx::create();
+        context
+            .set_parameter(DParameter::WindowLogMax(window_log))
+            .map_err(|code| Self::damaged(get_error_name(code)))?;
+        Ok(Self { context, limit })
+    }
+}
+
+impl Decoder for Zstd {
+    const FORMAT: &str = "Zstandard";
+
+    fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
+        const WINDOW_TOO_LARGE: usize =
+            (ZSTD_ErrorCode::ZSTD_error_frameParameter_windowTooLarge as usize).wrapping_neg();
+        let mut source = InBuffer::around(input);
+        let result = self.context.decompress_stream(&mut OutBuffer::around(output), &mut source);
+        input.advance(source.pos());
+        match result {
+            Ok(bytes_wanted) => Ok(bytes_wanted == 0),
+            Err(WINDOW_TOO_LARGE) => Err(self.limit.passed_by("the Zstandard frame's window")),
+            Err(code) => Err(Self::damaged(get_error_name(code))),
+        }
+    }
+}
+
+/// Holds the decoder of the current member.
+#[derive(Default)]
+struct Gzip(Option<Decompress>);
+
+impl Decoder for Gzip {
+    const FORMAT: &str = "gzip";
+
+    fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
+        const WINDOW_BITS: u8 = 15;
+        let member = self.0.get_or_insert_with(|| Decompress::new_gzip(WINDOW_BITS));
+        let before = member.total_in();
+        let status = member.decompress_vec(input, output, FlushDecompress::None).map_err(Self::damaged)?;
+        input.advance((member.total_in() - before) as usize);
+        Ok(self.0.take_if(|_| status == Status::StreamEnd).is_some())
+    }
+}
+
+fn decompress(start: &Start<'_>, decoder: impl Decoder) -> Started {
+    drive(start, Decompressor { decoder, place: Place::Start })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Start,
+    InFrame,
+    /// The last output filled its buffer, so the decoder may hold more.
+    InFrameWithOutput,
+    AfterFrame,
+}
+
+struct Decompressor<D> {
+    decoder: D,
+    place: Place,
+}
+
+impl<D: Decoder> Stage for Decompressor<D> {
+    /// Whether a frame has ended.
+    type State = bool;
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let mut output = Vec::with_capacity(room(out));
+        self.place = match self.decoder.decode(data, &mut output)? {
+            true => Place::AfterFrame,
+            // Unread input brings another step anyway.
+            false if output.len() == output.capacity() && data.is_empty() => Place::InFrameWithOutput,
+            false => Place::InFrame,
+        };
+        emit(output, out);
+        Ok(())
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.place == Place::InFrameWithOutput
+    }
+
+    fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
+        self.feed(&mut Bytes::new(), out)
+    }
+
+    fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        match self.place {
+            Place::AfterFrame => Ok(()),
+            Place::Start => Err(D::damaged("it is empty")),
+            _ => Err(Fault::Failed(format!("the {} input is cut short", D::FORMAT))),
+        }
+    }
+
+    fn save(&self) -> Option<bool> {
+        matches!(self.place, Place::Start | Place::AfterFrame).then_some(self.place == Place::AfterFrame)
+    }
+
+    fn restore(&mut self, after_frame: bool) {
+        self.place = if after_frame { Place::AfterFrame } else { Place::Start };
+    }
+}

@@ -1,0 +1,18 @@
+//! Built-ins over raw bytes.
+
+mod blake3;
+mod compress;
+mod decompress;
+mod sha256;
+mod trial;
+
+pub(crate) const ALL: &[crate::Entry] = &[
+    blake3::BLAKE3,
+    compress::GZIP,
+    compress::ZSTD,
+    decompress::GUNZIP,
+    decompress::UNZSTD,
+    sha256::SHA256,
+    trial::RANDOM_BYTES,
+    trial::XOR,
+];

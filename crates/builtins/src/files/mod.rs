@@ -1,0 +1,18 @@
+//! Built-ins that go between bytes and files.
+
+mod chunks;
+mod file;
+mod paths;
+mod tar;
+mod untar;
+
+pub(crate) const ALL: &[crate::Entry] =
+    &[chunks::CHUNKS, chunks::CHUNKS_AT, chunks::CONTENT_CHUNKS, file::FILE, file::REFILE, tar::TAR, untar::UNTAR];
+
+/// A tar archive is made of blocks of this size.
+const BLOCK_BYTES: usize = 512;
+
+/// The zeros that follow a body of `size` bytes in a tar archive.
+fn padding(size: u64) -> usize {
+    (size.wrapping_neg() % BLOCK_BYTES as u64) as usize
+}

@@ -1,0 +1,34 @@
+//! The built-in treatments that are pure functions of their inputs.
+//!
+//! Each is an [`Entry`] next to its code. Most have one input and are a `support::Stage`, which leaves unread input and
+//! saved state to one shared driver.
+
+mod binary;
+mod files;
+mod keyed;
+mod reference;
+mod streams;
+mod support;
+mod text;
+
+use offshoot_treatment::{Builtin, Cost, Registry, Role, Start};
+pub use reference::reference_page;
+use std::sync::Arc;
+use support::Started;
+
+/// Adds every pure built-in.
+pub fn register(registry: &mut Registry) {
+    for &Entry { signature, doc, cost, start } in
+        [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL].into_iter().flatten()
+    {
+        registry.add(Builtin { signature, doc, role: Role::Pure, cost, start: Arc::new(move |given| start(&given)) });
+    }
+}
+
+/// A pure [`Builtin`], as a constant.
+struct Entry {
+    signature: &'static str,
+    doc: &'static str,
+    cost: Cost,
+    start: fn(&Start<'_>) -> Started,
+}

@@ -1,0 +1,199 @@
+//! Built-ins that turn a stream into one block.
+
+use crate::Entry;
+use crate::support::{Encoding, Limit, Stage, drive, lambda, over_headers, state};
+use bytes::Bytes;
+use offshoot_graph::{Arena, Lambda, Value, View, item};
+use offshoot_treatment::{Cost, Fault, Output};
+
+pub const COUNT: Entry = Entry {
+    signature: "count<T>(items: Stream<T>) -> Block<Int>",
+    doc: "How many items there are.",
+    cost: Cost::Light,
+    start: |start| over_headers(start, |start| drive(start, Count { from: Encoding::of(&start.inputs[0]), count: 0 })),
+};
+
+struct Count {
+    from: Encoding,
+    count: u64,
+}
+
+impl Stage for Count {
+    type State = u64;
+
+    fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
+        self.count += self.from.split(data, u64::MAX).1;
+        Ok(())
+    }
+
+    fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
+        out.value(&Value::Int(self.count as i64));
+        Ok(())
+    }
+
+    fn save(&self) -> Option<u64> {
+        Some(self.count)
+    }
+
+    fn restore(&mut self, count: u64) {
+        self.count = count;
+    }
+}
+
+pub const FIRST: Entry = Entry {
+    signature: "first<T>(items: Stream<T>) -> Block<T>",
+    doc: "The first item. Then it stops reading. An empty stream fails the run.",
+    cost: Cost::Light,
+    start: |start| {
+        over_headers(start, |start| drive(start, First { from: Encoding::of(&start.inputs[0]), found: false }))
+    },
+};
+
+struct First {
+    from: Encoding,
+    found: bool,
+}
+
+impl Stage for First {
+    type State = bool;
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let mut first = Vec::new();
+        self.from.copy_as_part(&mut &data[..], &mut first);
+        out.data(first);
+        self.found = true;
+        Ok(())
+    }
+
+    fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        Err(Fault::Failed("the stream is empty, so it has no first item".into()))
+    }
+
+    fn is_satisfied(&self) -> bool {
+        self.found
+    }
+
+    fn save(&self) -> Option<bool> {
+        Some(self.found)
+    }
+
+    fn restore(&mut self, found: bool) {
+        self.found = found;
+    }
+}
+
+pub const COLLECT: Entry = Entry {
+    signature: "collect<T>(items: Stream<T>) -> Block<List<T>>",
+    doc: "All the items as one list, which must fit in the limit for one value.",
+    cost: Cost::Heavy,
+    start: |start| {
+        let (from, limit) = (Encoding::of(&start.inputs[0]), Limit::of(start));
+        over_headers(start, |start| drive(start, Collect { from, limit, list: ListBuilder::default() }))
+    },
+};
+
+struct Collect {
+    from: Encoding,
+    limit: Limit,
+    list: ListBuilder,
+}
+
+impl Stage for Collect {
+    type State = (Bytes, usize, usize);
+
+    fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
+        let (mut rest, mut arena) = (&std::mem::take(data)[..], Arena::new());
+        while !rest.is_empty() {
+            self.list.push(self.from.take(&mut rest, &arena), self.limit, "the collected list")?;
+            arena.reset();
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
+        let mut list = Vec::new();
+        self.list.move_to(&mut list);
+        out.data(list);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Self::State> {
+        Some((state::small(&self.list.encoded)?, self.list.count, self.list.footprint))
+    }
+
+    fn restore(&mut self, (encoded, count, footprint): Self::State) {
+        self.list = ListBuilder { encoded: encoded.into(), count, footprint };
+    }
+}
+
+/// Builds a list in its encoded form.
+#[derive(Default)]
+pub struct ListBuilder {
+    encoded: Vec<u8>,
+    count: usize,
+    footprint: usize,
+}
+
+impl ListBuilder {
+    pub fn push(&mut self, item: View<'_>, limit: Limit, what: &str) -> Result<(), Fault> {
+        self.footprint += item.footprint_as_item();
+        limit.check(self.footprint, what)?;
+        item::put_view(item, &mut self.encoded);
+        self.count += 1;
+        Ok(())
+    }
+
+    /// Appends the list to `out`, and starts an empty one.
+    pub fn move_to(&mut self, out: &mut Vec<u8>) {
+        item::put_list_prefix(self.count, out);
+        out.append(&mut self.encoded);
+        (self.count, self.footprint) = (0, 0);
+    }
+}
+
+pub const FOLD: Entry = Entry {
+    signature: "fold<T, A>(items: Stream<T>, start: A, f: (A, T) => A) -> Block<A>",
+    doc: "Begins with `start`, and replaces it by `f(so_far, item)` for each item. `fold(0, (sum, n) => sum + n)` adds.",
+    cost: Cost::Heavy,
+    start: |start| {
+        let fold = Fold { from: Encoding::of(&start.inputs[0]), f: lambda(start, 0), so_far: start.args[0].clone() };
+        over_headers(start, |start| drive(start, fold))
+    },
+};
+
+struct Fold {
+    from: Encoding,
+    f: Lambda,
+    so_far: Value,
+}
+
+impl Stage for Fold {
+    type State = Value;
+
+    fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
+        /// Earlier results pile up in the arena. At this size the latest is copied out, and the rest are freed.
+        const ARENA_BYTES_MAX: usize = 256 << 10;
+        let mut rest = &std::mem::take(data)[..];
+        while !rest.is_empty() {
+            let (arena, mut so_far) = (Arena::new(), View::from(&self.so_far));
+            while !rest.is_empty() && arena.allocated_bytes() < ARENA_BYTES_MAX {
+                so_far = self.f.call(&[so_far, self.from.take(&mut rest, &arena)], &arena)?;
+            }
+            self.so_far = so_far.to_value();
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
+        out.value(&self.so_far);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Value> {
+        (View::from(&self.so_far).footprint() <= state::HELD_BYTES_MAX).then(|| self.so_far.clone())
+    }
+
+    fn restore(&mut self, so_far: Value) {
+        self.so_far = so_far;
+    }
+}

@@ -1,0 +1,57 @@
+//! Pairs the items of two streams.
+
+use crate::Entry;
+use crate::support::{Encoding, emit, over_headers, room, state};
+use bytes::{Buf, Bytes};
+use offshoot_graph::{Piece, item};
+use offshoot_treatment::{Cost, Fault, Input, Output, Treatment, Want};
+
+pub const ZIP: Entry = Entry {
+    signature: "zip<A, B>(left: Stream<A>, right: Stream<B>) -> Stream<{ left: A, right: B }>",
+    doc: "Pairs the items of two streams, until the shorter one ends.",
+    cost: Cost::Heavy,
+    start: |start| {
+        over_headers(start, |start| {
+            let encodings = [0, 1].map(|side| Encoding::of(&start.inputs[side]));
+            Ok(Box::new(Zip { encodings, unread: state::decode(start)?.unwrap_or_default(), ended: false }))
+        })
+    },
+};
+
+struct Zip {
+    encodings: [Encoding; 2],
+    unread: [Bytes; 2],
+    ended: bool,
+}
+
+impl Treatment for Zip {
+    fn wants(&self) -> Want {
+        if self.ended {
+            Want::Nothing
+        } else {
+            self.unread.iter().position(Bytes::is_empty).map_or(Want::Room, Want::Input)
+        }
+    }
+
+    fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
+        match (self.wants(), input) {
+            (Want::Input(side), Input::Piece(Piece::Data(data))) => self.unread[side] = data,
+            (_, input) => self.ended = input == Input::End,
+        }
+        let (mut batch, [mut left, mut right]) = (Vec::new(), self.unread.each_ref().map(|unread| &unread[..]));
+        while !left.is_empty() && !right.is_empty() && batch.len() < room(out) {
+            item::put_record_prefix(2, &mut batch);
+            self.encodings[0].copy_as_part(&mut left, &mut batch);
+            self.encodings[1].copy_as_part(&mut right, &mut batch);
+        }
+        for (bytes_left, unread) in [left.len(), right.len()].into_iter().zip(&mut self.unread) {
+            unread.advance(unread.len() - bytes_left);
+        }
+        emit(batch, out);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        state::encode(&[state::small(&self.unread[0])?, state::small(&self.unread[1])?]).filter(|_| !self.ended)
+    }
+}

@@ -1,0 +1,63 @@
+//! Lets a treatment over items take files.
+//!
+//! The treatment sees each file's header as one item. If its output is files too, it must answer a header at once,
+//! with a header or with nothing, and the body follows its answer.
+
+use super::{Started, state};
+use bytes::Bytes;
+use offshoot_graph::{Piece, Shape, Type};
+use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+
+pub fn over_headers(start: &Start<'_>, start_inner: impl FnOnce(&Start<'_>) -> Started) -> Started {
+    let is_files = |shape: &Shape| matches!(shape, Shape::Stream(Type::File));
+    if !start.inputs.iter().any(is_files) {
+        return start_inner(start);
+    }
+    let (passing, inner_state): (bool, Option<Bytes>) = state::decode(start)?.unwrap_or_default();
+    Ok(Box::new(OverHeaders {
+        inner: start_inner(&Start { state: inner_state.as_deref(), ..*start })?,
+        takes_files: start.inputs.iter().map(is_files).collect(),
+        gives_files: is_files(start.output),
+        passing,
+    }))
+}
+
+struct OverHeaders {
+    inner: Box<dyn Treatment>,
+    /// For each input.
+    takes_files: Vec<bool>,
+    gives_files: bool,
+    /// Whether a body is on its way through.
+    passing: bool,
+}
+
+impl Treatment for OverHeaders {
+    fn wants(&self) -> Want {
+        if self.passing { Want::Input(0) } else { self.inner.wants() }
+    }
+
+    fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
+        let from_files = matches!(self.wants(), Want::Input(index) if self.takes_files[index]);
+        match input {
+            Input::Piece(Piece::FileStart(header)) => {
+                let emitted = out.pieces.len();
+                self.inner.step(Input::Piece(Piece::Data(header)), out)?;
+                if let (true, [Piece::Data(answer)]) = (self.gives_files, &out.pieces[emitted..]) {
+                    out.pieces[emitted] = Piece::FileStart(answer.clone());
+                    self.passing = true;
+                }
+            }
+            Input::Piece(piece) if self.passing => {
+                self.passing = piece != Piece::FileEnd;
+                out.piece(piece);
+            }
+            Input::Piece(_) if from_files => {}
+            input => self.inner.step(input, out)?,
+        }
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        state::encode(&(self.passing, Some(Bytes::from(self.inner.save()?))))
+    }
+}

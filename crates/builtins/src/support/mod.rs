@@ -1,0 +1,86 @@
+//! What the built-ins share.
+
+mod encoding;
+mod headers;
+mod per_item;
+mod source;
+mod stage;
+pub mod state;
+
+pub use encoding::{Encoding, item_type};
+pub use headers::over_headers;
+use offshoot_graph::{Lambda, Value};
+use offshoot_treatment::{Fault, Output, Start, Treatment};
+pub use per_item::per_item;
+pub use source::source;
+pub use stage::{Stage, drive};
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+
+pub type Started = Result<Box<dyn Treatment>, Fault>;
+
+/// How much one step should emit. However much room there is, a step allocates no more than this for it.
+pub fn room(out: &Output) -> usize {
+    const STEP_BYTES_MAX: usize = 4 << 20;
+    out.room().min(STEP_BYTES_MAX)
+}
+
+/// A buffer for what `input` becomes, and the length at which the step should stop. The slack lets a piece that grows
+/// a little go through whole, in one step and one allocation.
+pub fn batch_for(input: &[u8], out: &Output) -> (Vec<u8>, usize) {
+    let expected = input.len() + input.len() / 8;
+    (Vec::with_capacity(expected + expected / 16), expected.max(room(out)))
+}
+
+/// Emits `batch`, less any large spare capacity, which the memory budget wouldn't see.
+pub fn emit(mut batch: Vec<u8>, out: &mut Output) {
+    if batch.len() < batch.capacity() / 2 {
+        batch = batch.as_slice().to_vec();
+    }
+    out.data(batch);
+}
+
+pub fn lambda(start: &Start<'_>, index: usize) -> Lambda {
+    Lambda::new(&start.lambdas[index], start.args, start.value_bytes_max)
+}
+
+pub fn int_within(value: &Value, what: &str, range: RangeInclusive<i64>) -> Result<i64, Fault> {
+    let (number, least, most) = (value.as_int(), range.start(), range.end());
+    match range.contains(&number) {
+        true => Ok(number),
+        false if *most == i64::MAX => Err(Fault::Failed(format!("{what} must be at least {least}, not {number}"))),
+        false => Err(Fault::Failed(format!("{what} must be from {least} to {most}, not {number}"))),
+    }
+}
+
+pub fn at_least(least: u32, value: &Value, what: &str) -> Result<u64, Fault> {
+    int_within(value, what, least.into()..=i64::MAX).map(i64::unsigned_abs)
+}
+
+/// The most that one value may take.
+#[derive(Clone, Copy)]
+pub struct Limit(pub usize);
+
+impl Limit {
+    pub fn of(start: &Start<'_>) -> Self {
+        Self(start.value_bytes_max)
+    }
+
+    #[inline]
+    pub fn check(self, bytes: usize, what: impl std::fmt::Display) -> Result<(), Fault> {
+        if bytes <= self.0 { Ok(()) } else { Err(self.passed_by(what)) }
+    }
+
+    #[cold]
+    pub fn passed_by(self, what: impl std::fmt::Display) -> Fault {
+        Fault::OverLimit(format!("{what} passes the limit of {} bytes for one value: raise --memory", self.0))
+    }
+}
+
+pub fn scratch_fault(error: io::Error) -> Fault {
+    let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Fault::OverLimit(message),
+        _ => Fault::Failed(message),
+    }
+}

@@ -1,0 +1,108 @@
+//! The driver of every treatment that has one input.
+
+use super::{Started, state};
+use bytes::Bytes;
+use offshoot_graph::{FileHeader, Piece};
+use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub trait Stage: Send + 'static {
+    type State: Serialize + DeserializeOwned;
+
+    /// Takes some of `data`, which isn't empty. The rest comes again at the next step.
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault>;
+
+    /// The input has ended.
+    fn finish(&mut self, _out: &mut Output) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Whether it has output left over. Until it doesn't, it is only asked to `flush`.
+    fn has_backlog(&self) -> bool {
+        false
+    }
+
+    fn flush(&mut self, _out: &mut Output) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Whether it needs no more input.
+    fn is_satisfied(&self) -> bool {
+        false
+    }
+
+    /// Only for a stage that takes whole files. Their bodies come through `feed`.
+    fn start_file(&mut self, _header: FileHeader) {}
+
+    fn end_file(&mut self) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Never called with a backlog, or after `finish`.
+    fn save(&self) -> Option<Self::State>;
+
+    fn restore(&mut self, state: Self::State);
+}
+
+pub fn drive<S: Stage>(start: &Start<'_>, stage: S) -> Started {
+    let mut driver = Box::new(Driver { stage, unread: Bytes::new(), ended: false });
+    if let Some((unread, state)) = state::decode(start)? {
+        driver.unread = unread;
+        driver.stage.restore(state);
+    }
+    Ok(driver)
+}
+
+struct Driver<S> {
+    stage: S,
+    /// What the stage has yet to take of the last piece.
+    unread: Bytes,
+    ended: bool,
+}
+
+impl<S: Stage> Treatment for Driver<S> {
+    fn wants(&self) -> Want {
+        if self.stage.has_backlog() {
+            Want::Room
+        } else if self.ended || self.stage.is_satisfied() {
+            Want::Nothing
+        } else if self.unread.is_empty() {
+            Want::Input(0)
+        } else {
+            Want::Room
+        }
+    }
+
+    fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
+        match input {
+            Input::Piece(Piece::Data(data)) => {
+                self.unread = data;
+                self.stage.feed(&mut self.unread, out)?;
+            }
+            Input::Piece(Piece::FileStart(header)) => self.stage.start_file(FileHeader::decode(&header)),
+            Input::Piece(Piece::FileEnd) => self.stage.end_file()?,
+            Input::End => {
+                self.ended = true;
+                self.stage.finish(out)?;
+            }
+            Input::Room if self.stage.has_backlog() => self.stage.flush(out)?,
+            Input::Room => self.stage.feed(&mut self.unread, out)?,
+        }
+        if out.pieces.is_empty() && self.stage.has_backlog() {
+            self.stage.flush(out)?;
+        }
+        if self.unread.is_empty() || self.stage.is_satisfied() {
+            // Even an empty slice keeps its allocation alive.
+            self.unread = Bytes::new();
+        }
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        if self.ended || self.stage.has_backlog() {
+            return None;
+        }
+        state::encode(&(state::small(&self.unread)?, self.stage.save()?))
+    }
+}

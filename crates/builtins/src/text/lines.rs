@@ -1,0 +1,108 @@
+//! Bytes to lines and back.
+
+use crate::Entry;
+use crate::support::{Limit, Stage, Started, batch_for, drive, emit, per_item, state};
+use bytes::{Buf, Bytes};
+use offshoot_graph::item;
+use offshoot_treatment::{Cost, Fault, Output, Start};
+
+pub const LINES: Entry = Entry {
+    signature: "lines(data: Stream<Byte>) -> Stream<String>",
+    doc: "Splits at `\\n`, and keeps a last unfinished line. A `\\r` stays in its line, where `trim_end` removes it.",
+    cost: Cost::Heavy,
+    start: |start| {
+        per_line(start, |line, _, out| {
+            item::put_string(line, out);
+            Ok(())
+        })
+    },
+};
+
+pub const UNLINES: Entry = Entry {
+    signature: "unlines(lines: Stream<String>) -> Stream<Byte>",
+    doc: "Each string, followed by `\\n`.",
+    cost: Cost::Heavy,
+    start: |start| {
+        per_item(start, |batch, _, _, out| {
+            out.extend_from_slice(item::take_string(batch));
+            out.push(b'\n');
+            Ok(())
+        })
+    },
+};
+
+/// `convert` is given each line and its number, counted from 1, and appends what the line becomes.
+pub fn per_line<Convert>(start: &Start<'_>, convert: Convert) -> Started
+where
+    Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'static,
+{
+    drive(start, PerLine { convert, limit: Limit::of(start), unfinished: Vec::new(), number: 1 })
+}
+
+struct PerLine<Convert> {
+    convert: Convert,
+    limit: Limit,
+    /// The start of line `number`, from earlier pieces.
+    unfinished: Vec<u8>,
+    number: u64,
+}
+
+impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault>> PerLine<Convert> {
+    #[inline]
+    fn check(&self, more: &[u8]) -> Result<(), Fault> {
+        self.limit.check(self.unfinished.len() + more.len(), format_args!("line {}", self.number))
+    }
+
+    #[inline]
+    fn end_line(&mut self, end: &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
+        self.check(end)?;
+        if self.unfinished.is_empty() {
+            (self.convert)(end, self.number, batch)?;
+        } else {
+            self.unfinished.extend_from_slice(end);
+            (self.convert)(&std::mem::take(&mut self.unfinished), self.number, batch)?;
+        }
+        self.number += 1;
+        Ok(())
+    }
+}
+
+impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'static> Stage for PerLine<Convert> {
+    type State = (Bytes, u64);
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let (mut batch, enough) = batch_for(data, out);
+        let mut taken = 0;
+        let mut ends = memchr::memchr_iter(b'\n', data);
+        while batch.len() < enough {
+            let Some(end) = ends.next() else {
+                self.check(&data[taken..])?;
+                self.unfinished.extend_from_slice(&data[taken..]);
+                taken = data.len();
+                break;
+            };
+            self.end_line(&data[taken..end], &mut batch)?;
+            taken = end + 1;
+        }
+        data.advance(taken);
+        emit(batch, out);
+        Ok(())
+    }
+
+    fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
+        let mut batch = Vec::new();
+        if !self.unfinished.is_empty() {
+            self.end_line(&[], &mut batch)?;
+        }
+        emit(batch, out);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Self::State> {
+        Some((state::small(&self.unfinished)?, self.number))
+    }
+
+    fn restore(&mut self, (unfinished, number): Self::State) {
+        (self.unfinished, self.number) = (unfinished.into(), number);
+    }
+}
