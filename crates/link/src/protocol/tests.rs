@@ -1,1 +1,268 @@
+//! Two sessions on a virtual clock, joined by wires that cut bytes anywhere, break, and go silent.
 
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fastrand::Rng;
+
+use super::*;
+use crate::Lane;
+
+const SILENCE: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_millis(1);
+
+/// One connection. Each array is indexed by side.
+#[derive(Default)]
+struct Wire {
+    pipe: usize,
+    rank: u64,
+    dialler: usize,
+    /// Whether the side has been offered the connection.
+    offered: [bool; 2],
+    attached: [bool; 2],
+    inbound: [VecDeque<u8>; 2],
+    decoders: [Decoder; 2],
+    /// Half-open: nothing passes, not even the news that it was closed.
+    silent: bool,
+}
+
+struct World {
+    rng: Rng,
+    now: Instant,
+    sessions: [Session; 2],
+    incarnations: [u64; 2],
+    wires: Vec<Wire>,
+    received: [Vec<Bytes>; 2],
+    /// The most bytes that cross a wire in a tick.
+    speed: usize,
+    dials: u64,
+    silences: u64,
+}
+
+impl World {
+    fn new(seed: u64) -> World {
+        let now = Instant::now();
+        World {
+            rng: Rng::with_seed(seed),
+            now,
+            sessions: [0, 1].map(|side| Session::new(now, SILENCE, Upkeep::CheckAfterBreak, seed + side)),
+            incarnations: [0, 0],
+            wires: Vec::new(),
+            received: Default::default(),
+            speed: 400,
+            dials: 0,
+            silences: 0,
+        }
+    }
+
+    fn send(&mut self, side: usize, lane: Lane, message: Bytes) {
+        let cut = self.rng.usize(..=message.len());
+        self.sessions[side].push(self.now, lane, Message::new(vec![message.slice(..cut), message.slice(cut..)]));
+    }
+
+    fn run(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() {
+            self.now += TICK;
+            for side in 0..2 {
+                (0..self.wires.len()).for_each(|wire| self.offer(side, wire));
+                (0..self.wires.len()).for_each(|wire| self.exchange(side, wire));
+                (0..self.sessions[side].pipes().len()).for_each(|pipe| self.act(side, pipe));
+            }
+            self.wires.retain(|wire| wire.offered != [true; 2] || wire.attached != [false; 2]);
+        }
+    }
+
+    fn offer(&mut self, side: usize, index: usize) {
+        let Wire { pipe: number, rank, dialler, offered, .. } = self.wires[index];
+        if offered[side] || self.rng.u8(..3) > 0 {
+            return;
+        }
+        self.wires[index].offered[side] = true;
+        let terms =
+            Terms { rank, incarnation: self.incarnations[1 - side], dialled_here: dialler == side, relayed: false };
+        let pipe = self.sessions[side].pipe(self.now, number);
+        if dialler == side {
+            pipe.handle_dial_outcome(self.now, DialOutcome::Connected);
+        }
+        if pipe.would_attach(terms) {
+            pipe.attach(self.now, terms, &mut Vec::new());
+            self.wires.iter_mut().filter(|wire| wire.pipe == number).for_each(|wire| wire.attached[side] = false);
+            self.wires[index].attached[side] = true;
+        }
+    }
+
+    fn exchange(&mut self, side: usize, index: usize) {
+        let wire = &mut self.wires[index];
+        if !wire.attached[side] {
+            return;
+        }
+        let pipe = self.sessions[side].pipe(self.now, wire.pipe);
+        let count = if wire.silent { 0 } else { self.rng.usize(1..=self.speed).min(wire.inbound[side].len()) };
+        if count > 0 {
+            let (mut frames, mut arrivals) = (Vec::new(), Arrivals::default());
+            wire.decoders[side].feed(&wire.inbound[side].drain(..count).collect::<Vec<_>>(), &mut frames).unwrap();
+            pipe.handle_read(self.now, frames, wire.decoders[side].is_inside_frame(), &mut arrivals).unwrap();
+            self.received[side].extend(arrivals.messages);
+        } else if !wire.silent && wire.offered[1 - side] && !wire.attached[1 - side] {
+            wire.attached[side] = false;
+            return pipe.detach(self.now, Ending::Broken, &mut Vec::new());
+        }
+        if wire.inbound[1 - side].len() < 1000 {
+            let mut pieces = Vec::new();
+            pipe.poll_transmit(self.now, self.rng.usize(1..600), None, &mut pieces);
+            wire.inbound[1 - side].extend(pieces.iter().flat_map(Piece::as_slice));
+        }
+    }
+
+    fn act(&mut self, side: usize, number: usize) {
+        let pipe = self.sessions[side].pipe(self.now, number);
+        match pipe.poll_action(self.now, &mut Vec::new()) {
+            Some(Action::Dial { .. }) => {
+                self.dials += 1;
+                self.wires.push(Wire { pipe: number, rank: self.dials, dialler: side, ..Wire::default() });
+            }
+            Some(Action::HangUp(ending)) => {
+                self.silences += u64::from(ending == Ending::Broken);
+                pipe.detach(self.now, ending, &mut Vec::new());
+                self.wires.iter_mut().filter(|wire| wire.pipe == number).for_each(|wire| wire.attached[side] = false);
+            }
+            None => {}
+        }
+    }
+
+    fn harm_a_wire(&mut self) {
+        let (side, half_open) = (self.rng.usize(..2), self.rng.bool());
+        let Some(wire) = self.rng.choice(&mut self.wires) else { return };
+        wire.silent |= half_open;
+        if !half_open && std::mem::take(&mut wire.attached[side]) {
+            wire.inbound[1 - side].clear();
+            self.sessions[side].pipe(self.now, wire.pipe).detach(self.now, Ending::Broken, &mut Vec::new());
+        }
+    }
+
+    fn is_at_rest(&mut self) -> bool {
+        let mut pipes = self.sessions.iter_mut().flat_map(Session::pipes);
+        pipes.all(|pipe| pipe.poll_timeout(true).is_none() && pipe.unwritten_bytes() == 0)
+    }
+}
+
+#[test]
+fn messages_arrive_exactly_once_whatever_happens_to_connections() {
+    let mut silences = 0;
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        let mut sent: [[Vec<Bytes>; 2]; 2] = Default::default();
+        for number in 0..200u32 {
+            let (side, lane) = (world.rng.usize(..2), world.rng.usize(..2));
+            let padding = vec![seed as u8; world.rng.usize(..900)];
+            let message = Bytes::from([&[lane as u8][..], &number.to_be_bytes(), &padding].concat());
+            sent[side][lane].push(message.clone());
+            world.send(side, [Lane::Control, Lane::Bulk][lane], message);
+            if world.rng.u8(..10) == 0 {
+                world.harm_a_wire();
+            }
+            let pause = world.rng.u32(..12);
+            world.run(TICK * pause);
+        }
+        world.run(SILENCE * 10);
+        for (received, [control, bulk]) in world.received.iter().rev().zip(sent) {
+            let (got_control, mut got_bulk): (Vec<_>, Vec<_>) = received.iter().cloned().partition(|got| got[0] == 0);
+            got_bulk.sort();
+            assert!(got_control == control && got_bulk == bulk, "seed {seed}");
+        }
+        assert!(world.is_at_rest(), "seed {seed}");
+        silences += world.silences;
+    }
+    assert!(silences > 200, "too few half-open connections were reached");
+}
+
+#[test]
+fn a_message_that_takes_many_timeouts_on_a_slow_link_keeps_its_connection() {
+    let mut world = World::new(1);
+    world.speed = 6;
+    world.send(0, Lane::Control, vec![7; 10_000].into());
+    world.run(SILENCE * 10);
+    assert!(world.received[1].is_empty());
+    world.run(SILENCE * 10);
+    assert_eq!((world.received[1].len(), world.dials), (1, 1));
+}
+
+#[test]
+fn a_half_open_connection_is_given_up_at_the_silence_timeout() {
+    let mut world = World::new(2);
+    world.send(0, Lane::Control, "first".into());
+    world.run(SILENCE);
+    world.wires[0].silent = true;
+    world.send(0, Lane::Control, "second".into());
+    world.run(SILENCE);
+    assert_eq!(world.silences, 0);
+    world.run(TICK);
+    assert_eq!(world.silences, 1);
+    world.run(SILENCE / 4);
+    assert_eq!(world.received[1], ["first", "second"]);
+}
+
+#[test]
+fn simultaneous_dials_settle_on_one_connection() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        (0..2).for_each(|side| world.send(side, Lane::Control, "hello".into()));
+        world.run(SILENCE);
+        assert_eq!(world.received, [["hello"], ["hello"]], "seed {seed}");
+        assert_eq!(world.wires.len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn forgetting_drops_bulk_flushes_control_and_spares_later_messages() {
+    let mut world = World::new(3);
+    world.send(0, Lane::Bulk, "dropped".into());
+    world.send(0, Lane::Control, "farewell".into());
+    world.sessions[0].forget(world.now);
+    world.send(0, Lane::Bulk, "later".into());
+    world.run(SILENCE * 5);
+    world.received[1].sort();
+    assert_eq!(world.received[1], ["farewell", "later"]);
+}
+
+#[test]
+fn a_peer_that_starts_afresh_is_heard_and_hears() {
+    let mut world = World::new(4);
+    for (incarnation, text) in [(1, "before"), (2, "after")] {
+        world.sessions[0] = Session::new(world.now, SILENCE, Upkeep::CheckAfterBreak, 0);
+        world.incarnations[0] = incarnation;
+        world.wires.iter_mut().for_each(|wire| wire.attached[0] = false);
+        (0..2).for_each(|side| world.send(side, Lane::Control, text.into()));
+        world.run(SILENCE);
+    }
+    assert_eq!(world.received, [["before", "after"], ["before", "after"]]);
+}
+
+#[test]
+fn only_a_lasting_backlog_opens_another_bulk_pipe() {
+    let mut world = World::new(5);
+    let large = Bytes::from(vec![0; 2 << 20]);
+    for expected_wires in [1, 1, 2] {
+        world.send(0, Lane::Bulk, large.clone());
+        world.run(SILENCE / 4);
+        assert_eq!(world.wires.len(), expected_wires);
+    }
+    assert_eq!(world.sessions[0].push(world.now, Lane::Bulk, Message::new(vec![large])), 2);
+}
+
+#[test]
+fn impossible_frames_are_violations() {
+    let too_long = Piece::message_header(crate::MESSAGE_BYTES_MAX + 1);
+    assert_eq!(Decoder::default().feed(too_long.as_slice(), &mut Vec::new()), Err(Violation));
+    assert_eq!(Decoder::default().feed(&[0xff; 9], &mut Vec::new()), Err(Violation));
+
+    let message = || Frame::Message(Bytes::new());
+    let last_number = Frame::Signal(Signal::Number(u64::MAX));
+    for frames in [vec![Frame::Signal(Signal::Ack(1))], vec![message()], vec![last_number, message()]] {
+        let World { now, sessions: [mut session, _], .. } = World::new(6);
+        let terms = Terms { rank: 1, incarnation: 1, dialled_here: true, relayed: false };
+        session.control().attach(now, terms, &mut Vec::new());
+        assert_eq!(session.control().handle_read(now, frames, false, &mut Arrivals::default()), Err(Violation));
+    }
+}

@@ -4,3 +4,5 @@ pub mod greeting;
 pub mod handshake;
 pub mod records;
 pub mod socket;
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,77 @@
+use std::time::Duration;
+
+use offshoot_link::{Lane, Options};
+
+use crate::engine::{Engine, PATIENCE, converse, impatient, until};
+use crate::proxy::{Harm, Proxy, sometimes};
+
+async fn survives(harms: &'static [Harm], count: u32) {
+    let [a, b] = Engine::pair(impatient());
+    let to_a = Proxy::start(a.peer, sometimes(harms, 30, count)).await;
+    let to_b = Proxy::start(b.peer, sometimes(harms, 30, count)).await;
+    converse([&a, &b], [to_a.peer, to_b.peer], 1000, 100_000).await;
+    assert!(to_a.harms() + to_b.harms() >= count as usize);
+    assert!(a.log().unreachable.is_empty() && b.log().unreachable.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resets_and_early_ends_lose_nothing() {
+    survives(&[Harm::Reset, Harm::Close], 50).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flipped_bits_and_replays_deliver_nothing_wrong() {
+    survives(&[Harm::FlipBit, Harm::Replay], 50).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn half_open_connections_are_replaced() {
+    survives(&[Harm::Stall], 6).await;
+}
+
+#[tokio::test]
+async fn a_partition_only_delays() {
+    let [a, b] = Engine::pair(impatient());
+    let proxy = Proxy::start(b.peer, |_| None).await;
+    a.say(proxy.peer, "before");
+    a.network.flush(PATIENCE).await;
+    proxy.set_policy(|_| Some(Harm::Stall));
+    a.say(proxy.peer, "during");
+    until(|| proxy.connections() >= 4).await;
+    proxy.set_policy(|_| None);
+    b.hears(&["before", "during"]).await;
+}
+
+#[tokio::test]
+async fn a_damaged_length_is_noticed_without_waiting_for_silence() {
+    let [a, b] = Engine::pair(Options { silence: PATIENCE * 2, ..Options::default() });
+    let proxy = Proxy::start(b.peer, |_| None).await;
+    a.say(proxy.peer, "sound");
+    a.network.flush(PATIENCE).await;
+    proxy.set_policy(sometimes(&[Harm::Lengthen], 1, 1));
+    a.say(proxy.peer, "damaged");
+    b.hears(&["sound", "damaged"]).await;
+    assert_eq!(proxy.connections(), 2);
+}
+
+#[tokio::test]
+async fn a_slow_link_is_not_taken_for_a_dead_one() {
+    let [a, b] = Engine::pair(Options { silence: Duration::from_secs(1), ..Options::default() });
+    let proxy = Proxy::start(b.peer, |_| Some(Harm::Delay(Duration::from_millis(25)))).await;
+    a.network.send(proxy.peer, Lane::Bulk, vec![vec![0; 1 << 20].into()]);
+    a.network.flush(PATIENCE).await;
+    assert_eq!((b.log().messages.len(), proxy.connections()), (1, 1));
+}
+
+#[tokio::test]
+async fn a_peer_that_ends_is_reported_to_either_side_with_nothing_to_send() {
+    for dialler_ends in [false, true] {
+        let [a, b] = Engine::pair(Options::default());
+        a.say(b.peer, "hello");
+        a.network.flush(PATIENCE).await;
+        let (ended, survivor) = if dialler_ends { (a, b) } else { (b, a) };
+        let id = ended.peer.id;
+        drop(ended);
+        until(|| survivor.log().unreachable == [id]).await;
+    }
+}

@@ -1,0 +1,67 @@
+use offshoot_link::{Options, Peer, RunKeys};
+
+use crate::engine::{Engine, PATIENCE, Traffic, converse, impatient, until};
+use crate::proxy::{Harm, Proxy, sometimes};
+
+fn start_root() -> (RunKeys, Engine) {
+    let keys = RunKeys::generate();
+    let root = Engine::start(&keys, 0, impatient());
+    (keys, root)
+}
+
+fn dial_only(relay: Peer) -> Options {
+    Options { listen: None, relay: Some(relay), ..impatient() }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_engine_that_only_dials_out_is_sent_bulk() {
+    let (keys, root) = start_root();
+    let child = Engine::start(&keys, 1, dial_only(root.peer));
+    let traffic = Traffic::new(1, 300, 1 << 20);
+    traffic.send(&root, child.peer);
+    traffic.check(&root, &child).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_engines_that_only_dial_out_talk_through_a_faulty_link_to_the_relay() {
+    let (keys, root) = start_root();
+    let proxy = Proxy::start(root.peer, sometimes(&[Harm::Reset, Harm::FlipBit, Harm::Stall], 100, 15)).await;
+    let [a, b] = [1, 2].map(|id| Engine::start(&keys, id, dial_only(proxy.peer)));
+    converse([&a, &b], [a.peer, b.peer], 1000, 100_000).await;
+    assert_eq!(proxy.harms(), 15);
+    assert!(root.log().messages.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn engines_that_are_cut_off_from_each_other_fall_back_on_the_relay() {
+    let (keys, root) = start_root();
+    let [a, b] = [1, 2].map(|id| Engine::start(&keys, id, Options { relay: Some(root.peer), ..impatient() }));
+    let to_a = Proxy::start(a.peer, |_| Some(Harm::Stall)).await;
+    let to_b = Proxy::start(b.peer, |_| Some(Harm::Stall)).await;
+    converse([&a, &b], [to_a.peer, to_b.peer], 200, 100_000).await;
+    assert!(to_a.connections() + to_b.connections() > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forced_relaying_never_dials_the_peer() {
+    let (keys, root) = start_root();
+    let options = Options { relay: Some(root.peer), force_relay: true, ..impatient() };
+    let [a, b] = [1, 2].map(|id| Engine::start(&keys, id, options.clone()));
+    let (to_a, to_b) = (Proxy::start(a.peer, |_| None).await, Proxy::start(b.peer, |_| None).await);
+    converse([&a, &b], [to_a.peer, to_b.peer], 300, 1 << 20).await;
+    assert_eq!(to_a.connections() + to_b.connections(), 0);
+}
+
+#[tokio::test]
+async fn an_idle_engine_that_only_dials_out_mends_its_own_half_open_connection() {
+    let (keys, root) = start_root();
+    let proxy = Proxy::start(root.peer, |_| None).await;
+    let child = Engine::start(&keys, 1, dial_only(proxy.peer));
+    root.say(child.peer, "before");
+    root.network.flush(PATIENCE).await;
+    proxy.set_policy(|_| Some(Harm::Stall));
+    root.say(child.peer, "after");
+    until(|| proxy.connections() > 1).await;
+    proxy.set_policy(|_| None);
+    child.hears(&["before", "after"]).await;
+}
