@@ -4,12 +4,14 @@
 
 mod confine;
 mod glob;
+mod remove;
 mod walk;
 mod wildcard;
 mod writer;
 
 pub use confine::{check_link, check_relative};
 pub use glob::Glob;
+pub use remove::remove_tree;
 pub use walk::{Walk, open_body};
 pub use writer::TreeWriter;
 

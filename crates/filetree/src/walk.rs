@@ -41,14 +41,22 @@ struct Folder {
     listed_to: Option<Key>,
 }
 
-/// The body of a match: a file's content, a link's target, or nothing.
-pub fn open_body(header: &FileHeader, on_disk: &Path) -> io::Result<Box<dyn Read + Send>> {
-    let body: io::Result<Box<dyn Read + Send>> = match header.kind {
-        FileKind::File => fs::File::open(on_disk).map(|file| Box::new(file) as _),
-        FileKind::Symlink => fs::read_link(on_disk).map(|to| Box::new(io::Cursor::new(path_bytes(&to).to_vec())) as _),
-        FileKind::Folder => Ok(Box::new(io::empty())),
+/// The body of a match: a file's content, a link's target, or nothing. Its limit is its length.
+pub fn open_body(header: &FileHeader, on_disk: &Path) -> io::Result<io::Take<Box<dyn Read + Send>>> {
+    let open = || -> io::Result<(u64, Box<dyn Read + Send>)> {
+        Ok(match header.kind {
+            FileKind::File => {
+                let file = fs::File::open(on_disk)?;
+                (file.metadata()?.len(), Box::new(file))
+            }
+            FileKind::Symlink => {
+                let target = path_bytes(&fs::read_link(on_disk)?).to_vec();
+                (target.len() as u64, Box::new(io::Cursor::new(target)))
+            }
+            FileKind::Folder => (0, Box::new(io::empty())),
+        })
     };
-    body.map_err(|error| about(&header.path, error))
+    open().map(|(length, body)| body.take(length)).map_err(|error| about(&header.path, error))
 }
 
 impl Iterator for Walk {

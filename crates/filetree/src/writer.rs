@@ -54,6 +54,10 @@ impl TreeWriter {
                 self.create(&header.path, |link| offshoot_os::symlink(&path_from_bytes(&target), link))
                     .map_err(|error| about(&header.path, error))?;
             }
+            (Piece::FileEnd, Some((header, Body::File(file)))) if header.mode & 0o111 != 0 => {
+                // Without locks the file is whole all the same.
+                let _ = close_everywhere(file, &self.dir.join(path_from_bytes(&header.path)));
+            }
             (Piece::FileEnd, Some(_)) => {}
             _ => return Err(refusal("the pieces of a file stream are out of order".into())),
         }
@@ -107,6 +111,14 @@ impl TreeWriter {
         folder.clone_into(&mut self.checked_folder);
         Ok(())
     }
+}
+
+/// A file can't be run while it is open for writing, and a process that another thread is starting holds a copy of
+/// every descriptor for a moment. The lock lasts until the last copy is closed.
+fn close_everywhere(file: File, path: &Path) -> io::Result<()> {
+    file.lock()?;
+    drop(file);
+    File::open(path)?.lock_shared()
 }
 
 impl Body {

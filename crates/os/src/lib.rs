@@ -10,6 +10,7 @@ mod names;
 mod process;
 mod signals;
 mod staging;
+pub mod supervise;
 
 pub use clock::now;
 pub use files::{
@@ -18,7 +19,7 @@ pub use files::{
 };
 pub use machine::{disk_temp_dir, host_name, own_process_group, total_memory_bytes};
 pub use memory::{peak_rss_bytes, tune_allocator};
-pub use names::{os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
+pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use signals::{StopSignal, StopSignals};
 pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, write_at};

@@ -3,6 +3,11 @@
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 
+/// The environment variables in which programs look for the user's folder.
+pub const HOME_VARIABLES: &[&str] = if cfg!(windows) { &["HOME", "USERPROFILE"] } else { &["HOME"] };
+/// The environment variables in which programs look for a place for temporary files.
+pub const TEMPORARY_VARIABLES: &[&str] = if cfg!(windows) { &["TMPDIR", "TEMP", "TMP"] } else { &["TMPDIR"] };
+
 /// Exact on Unix. Windows names are Unicode, so there bytes that aren't UTF-8 become U+FFFD.
 pub fn os_string_from_bytes(bytes: &[u8]) -> OsString {
     #[cfg(unix)]

@@ -1,0 +1,167 @@
+//! Makes a command's pipes and environment, and has the guard start it.
+
+use super::folder::Folder;
+use super::input::Input;
+use super::output::Output;
+use super::timeout::Timer;
+use super::{Attempt, KILLED, Step, failure};
+use crate::guard::{Launch, Process};
+use bytes::Bytes;
+use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
+use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter};
+use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
+use std::io::{self, ErrorKind, Read};
+use std::path::Path;
+use std::sync::Arc;
+
+const NAMED_PIPES_MAX: usize = 100;
+const _: () = assert!(NAMED_PIPES_MAX + 4 <= MESSAGE_ENDS_MAX);
+/// More than any system accepts. It keeps what the guard is sent small.
+const ARGUMENT_BYTES_MAX: usize = 8 << 20;
+
+/// All that a command inherits from its engine, together with every `LC_*`.
+const INHERITED: [&str; 15] = [
+    "PATH",
+    "LANG",
+    "LANGUAGE",
+    "TZ",
+    "USER",
+    "LOGNAME",
+    "CUDA_VISIBLE_DEVICES",
+    "ROCR_VISIBLE_DEVICES",
+    "SSL_CERT_FILE",
+    "SSL_CERT_DIR",
+    // Few programs start on Windows without these.
+    "SYSTEMROOT",
+    "SYSTEMDRIVE",
+    "WINDIR",
+    "COMSPEC",
+    "PATHEXT",
+];
+
+pub struct Launched {
+    pub process: Arc<Process>,
+    /// `stdin` if it is given, and then the named pipes.
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    pub timer: Timer,
+}
+
+/// Refuses what could never start, before any files are laid out for it.
+pub fn check(spec: &CommandSpec) -> Result<(), String> {
+    let texts = || spec.argv.iter().chain(spec.env.iter().map(|(_, value)| value));
+    if spec.argv.first().is_none_or(Bytes::is_empty) {
+        Err("the command names no program".into())
+    } else if texts().any(|text| text.contains(&0)) {
+        Err("an argument or a value in `env` has a zero byte, which no command can be given".into())
+    } else if texts().map(Bytes::len).sum::<usize>() > ARGUMENT_BYTES_MAX {
+        Err(format!("its arguments and `env` are over {} MiB: pass large values on `stdin`", ARGUMENT_BYTES_MAX >> 20))
+    } else if let Some((name, _)) = spec.env.iter().find(|(name, _)| name.is_empty() || name.contains(['=', '\0'])) {
+        Err(format!("{name:?} can't be the name of an environment variable"))
+    } else if spec.pipes.len() > NAMED_PIPES_MAX {
+        Err(format!("a command can have at most {NAMED_PIPES_MAX} pipes"))
+    } else if let Some(name) = spec.pipes.iter().find(|name| name.contains('/')) {
+        Err(format!("{name:?} can't be the name of a pipe"))
+    } else {
+        Ok(())
+    }
+}
+
+pub async fn launch(attempt: &Attempt, folder: &Folder) -> Step<Launched> {
+    let (spec, work) = (&attempt.spec, folder.work());
+    let mut named = Vec::new();
+    for name in &spec.pipes {
+        let path = work.join(name);
+        let created = attempt.resources.on_disk(move || NamedPipe::create(&path)).await;
+        named.push(created.map_err(|error| failure(&format!("its pipe `{name}` could not be made"), error))?);
+    }
+    let _turn = attempt.guard.turn_to_start().await;
+    if attempt.killed.initialized() {
+        return Err(KILLED);
+    }
+    let mut timer = Timer::new(spec.timeout);
+    let Pipes { inputs, outputs, ends } =
+        Pipes::new(spec, named, &mut timer).map_err(|error| failure("its pipes could not be made", error))?;
+    let process = Arc::new(attempt.guard.launch(describe(spec, folder), ends));
+    match process.started().await? {
+        Ok(pid) => Ok(Launched { process, inputs, outputs, timer: timer.for_process(pid) }),
+        Err(error) => {
+            let program = spec.argv[0].clone();
+            Err(CommandOutcome::Failed(attempt.resources.on_disk(move || explain(&program, &work, &error)).await))
+        }
+    }
+}
+
+struct Pipes {
+    inputs: Vec<Input>,
+    outputs: Vec<Output>,
+    /// For the guard.
+    ends: Vec<PipeEnd>,
+}
+
+impl Pipes {
+    fn new(spec: &CommandSpec, named: Vec<(NamedPipe, PipeWriter)>, timer: &mut Timer) -> io::Result<Self> {
+        let (stdin, stdin_end) = PipeWriter::new()?;
+        let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: vec![stdin_end] };
+        for (name, logged) in [(CommandOutput::Stdout, spec.log_stdout), (CommandOutput::Stderr, true)] {
+            let (pipe, end) = PipeReader::new()?;
+            timer.watch_output(&end)?;
+            pipes.outputs.push(Output { name, pipe, logged });
+            pipes.ends.push(end);
+        }
+        let stdin = spec.stdin.then_some((None, stdin));
+        for (name, pipe) in stdin.into_iter().chain(named.into_iter().map(|(name, pipe)| (Some(name), pipe))) {
+            let pipe = Arc::new(pipe);
+            timer.watch_input(&pipe);
+            pipes.ends.push(pipe.duplicate()?);
+            pipes.inputs.push(Input { writer: pipes.inputs.len(), pipe, name });
+        }
+        Ok(pipes)
+    }
+}
+
+fn describe(spec: &CommandSpec, folder: &Folder) -> Launch {
+    let inherited = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.into_string().ok()?;
+        let passes = name.starts_with("LC_") || INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name));
+        passes.then(|| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))))
+    });
+    let own = offshoot_os::HOME_VARIABLES.iter().map(|name| (name, folder.home()));
+    let own = own
+        .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
+        .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&path))));
+    let given = spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
+    // Systems differ on which folder a relative path to a program starts from.
+    let program = match spec.argv[0].contains(&b'/') {
+        true => Bytes::copy_from_slice(path_bytes(&folder.work().join(path_from_bytes(&spec.argv[0])))),
+        false => spec.argv[0].clone(),
+    };
+    let (arguments, env) = (spec.argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
+    Launch { program, arguments, env, folder: path_bytes(&folder.work()).to_vec() }
+}
+
+/// The system says "not found" for a script whose interpreter is missing too, which sends people the wrong way.
+fn explain(program: &[u8], work: &Path, error: &io::Error) -> String {
+    let (name, path) = (String::from_utf8_lossy(program), work.join(path_from_bytes(program)));
+    let cause = match (error.kind(), program.contains(&b'/'), path.is_file()) {
+        (ErrorKind::NotFound, false, false) => "no such program is on the engine's PATH".into(),
+        (ErrorKind::NotFound, false, true) => {
+            format!("it isn't on the PATH: write `./{name}` for the one in its folder")
+        }
+        (ErrorKind::NotFound, true, false) => "there is no such file".into(),
+        (ErrorKind::NotFound, true, true) if first_line_ends_in_crlf(&path) => {
+            "its `#!` line has a Windows line end (CRLF): save it with LF".into()
+        }
+        (ErrorKind::NotFound, true, true) => "the interpreter or loader that it names is missing".into(),
+        (ErrorKind::PermissionDenied, true, true) => "it isn't executable, or its disk doesn't allow programs".into(),
+        (ErrorKind::ArgumentListTooLong, ..) => "an argument or `env` is too long: pass large values on `stdin`".into(),
+        _ => error.to_string(),
+    };
+    format!("`{name}` could not be started: {cause}")
+}
+
+fn first_line_ends_in_crlf(script: &Path) -> bool {
+    let mut start = [0; 256];
+    let length = std::fs::File::open(script).and_then(|mut file| file.read(&mut start)).unwrap_or(0);
+    start[..length].split(|&byte| byte == b'\n').next().is_some_and(|line| line.ends_with(b"\r"))
+}

@@ -1,0 +1,183 @@
+//! One attempt at a command, from its empty folder to its last event.
+//!
+//! An attempt is a task, with one more for each of its pipes so that they move in parallel. It has no thread, and holds
+//! no buffer while it waits.
+
+mod folder;
+mod input;
+mod keep;
+mod launch;
+mod output;
+mod timeout;
+
+use crate::guard::{Guard, Process};
+use crate::resources::Resources;
+use folder::Folder;
+use launch::Launched;
+use offshoot_filetree::Glob;
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
+use std::io;
+use std::sync::Arc;
+use tokio::sync::{Notify, SetOnce, mpsc};
+use tokio::task::JoinSet;
+
+pub type Events = Arc<dyn Fn(u64, CommandEvent) + Send + Sync>;
+/// The error is the outcome that cuts the attempt short.
+type Step<T> = Result<T, CommandOutcome>;
+
+pub enum Feed {
+    Pieces(Vec<Piece>),
+    End,
+}
+
+/// The caller's side. It may have one feed or read outstanding on each of these, which bounds them.
+pub struct Controls {
+    attempt: Arc<Attempt>,
+    feeds: Vec<mpsc::UnboundedSender<Feed>>,
+    reads: [mpsc::UnboundedSender<usize>; 3],
+}
+
+pub struct Inbox {
+    feeds: Vec<Feeds>,
+    reads: [Reads; 3],
+}
+
+/// One input's number, and what is fed to it.
+type Feeds = (usize, mpsc::UnboundedReceiver<Feed>);
+/// The most bytes that each request for an output allows.
+type Reads = mpsc::UnboundedReceiver<usize>;
+
+pub struct Attempt {
+    id: u64,
+    spec: CommandSpec,
+    guard: Arc<Guard>,
+    resources: Arc<Resources>,
+    events: Events,
+    /// Holds a permit while no `Log` event awaits its confirmation.
+    log_is_free: Notify,
+    /// The caller wants no more events.
+    killed: SetOnce<()>,
+    /// It can no longer be accepted, so what it prints goes only to the log.
+    abandoned: SetOnce<()>,
+    /// Its whole tree is gone, so its pipes hold all that they ever will.
+    exited: SetOnce<()>,
+}
+
+impl Controls {
+    pub fn feed(&self, input: usize, feed: Feed) {
+        self.feeds.get(input).map(|feeds| feeds.send(feed));
+    }
+
+    pub fn read(&self, output: CommandOutput, bytes_max: usize) {
+        self.reads.get(output as usize).map(|reads| reads.send(bytes_max));
+    }
+
+    pub fn log_saved(&self) {
+        self.attempt.log_is_free.notify_one();
+    }
+
+    pub fn kill(self) {
+        self.attempt.killed.set(()).ok();
+        self.attempt.abandoned.set(()).ok();
+    }
+
+    pub fn are_for(&self, attempt: &Arc<Attempt>) -> bool {
+        Arc::ptr_eq(&self.attempt, attempt)
+    }
+}
+
+impl Attempt {
+    pub fn new(
+        id: u64,
+        spec: CommandSpec,
+        guard: Arc<Guard>,
+        resources: Arc<Resources>,
+        events: Events,
+    ) -> (Arc<Self>, Controls, Inbox) {
+        let input_count = usize::from(spec.stdin) + usize::from(spec.files) + spec.pipes.len();
+        let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
+        let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
+        let [killed, abandoned, exited] = [(); 3].map(|()| SetOnce::new());
+        let log_is_free = Notify::new();
+        log_is_free.notify_one();
+        let attempt = Arc::new(Self { id, spec, guard, resources, events, log_is_free, killed, abandoned, exited });
+        let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: [stdout.0, stderr.0, files.0] };
+        let inbox = Inbox { feeds: feeds.into_iter().enumerate().collect(), reads: [stdout.1, stderr.1, files.1] };
+        (attempt, controls, inbox)
+    }
+
+    pub async fn run(self: &Arc<Self>, inbox: Inbox) {
+        let folder = Folder::new(&self.resources.folder);
+        let outcome = self.run_in(&folder, inbox).await.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
+        self.emit(CommandEvent::Finished(outcome));
+        self.resources.remove(folder.root).await;
+    }
+
+    async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
+        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, file_reads] } = inbox;
+        let keep = Glob::confined(&self.spec.keep).map_err(CommandOutcome::Failed)?;
+        launch::check(&self.spec).map_err(CommandOutcome::Failed)?;
+        folder.create(self).await?;
+        if self.spec.files {
+            folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
+        }
+        let Launched { process, inputs, outputs, timer } = launch::launch(self, folder).await?;
+
+        let mut tasks = JoinSet::new();
+        for (input, feeds) in inputs.into_iter().zip(feeds) {
+            tasks.spawn(input.run(self.clone(), process.clone(), feeds));
+        }
+        for (output, reads) in outputs.into_iter().zip([stdout_reads, stderr_reads]) {
+            tasks.spawn(output.run(self.clone(), reads));
+        }
+        let mut result = self.await_status(&process, timer).await;
+        if result.is_err() {
+            self.abandoned.set(()).ok();
+        }
+        self.exited.set(()).ok();
+
+        if result.is_ok()
+            && self.spec.read[CommandOutput::Files as usize]
+            && !self.spec.keep.is_empty()
+            && let Err(outcome) = keep::send(self, keep.walk(folder.work(), None), file_reads).await
+        {
+            self.abandoned.set(()).ok();
+            result = Err(outcome);
+        }
+        let moved: io::Result<()> = tasks.join_all().await.into_iter().collect();
+        result.and_then(|status| moved.map(|()| status).map_err(|error| failure("a pipe to it broke", error)))
+    }
+
+    /// Stops the process if it must, and gives its status if that is accepted.
+    async fn await_status(&self, process: &Process, timer: timeout::Timer) -> Step<i64> {
+        tokio::select! {
+            biased;
+            status = process.exited() => {
+                let status = status?;
+                let accepted = self.spec.accepted.as_ref().is_none_or(|accepted| accepted.contains(&status));
+                return if accepted { Ok(status) } else { Err(CommandOutcome::Rejected(status)) };
+            }
+            // It was killed, or one of its pipes broke.
+            _ = self.abandoned.wait() => {}
+            () = timer.expired() => {}
+        }
+        let timed_out = self.abandoned.set(()).is_ok();
+        process.stop(self.resources.grace);
+        let status = process.exited().await?;
+        if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
+    }
+
+    fn emit(&self, event: CommandEvent) {
+        if !self.killed.initialized() {
+            (self.events)(self.id, event);
+        }
+    }
+}
+
+fn failure(context: &str, error: io::Error) -> CommandOutcome {
+    let outcome = if offshoot_os::is_disk_full(&error) { CommandOutcome::DiskFull } else { CommandOutcome::Failed };
+    outcome(format!("{context}: {error}"))
+}
+
+/// Cuts short an attempt that was killed. Nobody hears of it.
+const KILLED: CommandOutcome = CommandOutcome::Lost;

@@ -1,0 +1,76 @@
+//! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them.
+
+use super::{Attempt, Reads};
+use bytes::Bytes;
+use offshoot_graph::{CommandEvent, CommandOutput, Piece};
+use offshoot_os::supervise::PipeReader;
+use std::io;
+use std::sync::Arc;
+
+const LOG_BYTES_MAX: usize = 64 << 10;
+
+pub struct Output {
+    pub name: CommandOutput,
+    pub pipe: PipeReader,
+    pub logged: bool,
+}
+
+impl Output {
+    pub async fn run(self, attempt: Arc<Attempt>, mut reads: Reads) -> io::Result<()> {
+        self.carry_all(&attempt, &mut reads).await.inspect_err(|_| {
+            attempt.abandoned.set(()).ok();
+        })
+    }
+
+    async fn carry_all(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<()> {
+        let mut growth = attempt.resources.pipe_growth();
+        loop {
+            tokio::select! {
+                biased;
+                _ = attempt.exited.wait() => break,
+                readable = self.pipe.readable() => if !readable? { break },
+            }
+            growth.carried(self.carry_some(attempt, reads).await?, |bytes| self.pipe.grow(bytes));
+            tokio::task::coop::consume_budget().await;
+        }
+        // Counted once, since a process that could not be killed might write for ever.
+        let mut left = self.pipe.queued_bytes();
+        while left > 0 && self.pipe.queued_bytes() > 0 {
+            left = left.saturating_sub(self.carry_some(attempt, reads).await?);
+        }
+        Ok(())
+    }
+
+    /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
+    /// being stopped can print while it cleans up.
+    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<usize> {
+        let request = match attempt.spec.read[self.name as usize] {
+            false => None,
+            true => tokio::select! {
+                biased;
+                _ = attempt.abandoned.wait() => None,
+                request = reads.recv() => request,
+            },
+        };
+        if self.logged {
+            tokio::select! {
+                biased;
+                () = attempt.log_is_free.notified() => {}
+                _ = attempt.killed.wait() => {}
+            }
+        }
+        let bytes_max = request.unwrap_or(LOG_BYTES_MAX);
+        let data = Bytes::from(self.pipe.read(if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max })?);
+        let length = data.len();
+        if length == 0 {
+            return Err(io::Error::other("another process read its output"));
+        }
+        if self.logged {
+            attempt.emit(CommandEvent::Log(data.clone()));
+        }
+        if request.is_some() {
+            attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
+        }
+        Ok(length)
+    }
+}

@@ -1,0 +1,62 @@
+//! Counts the time that a command runs, leaving out what it spends blocked on its input or output.
+//!
+//! No system says what a tree of processes is waiting for, so the pipes are sampled. While an open input is empty or an
+//! output is full, the command may be waiting for the engine, and only the processor time that it uses counts.
+
+use offshoot_os::supervise::{PipeEnd, PipeWriter, tree_cpu_time};
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+const SAMPLES_PER_TIMEOUT: u32 = 50;
+const SAMPLE_PERIOD_MIN: Duration = Duration::from_millis(10);
+const SAMPLE_PERIOD_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Timer {
+    limit: Option<Duration>,
+    pid: u32,
+    /// Each is gone once its input has ended.
+    inputs: Vec<Weak<PipeWriter>>,
+    outputs: Vec<PipeEnd>,
+}
+
+impl Timer {
+    pub fn new(limit: Option<Duration>) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
+    pub fn watch_input(&mut self, pipe: &Arc<PipeWriter>) {
+        self.inputs.push(Arc::downgrade(pipe));
+    }
+
+    pub fn watch_output(&mut self, commands_end: &PipeEnd) -> io::Result<()> {
+        if self.limit.is_some() {
+            self.outputs.push(commands_end.try_clone()?);
+        }
+        Ok(())
+    }
+
+    pub fn for_process(self, pid: u32) -> Self {
+        Self { pid, ..self }
+    }
+
+    pub async fn expired(self) {
+        let Some(mut left) = self.limit else { return std::future::pending().await };
+        let period = (left / SAMPLES_PER_TIMEOUT).clamp(SAMPLE_PERIOD_MIN, SAMPLE_PERIOD_MAX);
+        let (mut sampled_at, mut cpu_before) = (Instant::now(), Duration::ZERO);
+        while !left.is_zero() {
+            tokio::time::sleep(period.min(left).max(SAMPLE_PERIOD_MIN)).await;
+            let (now, cpu) = (Instant::now(), tree_cpu_time(self.pid));
+            // After a longer gap the engine itself was held up, and the command may have been waiting for it.
+            let elapsed = (now - sampled_at).min(2 * period);
+            let counted = if self.may_be_blocked() { elapsed.min(cpu.saturating_sub(cpu_before)) } else { elapsed };
+            (left, sampled_at, cpu_before) = (left.saturating_sub(counted), now, cpu);
+        }
+    }
+
+    fn may_be_blocked(&self) -> bool {
+        self.inputs.iter().filter_map(Weak::upgrade).any(|input| input.is_empty())
+            || self.outputs.iter().any(PipeEnd::is_full)
+    }
+}

@@ -1,0 +1,213 @@
+//! The engine's handle on one guard process, and on the commands that it runs.
+
+use super::protocol::{Launch, Report, Request, decode, encode};
+use crate::resources::on_thread;
+use crate::runner::lock;
+use offshoot_graph::CommandOutcome;
+use offshoot_os::supervise::{GuardLine, PipeEnd, kill_tagged};
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::process::{Child, Command};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce, mpsc, watch};
+
+/// Few, so that a lease never waits behind a queue of starts.
+const STARTS_IN_FLIGHT_MAX: usize = 4;
+/// How long a guard that is no longer needed may take to exit, before it is killed.
+const EXIT_PATIENCE: Duration = Duration::from_secs(5);
+
+type Lease = watch::Receiver<Option<Duration>>;
+type Outgoing = (Request, Vec<PipeEnd>);
+
+pub struct Guard {
+    /// Holds at most a few requests for each command.
+    requests: mpsc::UnboundedSender<Outgoing>,
+    listeners: Mutex<HashMap<u64, mpsc::UnboundedSender<Report>>>,
+    /// The high half is random, so that no other guard on the machine has these.
+    tags: RangeInclusive<u64>,
+    started: AtomicU32,
+    starts: Semaphore,
+    dismissed: Notify,
+    alive: AtomicBool,
+    /// Set once the guard and all that it ran are gone: the outcome of the commands that it didn't report.
+    outcome: SetOnce<CommandOutcome>,
+}
+
+/// One command at the guard.
+pub struct Process {
+    guard: Arc<Guard>,
+    tag: u64,
+    reports: tokio::sync::Mutex<mpsc::UnboundedReceiver<Report>>,
+}
+
+impl Guard {
+    pub fn start(runtime: &tokio::runtime::Handle, command: &[OsString], folder: &Path, lease: Lease) -> Arc<Self> {
+        let (requests, outgoing) = mpsc::unbounded_channel();
+        let first_tag = fastrand::u64(1..1 << 31) << 32;
+        let guard = Arc::new(Self {
+            requests,
+            listeners: Mutex::default(),
+            tags: first_tag..=first_tag + u64::from(u32::MAX),
+            started: AtomicU32::new(0),
+            starts: Semaphore::new(STARTS_IN_FLIGHT_MAX),
+            dismissed: Notify::new(),
+            alive: AtomicBool::new(true),
+            outcome: SetOnce::new(),
+        });
+        guard.send(Request::Folder(offshoot_os::path_bytes(folder).to_vec()), Vec::new());
+        let (this, command) = (guard.clone(), command.to_vec());
+        runtime.spawn(async move {
+            let outcome = this.run(&command, outgoing, lease).await.unwrap_or_else(|error| {
+                CommandOutcome::Failed(format!("the guard process, which starts commands, failed: {error}"))
+            });
+            this.alive.store(false, Ordering::Relaxed);
+            this.outcome.set(outcome).ok();
+        });
+        guard
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.alive.load(Ordering::Relaxed)
+    }
+
+    /// Has it kill everything at once, and exit.
+    pub fn dismiss(&self) {
+        self.dismissed.notify_one();
+    }
+
+    pub async fn ended(&self) -> CommandOutcome {
+        self.outcome.wait().await.clone()
+    }
+
+    /// To be held from before a command's pipes are made until it has started.
+    pub async fn turn_to_start(&self) -> Option<SemaphorePermit<'_>> {
+        self.starts.acquire().await.ok()
+    }
+
+    /// `ends` are as [`Request::Start`] says.
+    pub fn launch(self: &Arc<Self>, launch: Launch, ends: Vec<PipeEnd>) -> Process {
+        let tag = self.tags.start() + u64::from(self.started.fetch_add(1, Ordering::Relaxed));
+        let (listener, reports) = mpsc::unbounded_channel();
+        lock(&self.listeners).insert(tag, listener);
+        self.send(Request::Start { tag, launch }, ends);
+        Process { guard: self.clone(), tag, reports: reports.into() }
+    }
+
+    fn send(&self, request: Request, ends: Vec<PipeEnd>) {
+        // If the guard is gone, `ended` says so.
+        self.requests.send((request, ends)).ok();
+    }
+
+    async fn run(
+        &self,
+        command: &[OsString],
+        outgoing: mpsc::UnboundedReceiver<Outgoing>,
+        lease: Lease,
+    ) -> io::Result<CommandOutcome> {
+        let (program, arguments) = command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+        let mut command = Command::new(program);
+        command.args(arguments);
+        let (line, child) = GuardLine::start(command)?;
+        tokio::select! {
+            _ = send_requests(&line, outgoing, lease) => {}
+            _ = self.deliver_reports(&line) => {}
+            () = self.dismissed.notified() => {}
+        }
+        self.alive.store(false, Ordering::Relaxed);
+        drop(line);
+        self.bury(child).await
+    }
+
+    async fn deliver_reports(&self, line: &GuardLine) -> io::Result<()> {
+        let mut inbox = Vec::new();
+        loop {
+            let (tag, report): (u64, Report) = decode(&line.receive(&mut inbox).await?)?;
+            lock(&self.listeners).get(&tag).map(|listener| listener.send(report));
+        }
+    }
+
+    /// A guard that was killed left its commands' processes behind, and that is no fault of theirs.
+    async fn bury(&self, mut child: Child) -> io::Result<CommandOutcome> {
+        if tokio::time::timeout(EXIT_PATIENCE, child.wait()).await.is_err() {
+            child.start_kill()?;
+        }
+        match child.wait().await?.code() {
+            Some(0) => {}
+            Some(code) => return Err(io::Error::other(format!("it exited with status {code}"))),
+            None => {
+                let tags = self.tags.clone();
+                on_thread(move || kill_tagged(tags)).await;
+            }
+        }
+        Ok(CommandOutcome::Lost)
+    }
+}
+
+async fn send_requests(
+    line: &GuardLine,
+    mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
+    mut lease: Lease,
+) -> io::Result<()> {
+    lease.mark_changed();
+    loop {
+        let (request, ends) = tokio::select! {
+            biased;
+            Ok(()) = lease.changed() => match *lease.borrow_and_update() {
+                Some(until) => (Request::Lease { until }, Vec::new()),
+                None => continue,
+            },
+            Some(next) = outgoing.recv() => next,
+            else => return Ok(()),
+        };
+        line.send(&encode(&request), &ends).await?;
+    }
+}
+
+impl Process {
+    /// Gives the process id, or the system's reason for not starting it.
+    pub async fn started(&self) -> Result<io::Result<u32>, CommandOutcome> {
+        match self.next_report().await? {
+            Report::Started { pid } => Ok(Ok(pid)),
+            Report::NotStarted { os_error, message } => {
+                Ok(Err(os_error.map_or_else(|| io::Error::other(message), io::Error::from_raw_os_error)))
+            }
+            Report::Exited { .. } | Report::Lost => Err(CommandOutcome::Lost),
+        }
+    }
+
+    /// Gives its status once its whole tree is gone. Cancelling this loses nothing.
+    pub async fn exited(&self) -> Result<i64, CommandOutcome> {
+        match self.next_report().await? {
+            Report::Exited { status } => Ok(status),
+            _ => Err(CommandOutcome::Lost),
+        }
+    }
+
+    pub fn end_input(&self, writer: usize) {
+        self.guard.send(Request::EndInput { tag: self.tag, writer }, Vec::new());
+    }
+
+    pub fn stop(&self, grace: Duration) {
+        self.guard.send(Request::Stop { tag: self.tag, grace }, Vec::new());
+    }
+
+    async fn next_report(&self) -> Result<Report, CommandOutcome> {
+        let mut reports = self.reports.lock().await;
+        tokio::select! {
+            biased;
+            Some(report) = reports.recv() => Ok(report),
+            outcome = self.guard.ended() => Err(outcome),
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        lock(&self.guard.listeners).remove(&self.tag);
+    }
+}

@@ -1,0 +1,12 @@
+//! Runs attempts at `exec` and `sh` commands. Retries, `once`, `after` and the ends of streams are the caller's.
+//!
+//! The [`Runner`] lives in the engine, and moves each command's bytes through pipes. The processes themselves are
+//! children of the guard, a second process that kills them if the engine dies or its lease runs out.
+
+mod attempt;
+mod guard;
+mod resources;
+mod runner;
+
+pub use guard::guard_main;
+pub use runner::Runner;

@@ -1,0 +1,75 @@
+//! What the commands of one engine share, each with its limit.
+
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Each takes a thread while it runs.
+const DISK_JOBS_MAX: usize = 4;
+/// Counted apart, so that removing large trees never holds up a start.
+const REMOVALS_MAX: usize = 2;
+
+/// A pipe that has carried this much is worth growing.
+const BUSY_PIPE_BYTES: usize = 1 << 20;
+const GROWN_PIPE_BYTES: usize = 512 << 10;
+/// Linux allows a user 64 MiB of pipes by default, and gives tiny ones beyond that.
+const GROWN_PIPES_MAX: usize = 16;
+
+pub struct Resources {
+    /// Holds every attempt's folder, and nothing else.
+    pub folder: PathBuf,
+    pub grace: Duration,
+    disk_jobs: Semaphore,
+    removals: Semaphore,
+    grown_pipes: Semaphore,
+}
+
+impl Resources {
+    pub fn new(folder: PathBuf, grace: Duration) -> Self {
+        let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
+        Self { folder, grace, disk_jobs, removals, grown_pipes }
+    }
+
+    pub async fn on_disk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let _turn = self.disk_jobs.acquire().await;
+        on_thread(job).await
+    }
+
+    pub async fn remove(&self, folder: PathBuf) {
+        let _turn = self.removals.acquire().await;
+        on_thread(move || offshoot_filetree::remove_tree(&folder)).await.ok();
+    }
+
+    pub fn pipe_growth(&self) -> PipeGrowth<'_> {
+        PipeGrowth { places: &self.grown_pipes, place: None, carried_bytes: 0 }
+    }
+}
+
+pub async fn on_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(job).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Grows one pipe once it proves busy, if a place is free.
+pub struct PipeGrowth<'a> {
+    places: &'a Semaphore,
+    place: Option<SemaphorePermit<'a>>,
+    carried_bytes: usize,
+}
+
+impl PipeGrowth<'_> {
+    pub fn carried(&mut self, bytes: usize, grow: impl FnOnce(usize) -> bool) {
+        if self.place.is_some() {
+            return;
+        }
+        self.carried_bytes += bytes;
+        if self.carried_bytes >= BUSY_PIPE_BYTES {
+            self.carried_bytes = 0;
+            self.place = self.places.try_acquire().ok().filter(|_| grow(GROWN_PIPE_BYTES));
+        }
+    }
+}

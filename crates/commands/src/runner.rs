@@ -1,0 +1,156 @@
+//! The engine's way in: calls that never block, answered by events.
+
+use crate::attempt::{Attempt, Controls, Events, Feed};
+use crate::guard::Guard;
+use crate::resources::Resources;
+use offshoot_graph::{CommandOutput, CommandSpec, Piece};
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use tokio::sync::watch;
+
+const GRACE_DEFAULT: Duration = Duration::from_secs(5);
+/// How much longer than the grace period a shutdown waits for a guard that doesn't answer.
+const SHUTDOWN_SLACK: Duration = Duration::from_secs(5);
+
+/// Runs commands, each known by an id that the caller chooses.
+///
+/// No method blocks or calls `events`, so they may be called under a lock that `events` takes. Unknown and finished
+/// ids are ignored. Dropping the runner kills its commands.
+pub struct Runner {
+    runtime: tokio::runtime::Handle,
+    guard_command: Vec<OsString>,
+    events: Events,
+    resources: Arc<Resources>,
+    /// `None` until the first extension: the root has no lease.
+    lease: watch::Sender<Option<Duration>>,
+    /// Each attempt holds a receiver until its processes and folder are gone.
+    unfinished: watch::Sender<()>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    commands: HashMap<u64, Controls>,
+    guard: Option<Arc<Guard>>,
+    shut_down: bool,
+}
+
+impl Runner {
+    /// `guard_command` must start a process that calls [`crate::guard_main`]. Nothing is started, and nothing is made
+    /// in `scratch`, before the first command.
+    pub fn new(
+        runtime: tokio::runtime::Handle,
+        scratch: PathBuf,
+        guard_command: Vec<OsString>,
+        events: Events,
+    ) -> Self {
+        let folder = scratch.join(format!("commands-{:08x}", fastrand::u32(..)));
+        // A command's HOME must hold in any working folder.
+        let folder = std::path::absolute(&folder).unwrap_or(folder);
+        let resources = Arc::new(Resources::new(folder, GRACE_DEFAULT));
+        let (lease, unfinished) = (watch::Sender::new(None), watch::Sender::new(()));
+        Self { runtime, guard_command, events, resources, lease, unfinished, state: Arc::default() }
+    }
+
+    /// Sets the time between SIGTERM and SIGKILL.
+    pub fn with_grace(mut self, grace: Duration) -> Self {
+        self.resources = Arc::new(Resources::new(self.resources.folder.clone(), grace));
+        self
+    }
+
+    pub fn spawn(&self, id: u64, spec: CommandSpec) {
+        let mut state = lock(&self.state);
+        if state.shut_down {
+            return;
+        }
+        let guard = state.guard.take().filter(|guard| guard.is_alive()).unwrap_or_else(|| {
+            Guard::start(&self.runtime, &self.guard_command, &self.resources.folder, self.lease.subscribe())
+        });
+        state.guard = Some(guard.clone());
+        let (attempt, controls, inbox) = Attempt::new(id, spec, guard, self.resources.clone(), self.events.clone());
+        if let Some(replaced) = state.commands.insert(id, controls) {
+            replaced.kill();
+        }
+        let (state, unfinished) = (self.state.clone(), self.unfinished.subscribe());
+        self.runtime.spawn(async move {
+            attempt.run(inbox).await;
+            let mut state = lock(&state);
+            if state.commands.get(&id).is_some_and(|controls| controls.are_for(&attempt)) {
+                state.commands.remove(&id);
+            }
+            drop(unfinished);
+        });
+    }
+
+    /// One at a time for each input. It is answered by `Fed` or `Closed`, and for `stdin` and pipes not before the
+    /// process runs.
+    pub fn feed(&self, id: u64, input: usize, pieces: Vec<Piece>) {
+        self.control(id, |controls| controls.feed(input, Feed::Pieces(pieces)));
+    }
+
+    pub fn end_input(&self, id: u64, input: usize) {
+        self.control(id, |controls| controls.feed(input, Feed::End));
+    }
+
+    /// One at a time for each output. It is answered by `Output` as soon as there is any, or made moot by `Finished`.
+    /// Only a file's header can be over `bytes_max`. An output that the spec says is read must be read to its end.
+    pub fn read(&self, id: u64, output: CommandOutput, bytes_max: usize) {
+        self.control(id, |controls| controls.read(output, bytes_max.max(1)));
+    }
+
+    /// Confirms the last `Log` event.
+    pub fn log_saved(&self, id: u64) {
+        self.control(id, Controls::log_saved);
+    }
+
+    /// Sends SIGTERM to the command's whole tree, and SIGKILL after the grace period. No event follows, apart from any
+    /// that another thread is already delivering.
+    pub fn kill(&self, id: u64) {
+        if let Some(controls) = lock(&self.state).commands.remove(&id) {
+            controls.kill();
+        }
+    }
+
+    /// Lets commands run until this time on [`offshoot_os::now`]. Before the first call they may run for ever.
+    pub fn extend_lease(&self, until: Duration) {
+        self.lease.send_modify(|lease| *lease = (*lease).max(Some(until)));
+    }
+
+    /// Kills every command, and returns once their processes and folders and the guard are gone.
+    pub async fn shutdown(&self, grace: bool) {
+        let guard = {
+            let mut state = lock(&self.state);
+            state.shut_down = true;
+            state.commands.drain().for_each(|(_, controls)| controls.kill());
+            state.guard.clone()
+        };
+        let Some(guard) = guard else { return };
+        if grace {
+            let patience = self.resources.grace.saturating_add(SHUTDOWN_SLACK);
+            tokio::time::timeout(patience, self.unfinished.closed()).await.ok();
+        }
+        guard.dismiss();
+        guard.ended().await;
+        self.unfinished.closed().await;
+        self.resources.remove(self.resources.folder.clone()).await;
+    }
+
+    fn control(&self, id: u64, action: impl FnOnce(&Controls)) {
+        lock(&self.state).commands.get(&id).map(action);
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        let mut state = lock(&self.state);
+        state.commands.drain().for_each(|(_, controls)| controls.kill());
+        state.guard.take().inspect(|guard| guard.dismiss());
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

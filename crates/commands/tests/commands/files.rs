@@ -1,0 +1,78 @@
+//! `files` and `keep`.
+
+use crate::support::*;
+use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
+
+fn file(path: &[u8], kind: FileKind, mode: u32, body: &[u8]) -> Vec<Piece> {
+    let header = FileHeader { path: path.to_vec().into(), kind, mode };
+    let body = if body.is_empty() { vec![] } else { data(body) };
+    [vec![header.to_piece()], body, vec![Piece::FileEnd]].concat()
+}
+
+fn joined(pieces: &[Piece]) -> Vec<Piece> {
+    let mut joined: Vec<Piece> = Vec::new();
+    for piece in pieces {
+        match (joined.last_mut(), piece) {
+            (Some(Piece::Data(so_far)), Piece::Data(more)) => *so_far = [&so_far[..], more].concat().into(),
+            _ => joined.push(piece.clone()),
+        }
+    }
+    joined
+}
+
+fn keeping(keep: &[&'static str], spec: CommandSpec) -> CommandSpec {
+    CommandSpec { keep: keep.iter().map(|&glob| glob.into()).collect(), read: [true, false, true], ..spec }
+}
+
+#[test]
+fn a_given_script_runs_after_its_files_are_laid_out() {
+    let script = file(b"step.sh", FileKind::File, 0o755, b"#!/bin/sh\ncat - in/a\n");
+    let files = [script, file(b"in/a", FileKind::File, 0o644, b"file")].concat();
+    let spec = CommandSpec { stdin: true, files: true, ..exec(&["./step.sh"]) };
+    let (outcome, record) = Bench::new().run(spec, vec![data("stdin "), files]);
+    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "stdin file"));
+}
+
+#[test]
+fn a_script_that_cannot_run_says_why() {
+    let bench = Bench::new();
+    for (program, path, mode, text, cause) in [
+        ("./s", "s", 0o755, "#!/bin/sh\r\ntrue\r\n", "CRLF"),
+        ("./s", "s", 0o755, "#!/no/such/shell\n", "interpreter"),
+        ("./s", "s", 0o644, "#!/bin/sh\n", "executable"),
+        ("step.sh", "step.sh", 0o755, "#!/bin/sh\n", "`./step.sh`"),
+        ("true", "../s", 0o644, "", "leave its folder"),
+    ] {
+        let files = file(path.as_bytes(), FileKind::File, mode, text.as_bytes());
+        let message = bench.failure(CommandSpec { files: true, ..exec(&[program]) }, vec![files]);
+        assert!(message.contains(cause), "{message}");
+    }
+}
+
+#[test]
+fn kept_files_come_back_sorted_with_their_kinds_and_modes() {
+    let kept = [
+        file(b"big", FileKind::File, 0o600, &vec![7; 5 * READ_BYTES]),
+        file(b"empty", FileKind::Folder, 0o750, b""),
+        file(b"link", FileKind::Symlink, 0o777, b"big"),
+        file(b"sub/\xff", FileKind::File, 0o755, b""),
+    ];
+    let given = kept.iter().rev().flatten().cloned().collect();
+    let spec = CommandSpec { files: true, pipes: vec!["pipe".into()], ..sh("touch a.o sub/b.o") };
+    let (outcome, record) = Bench::new().run(keeping(&["**", "!**/*.o"], spec), vec![given, vec![]]);
+    assert_eq!(outcome, Accepted(0));
+    assert!(joined(&record.outputs[CommandOutput::Files as usize]) == kept.concat());
+}
+
+#[test]
+fn keeping_nothing_needs_no_request() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, keeping(&["*.missing"], sh("true")));
+    assert_eq!(bench.next(), CommandEvent::Finished(Accepted(0)));
+}
+
+#[test]
+fn a_link_out_of_the_folder_is_not_kept() {
+    let message = Bench::new().failure(keeping(&["*"], sh(r#"ln -s "$HOME" out"#)), vec![]);
+    assert!(message.contains("`out`") && message.contains("outside its folder"), "{message}");
+}

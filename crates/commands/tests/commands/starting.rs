@@ -1,0 +1,90 @@
+//! What a command starts with, and its status.
+
+use crate::support::*;
+use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec};
+use std::collections::BTreeMap;
+
+#[test]
+fn statuses_are_checked_against_the_accepted_ones() {
+    let bench = Bench::new();
+    for (script, accepted, expected) in [
+        ("exit 3", Some(vec![0]), Rejected(3)),
+        ("exit 3", Some(vec![0, 3]), Accepted(3)),
+        ("kill -TERM $$", None, Accepted(143)),
+        ("kill -KILL 0", Some(vec![0]), Rejected(137)),
+    ] {
+        assert_eq!(bench.run(CommandSpec { accepted, ..sh(script) }, vec![]).0, expected);
+    }
+}
+
+#[test]
+fn the_folder_is_private_empty_and_removed() {
+    let bench = Bench::new();
+    let script = r#"touch "$HOME/a" "$TMPDIR/b"; ls -A; stat -c %a ..; mkdir -p x/y; chmod 0 x; dirname "$PWD""#;
+    let stdout = bench.run(sh(script), vec![]).1.stdout();
+    let folder = std::path::Path::new(stdout.strip_prefix("700\n").unwrap().trim_end());
+    assert!(folder.starts_with(bench.scratch.path()));
+    wait_until("the folder is removed", || !folder.exists());
+}
+
+#[test]
+fn only_the_stated_environment_is_inherited() {
+    let env = vec![("GIVEN".into(), "a b=$c".into()), ("TZ".into(), "Asia/Tokyo".into())];
+    let stdout = Bench::new().run(CommandSpec { env, ..exec(&["env"]) }, vec![]).1.stdout();
+    let seen: BTreeMap<_, _> = stdout.lines().filter_map(|line| line.split_once('=')).collect();
+    assert_eq!((seen["GIVEN"], seen["TZ"]), ("a b=$c", "Asia/Tokyo"));
+    assert_eq!(seen["PATH"], std::env::var("PATH").unwrap());
+    assert!(std::env::var("CARGO_PKG_NAME").is_ok() && !seen.contains_key("CARGO_PKG_NAME"));
+}
+
+#[test]
+fn no_descriptor_is_inherited_and_stdin_is_an_empty_pipe() {
+    let leak = ["sh", "-c", r#"exec "$@" 7</dev/null"#, "sh"].map(Into::into);
+    let bench = Bench::with(&std::env::temp_dir(), PATIENCE, [&leak[..], &this_binary("support::guard")].concat());
+    let (outcome, record) = bench.run(sh("test -p /dev/stdin; cat; ls /proc/$$/fd"), vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "0\n1\n2\n"));
+}
+
+#[test]
+fn what_cannot_start_says_why() {
+    let bench = Bench::new();
+    for (spec, cause) in [
+        (exec(&["no-such-program"]), "PATH"),
+        (exec(&[]), "no program"),
+        (exec(&["echo", "a\0"]), "zero byte"),
+        (exec(&["echo", &"a".repeat(3 << 20)]), "too long"),
+        (CommandSpec { keep: vec!["../*".into()], ..sh("true") }, "leaves its folder"),
+        (CommandSpec { pipes: vec!["../p".into()], ..sh("true") }, "name of a pipe"),
+    ] {
+        let message = bench.failure(spec, vec![]);
+        assert!(message.contains(cause), "{message}");
+    }
+}
+
+#[test]
+fn a_guard_that_cannot_start_fails_the_command() {
+    for guard in ["no-such-program", "false"] {
+        let bench = Bench::with(&std::env::temp_dir(), PATIENCE, vec![guard.into()]);
+        assert!(bench.failure(sh("true"), vec![]).contains("guard"));
+    }
+}
+
+#[test]
+fn many_commands_run_at_once_and_keep_their_own_streams() {
+    const COUNT: u64 = 300;
+    offshoot_os::raise_open_file_limit().unwrap();
+    let bench = Bench::new();
+    for id in 0..COUNT {
+        bench.runner.spawn(id, CommandSpec { stdin: true, ..exec(&["cat"]) });
+        bench.runner.feed(id, 0, data(id.to_string()));
+        bench.runner.read(id, CommandOutput::Stdout, READ_BYTES);
+    }
+    for _ in 0..2 * COUNT {
+        match bench.events.recv_timeout(PATIENCE).unwrap() {
+            (id, CommandEvent::Output { pieces, .. }) => assert_eq!(pieces, data(id.to_string())),
+            (_, event) => assert_eq!(event, CommandEvent::Fed { input: 0 }),
+        }
+    }
+    (0..COUNT).for_each(|id| bench.runner.end_input(id, 0));
+    (0..COUNT).for_each(|_| assert_eq!(bench.next(), CommandEvent::Finished(Accepted(0))));
+}

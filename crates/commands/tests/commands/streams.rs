@@ -1,0 +1,84 @@
+//! `stdin`, named pipes, the outputs and the log.
+
+use crate::support::*;
+use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, Piece};
+use std::time::Duration;
+
+const QUIET: Duration = Duration::from_millis(200);
+
+fn random_pieces(seed: u64, count: usize) -> (Vec<u8>, Vec<Piece>) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let chunks: Vec<Vec<u8>> =
+        (0..count).map(|_| (0..random.usize(1..300_000)).map(|_| random.u8(..)).collect()).collect();
+    (chunks.concat(), chunks.iter().flat_map(data).collect())
+}
+
+#[test]
+fn bytes_pass_through_unchanged_to_both_reader_and_log() {
+    let (bytes, pieces) = random_pieces(1, 60);
+    for log_stdout in [false, true] {
+        let spec = CommandSpec { stdin: true, log_stdout, ..exec(&["cat"]) };
+        let (outcome, record) = Bench::new().run(spec, vec![pieces.clone()]);
+        assert_eq!(outcome, Accepted(0));
+        assert!(record.bytes(CommandOutput::Stdout) == bytes);
+        assert!(record.log == if log_stdout { &bytes[..] } else { &[] });
+    }
+}
+
+#[test]
+fn stderr_is_logged_whether_or_not_it_is_read() {
+    for read in [false, true] {
+        let (_, record) = Bench::new().run(CommandSpec { read: [false, read, false], ..sh("echo a >&2") }, vec![]);
+        assert_eq!(record.log, b"a\n");
+        assert_eq!(record.bytes(CommandOutput::Stderr), if read { &b"a\n"[..] } else { b"" });
+    }
+}
+
+#[test]
+fn input_left_unread_is_closed() {
+    for script in ["head -c 1", "exec <&-; sleep 0.1"] {
+        let (outcome, record) =
+            Bench::new().run(CommandSpec { stdin: true, ..sh(script) }, vec![random_pieces(2, 9).1]);
+        assert_eq!((outcome, record.closed), (Accepted(0), vec![0]));
+    }
+}
+
+#[test]
+fn named_pipes_work_in_any_order_late_or_never() {
+    let (bytes, pieces) = random_pieces(3, 10);
+    let pipes = ["big", "small", "empty", "unopened"].map(String::from).into();
+    let spec = CommandSpec { stdin: true, pipes, ..sh("sleep 0.2; cat empty small - big") };
+    let (outcome, record) = Bench::new().run(spec, vec![data("in"), pieces.clone(), data("small"), vec![], pieces]);
+    assert!(record.bytes(CommandOutput::Stdout) == [b"smallin", &bytes[..]].concat());
+    assert_eq!((outcome, record.closed), (Accepted(0), vec![4]));
+}
+
+#[test]
+fn an_accepted_command_finishes_only_after_its_output_is_read() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, sh("printf ab"));
+    for byte in ["a", "b"] {
+        assert!(bench.events.recv_timeout(QUIET).is_err());
+        bench.runner.read(1, CommandOutput::Stdout, 1);
+        assert_eq!(bench.next(), CommandEvent::Output { output: CommandOutput::Stdout, pieces: data(byte) });
+    }
+    assert_eq!(bench.next(), CommandEvent::Finished(Accepted(0)));
+}
+
+#[test]
+fn a_rejected_command_gives_its_whole_log_without_any_reader() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, CommandSpec { read: [true; 3], ..sh("echo out; echo why >&2; exit 1") });
+    assert_eq!(bench.next(), CommandEvent::Log("why\n".into()));
+    assert_eq!(bench.next(), CommandEvent::Finished(Rejected(1)));
+}
+
+#[test]
+fn the_log_waits_for_each_confirmation() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, CommandSpec { read: [false; 3], log_stdout: true, ..sh("echo a; echo a >&2") });
+    assert_eq!(bench.next(), CommandEvent::Log("a\n".into()));
+    assert!(bench.events.recv_timeout(QUIET).is_err());
+    bench.runner.log_saved(1);
+    assert_eq!(bench.next(), CommandEvent::Log("a\n".into()));
+}

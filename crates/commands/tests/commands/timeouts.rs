@@ -1,0 +1,58 @@
+//! What `timeout` counts.
+
+use crate::support::*;
+use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandSpec};
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+fn timed(spec: CommandSpec) -> CommandSpec {
+    CommandSpec { timeout: Some(TIMEOUT), ..spec }
+}
+
+#[test]
+fn a_hung_command_times_out_and_its_last_words_are_logged() {
+    let (outcome, record) = Bench::new().run(timed(sh("trap 'echo bye >&2; exit 0' TERM; sleep 100 & wait")), vec![]);
+    assert_eq!((outcome, &record.log[..]), (TimedOut(0), &b"bye\n"[..]));
+}
+
+#[test]
+fn a_command_that_ignores_sigterm_is_killed_after_the_grace_period() {
+    let bench = Bench::with_grace(Duration::from_millis(100));
+    assert_eq!(bench.run(timed(sh("trap '' TERM; sleep 100")), vec![]).0, TimedOut(137));
+}
+
+#[test]
+fn a_busy_command_times_out_though_its_input_is_empty() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, timed(CommandSpec { stdin: true, ..sh("sh -c 'while :; do :; done'; true") }));
+    assert_eq!(bench.finish(1, vec![]).0, TimedOut(143));
+}
+
+#[test]
+fn a_command_that_leaves_its_input_unread_times_out() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, timed(CommandSpec { stdin: true, ..sh("sleep 100") }));
+    bench.runner.feed(1, 0, data("unread"));
+    assert_eq!(bench.next(), CommandEvent::Fed { input: 0 });
+    assert_eq!(bench.finish(1, vec![]).0, TimedOut(143));
+}
+
+#[test]
+fn waiting_for_input_a_reader_or_the_log_does_not_count() {
+    let cases = [
+        (CommandSpec { stdin: true, ..sh("cat") }, vec![data("late")]),
+        (CommandSpec { pipes: vec!["p".into()], ..sh("cat p") }, vec![data("late")]),
+        (sh("head -c 1000000 /dev/zero"), vec![]),
+        (sh("head -c 1000000 /dev/zero >&2"), vec![]),
+    ];
+    let benches = cases.each_ref().map(|(spec, _)| {
+        let bench = Bench::new();
+        bench.runner.spawn(1, timed(spec.clone()));
+        bench
+    });
+    std::thread::sleep(TIMEOUT * 3);
+    for (bench, (spec, inputs)) in benches.iter().zip(cases) {
+        assert_eq!(bench.finish(1, inputs).0, Accepted(0), "{spec:?}");
+    }
+}

@@ -1,0 +1,174 @@
+//! The line between an engine and its guard: a socket, which is the guard's standard input.
+
+use super::pipe::PipeEnd;
+use crate::supervise::{MESSAGE_ENDS_MAX, Message, frame};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, FdFlags};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, IntoRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicI32, Ordering};
+use std::time::Duration;
+use tokio::io::Interest;
+use tokio::process::{Child, Command};
+
+const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MESSAGE_ENDS_MAX));
+const READ_BYTES: usize = 4096;
+
+/// The engine's side. Dropping it tells the guard that the engine is gone.
+pub struct GuardLine(tokio::net::UnixStream);
+
+impl GuardLine {
+    /// The guard gets a process group of its own, so that a signal to the engine's group misses it.
+    pub fn start(mut guard: Command) -> io::Result<(Self, Child)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let line = Self(tokio::net::UnixStream::from_std(ours)?);
+        Ok((line, guard.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).process_group(0).spawn()?))
+    }
+
+    /// One at a time.
+    pub async fn send(&self, bytes: &[u8], ends: &[PipeEnd]) -> io::Result<()> {
+        let frame = frame::encode(bytes, &vec![0; ends.len()]);
+        let mut sent = 0;
+        while sent < frame.len() {
+            let ends = if sent == 0 { ends } else { &[] };
+            sent += self.0.async_io(Interest::WRITABLE, || send_with_ends(&self.0, &frame[sent..], ends)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails once the guard is gone. `inbox` holds what has arrived of later messages.
+    pub async fn receive(&self, inbox: &mut Vec<u8>) -> io::Result<Vec<u8>> {
+        loop {
+            if let Some(frame) = frame::take(inbox) {
+                return Ok(frame.payload);
+            }
+            self.0.readable().await?;
+            let mut bytes = [0; READ_BYTES];
+            match self.0.try_read(&mut bytes) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => inbox.extend(&bytes[..count]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn send_with_ends(socket: impl AsFd, bytes: &[u8], ends: &[PipeEnd]) -> io::Result<usize> {
+    let descriptors: Vec<_> = ends.iter().map(|end| end.0.as_fd()).collect();
+    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    if !ends.is_empty() && !control.push(SendAncillaryMessage::ScmRights(&descriptors)) {
+        return Err(io::Error::other("too many pipes for one message"));
+    }
+    Ok(rustix::net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::empty())?)
+}
+
+/// The guard's side. It never waits for the engine, which may be frozen.
+pub struct EngineLine {
+    socket: UnixStream,
+    signals: UnixStream,
+    inbox: Vec<u8>,
+    ends: VecDeque<PipeEnd>,
+    outbox: Vec<u8>,
+}
+
+impl EngineLine {
+    /// Takes the whole process over: closes what else it inherited, and outlives the signals that ask it to stop.
+    pub fn accept() -> io::Result<Self> {
+        close_inherited_descriptors()?;
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        // Fails unless it is a socket.
+        socket.local_addr()?;
+        socket.set_nonblocking(true)?;
+        Ok(Self { socket, signals: catch_signals()?, inbox: Vec::new(), ends: VecDeque::new(), outbox: Vec::new() })
+    }
+
+    /// The message leaves during the next waits.
+    pub fn send(&mut self, bytes: &[u8]) {
+        self.outbox.extend(frame::encode(bytes, &[]));
+    }
+
+    /// Waits at most `timeout` for messages or a child's exit. Fails once the engine is gone.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<Vec<Message>> {
+        let mut wanted = PollFlags::IN;
+        if !self.outbox.is_empty() {
+            // A broken socket shows when it is read.
+            let sent = self.socket.write(&self.outbox).unwrap_or(0);
+            self.outbox.drain(..sent);
+            wanted.set(PollFlags::OUT, !self.outbox.is_empty());
+        }
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        let mut watched = [PollFd::new(&self.socket, wanted), PollFd::new(&self.signals, PollFlags::IN)];
+        match poll(&mut watched, timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let _ = self.signals.read(&mut [0; READ_BYTES]);
+        while self.read_some()? {}
+        let messages = std::iter::from_fn(|| frame::take(&mut self.inbox)).map(|frame| {
+            let ends = frame.handles.iter().map(|_| self.ends.pop_front()).collect::<Option<_>>();
+            Ok(Message { bytes: frame.payload, ends: ends.ok_or_else(|| io::Error::other("too many open files"))? })
+        });
+        messages.collect()
+    }
+
+    fn read_some(&mut self) -> io::Result<bool> {
+        let (mut bytes, mut space) = ([0; READ_BYTES], [MaybeUninit::uninit(); CONTROL_BYTES]);
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        match rustix::net::recvmsg(&self.socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::empty()) {
+            Ok(received) if received.bytes > 0 => self.inbox.extend(&bytes[..received.bytes]),
+            Ok(_) | Err(Errno::CONNRESET) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(Errno::AGAIN) => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
+        for message in control.drain() {
+            let RecvAncillaryMessage::ScmRights(descriptors) = message else { continue };
+            for descriptor in descriptors {
+                rustix::io::fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
+                self.ends.push_back(PipeEnd(descriptor));
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn close_inherited_descriptors() -> io::Result<()> {
+    let open: Vec<i32> =
+        std::fs::read_dir("/dev/fd")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect();
+    for descriptor in open.into_iter().filter(|&descriptor| descriptor > 2) {
+        // SAFETY: whatever this process opened itself is close-on-exec, so nothing in it owns the others.
+        unsafe {
+            if libc::fcntl(descriptor, libc::F_GETFD) == 0 {
+                libc::close(descriptor);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Gives a socket that each signal makes readable. Caught signals, unlike ignored ones, are back to normal in commands.
+fn catch_signals() -> io::Result<UnixStream> {
+    static WAKER: AtomicI32 = AtomicI32::new(-1);
+    extern "C" fn wake(_signal: libc::c_int) {
+        // SAFETY: `write` is safe in a handler, and the descriptor is never closed.
+        unsafe { libc::write(WAKER.load(Ordering::Relaxed), b"!".as_ptr().cast(), 1) };
+    }
+    let (woken, waker) = UnixStream::pair()?;
+    woken.set_nonblocking(true)?;
+    waker.set_nonblocking(true)?;
+    WAKER.store(waker.into_raw_fd(), Ordering::Relaxed);
+    for signal in [libc::SIGCHLD, libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT] {
+        // SAFETY: the handler makes one call, which is allowed there.
+        unsafe { libc::signal(signal, wake as extern "C" fn(libc::c_int) as libc::sighandler_t) };
+    }
+    Ok(woken)
+}

@@ -1,0 +1,99 @@
+//! What Linux offers for keeping track of processes.
+
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use std::ops::RangeInclusive;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::Duration;
+use std::{fs, io};
+
+/// A sweep repeats while it finds processes, since one may start another before it dies.
+const SWEEPS_MAX: usize = 200;
+const SWEEP_PAUSE: Duration = Duration::from_millis(5);
+
+/// Makes the kernel kill a process group when this is dropped, or when this process dies in any way.
+///
+/// It is both ends of a pipe. Each is set to send SIGKILL to the group, in place of SIGIO, when the other closes.
+pub struct Tripwire([OwnedFd; 2]);
+
+impl Tripwire {
+    pub fn new() -> io::Result<Self> {
+        let (reader, writer) = io::pipe()?;
+        // It holds no bytes, so it needn't take sixteen pages of the user's allowance for pipes.
+        let _ = rustix::pipe::fcntl_setpipe_size(&writer, 1);
+        Ok(Self([reader.into(), writer.into()]))
+    }
+
+    /// A call for the group's leader to make between fork and exec, so that it never runs unwatched.
+    pub fn arming(&self) -> impl Fn(Pid) + Send + Sync + use<> {
+        const F_SETSIG: libc::c_int = 10;
+        let ends = self.0.each_ref().map(AsRawFd::as_raw_fd);
+        move |group| {
+            for end in ends {
+                // SAFETY: these calls take only numbers.
+                unsafe {
+                    libc::fcntl(end, libc::F_SETOWN, -group.as_raw_pid());
+                    libc::fcntl(end, F_SETSIG, libc::SIGKILL);
+                    libc::fcntl(end, libc::F_SETFL, libc::O_ASYNC);
+                }
+            }
+        }
+    }
+}
+
+pub fn adopt_orphans() -> io::Result<()> {
+    Ok(process::set_child_subreaper(Some(process::getpid()))?)
+}
+
+/// The tag is kept as the soft limit on file locks. Linux doesn't enforce that limit, but passes it on through fork,
+/// exec and setsid, and unlike the environment no program clears it.
+pub fn set_own_tag(tag: u64) {
+    // If a hard limit forbids it, processes are still known by their session.
+    let _ = process::setrlimit(Resource::Locks, Rlimit { current: Some(tag), ..process::getrlimit(Resource::Locks) });
+}
+
+pub fn tag(pid: Pid) -> Option<u64> {
+    let limits = fs::read_to_string(format!("/proc/{pid}/limits")).ok()?;
+    limits.lines().find_map(|line| line.strip_prefix("Max file locks"))?.split_whitespace().next()?.parse().ok()
+}
+
+/// Kills every process on the machine that has one of these tags. It is for when their guard has died, and blocks.
+pub fn kill_tagged(tags: RangeInclusive<u64>) {
+    for _ in 0..SWEEPS_MAX {
+        let all = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let killed = all
+            .filter_map(|entry| parse_pid(entry.file_name().to_str()?))
+            .filter(|&pid| tag(pid).is_some_and(|tag| tags.contains(&tag)))
+            .filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok())
+            .filter(|&pid| statistics(pid).is_some_and(|fields| !fields.starts_with('Z')))
+            .count();
+        if killed == 0 {
+            return;
+        }
+        std::thread::sleep(SWEEP_PAUSE);
+    }
+}
+
+pub fn children(pid: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists: String = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(parse_pid).collect()
+}
+
+/// Its own, and that of the children that it has waited for.
+pub fn cpu_time(pid: Pid) -> Option<Duration> {
+    let ticks: u64 = statistics(pid)?.split(' ').skip(11).take(4).filter_map(|field| field.parse::<u64>().ok()).sum();
+    Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
+}
+
+pub fn grow_pipe(end: &OwnedFd, bytes: usize) -> bool {
+    rustix::pipe::fcntl_setpipe_size(end, bytes).is_ok()
+}
+
+/// The fields of `stat` from the state on. The name before them may hold any bytes.
+fn statistics(pid: Pid) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).ok()?).rsplit_once(") ")?.1.to_owned())
+}
+
+fn parse_pid(text: &str) -> Option<Pid> {
+    Pid::from_raw(text.parse().ok()?)
+}

@@ -1,0 +1,59 @@
+//! What macOS offers for keeping track of processes. It lets no process adopt orphans, so one that has left its
+//! command's group and lost its parent is out of reach, and so is every command whose guard is killed.
+
+use rustix::process::Pid;
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+const CHILDREN_MAX: usize = 4096;
+
+pub struct Tripwire;
+
+impl Tripwire {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    pub fn arming(&self) -> impl Fn(Pid) + Send + Sync + use<> {
+        |_group| {}
+    }
+}
+
+pub fn adopt_orphans() -> io::Result<()> {
+    Ok(())
+}
+
+pub fn set_own_tag(_tag: u64) {}
+
+pub fn tag(_pid: Pid) -> Option<u64> {
+    None
+}
+
+pub fn kill_tagged(_tags: RangeInclusive<u64>) {}
+
+pub fn children(pid: Pid) -> Vec<Pid> {
+    let mut pids = vec![0_i32; CHILDREN_MAX];
+    // SAFETY: the size is the buffer's, in bytes.
+    unsafe { libc::proc_listchildpids(pid.as_raw_pid(), pids.as_mut_ptr().cast(), size_of_val(&pids[..]) as i32) };
+    pids.into_iter().map_while(Pid::from_raw).collect()
+}
+
+/// Its own, and that of the children that it has waited for.
+#[allow(deprecated)]
+pub fn cpu_time(pid: Pid) -> Option<Duration> {
+    // SAFETY: both records are plain numbers, and are the ones that these calls fill.
+    unsafe {
+        let (mut usage, mut unit): (libc::rusage_info_v2, libc::mach_timebase_info) = std::mem::zeroed();
+        let read = libc::proc_pid_rusage(pid.as_raw_pid(), libc::RUSAGE_INFO_V2, (&raw mut usage).cast()) == 0
+            && libc::mach_timebase_info(&mut unit) == 0;
+        let ticks = usage.ri_user_time + usage.ri_system_time + usage.ri_child_user_time + usage.ri_child_system_time;
+        read.then(|| Duration::from_nanos(ticks * u64::from(unit.numer) / u64::from(unit.denom)))
+    }
+}
+
+/// The kernel sizes pipes itself.
+pub fn grow_pipe(_end: &OwnedFd, _bytes: usize) -> bool {
+    false
+}

@@ -1,0 +1,138 @@
+//! Every process that a command starts, known by the command's tag.
+//!
+//! A command leads a session and a process group. What leaves the group is found through its parent while that lives,
+//! and on Linux afterwards too, because this process adopts it.
+
+use super::kernel;
+use rustix::process::{self, Pid, Signal, WaitOptions};
+use std::collections::HashMap;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+pub use kernel::kill_tagged;
+
+/// One for a process. It reaps all of that process's children.
+pub struct ProcessTrees {
+    trees: HashMap<u64, Tree>,
+    tags_by_leader: HashMap<Pid, u64>,
+    /// As of the last survey, with each one's tag if it still has that of a tree.
+    adopted: Vec<(Pid, Option<u64>)>,
+}
+
+struct Tree {
+    leader: Pid,
+    leader_runs: bool,
+    _tripwire: kernel::Tripwire,
+}
+
+impl ProcessTrees {
+    pub fn new() -> io::Result<Self> {
+        kernel::adopt_orphans()?;
+        Ok(Self { trees: HashMap::new(), tags_by_leader: HashMap::new(), adopted: Vec::new() })
+    }
+
+    /// Gives the process id. The tag must be below 2^63, and unlikely to be in use elsewhere on the machine.
+    pub fn spawn(&mut self, tag: u64, mut command: Command) -> io::Result<u32> {
+        let tripwire = kernel::Tripwire::new()?;
+        let arm = tripwire.arming();
+        // SAFETY: the closure only makes system calls, and allocates nothing.
+        unsafe {
+            command.pre_exec(move || {
+                let leader = process::setsid()?;
+                kernel::set_own_tag(tag);
+                arm(leader);
+                Ok(())
+            })
+        };
+        let child = command.spawn()?;
+        let leader = Pid::from_child(&child);
+        self.trees.insert(tag, Tree { leader, leader_runs: true, _tripwire: tripwire });
+        self.tags_by_leader.insert(leader, tag);
+        Ok(child.id())
+    }
+
+    /// The trees whose first process has exited since the last call, with its status: 128 + N after signal N.
+    pub fn reap(&mut self) -> Vec<(u64, i64)> {
+        let mut exited = Vec::new();
+        while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
+            if let Some(&tag) = self.tags_by_leader.get(&pid)
+                && let Some(tree) = self.trees.get_mut(&tag).filter(|tree| tree.leader_runs)
+            {
+                tree.leader_runs = false;
+                let code = status.terminating_signal().map(|signal| 128 + signal).or(status.exit_status());
+                exited.push((tag, code.unwrap_or(128).into()));
+            }
+        }
+        exited
+    }
+
+    /// Finds the processes whose parents have gone. The methods below go by it, so call it after each `reap`.
+    pub fn survey(&mut self) {
+        let orphans = kernel::children(process::getpid()).into_iter();
+        let tag_of = |pid| {
+            let by_session = process::getsid(Some(pid)).ok().and_then(|leader| self.tags_by_leader.get(&leader));
+            by_session.copied().or_else(|| kernel::tag(pid).filter(|tag| self.trees.contains_key(tag)))
+        };
+        self.adopted =
+            orphans.filter(|pid| !self.tags_by_leader.contains_key(pid)).map(|pid| (pid, tag_of(pid))).collect();
+    }
+
+    pub fn terminate(&self, tag: u64) {
+        self.signal(tag, Signal::TERM);
+    }
+
+    /// A process may start another as it dies, so repeat this until the tree is gone.
+    pub fn kill(&self, tag: u64) {
+        self.signal(tag, Signal::KILL);
+    }
+
+    /// Kills the adopted processes that belong to no known tree, and gives whether there were any.
+    pub fn kill_strays(&self) -> bool {
+        let strays = with_descendants(self.adopted_with(None).collect());
+        strays.into_iter().filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok()).count() > 0
+    }
+
+    pub fn is_gone(&self, tag: u64) -> bool {
+        let runs = |tree: &Tree| tree.leader_runs || process::test_kill_process_group(tree.leader).is_ok();
+        !self.trees.get(&tag).is_some_and(runs) && self.adopted_with(Some(tag)).next().is_none()
+    }
+
+    pub fn forget(&mut self, tag: u64) {
+        if let Some(tree) = self.trees.remove(&tag) {
+            self.tags_by_leader.remove(&tree.leader);
+        }
+    }
+
+    fn adopted_with(&self, tag: Option<u64>) -> impl Iterator<Item = Pid> {
+        self.adopted.iter().filter(move |(_, owner)| *owner == tag).map(|(pid, _)| *pid)
+    }
+
+    /// Each process gets the signal once: many take a second SIGTERM as an order to skip their clean-up.
+    fn signal(&self, tag: u64, signal: Signal) {
+        let Some(tree) = self.trees.get(&tag) else { return };
+        let mut others =
+            with_descendants(self.adopted_with(Some(tag)).chain(tree.leader_runs.then_some(tree.leader)).collect());
+        others.retain(|&pid| process::getpgid(Some(pid)).is_ok_and(|group| group != tree.leader));
+        // Any of them may have exited by now.
+        let _ = process::kill_process_group(tree.leader, signal);
+        for pid in others {
+            let _ = process::kill_process(pid, signal);
+        }
+    }
+}
+
+/// The processor time that a process and all below it have used.
+pub fn tree_cpu_time(pid: u32) -> Duration {
+    with_descendants(Pid::from_raw(pid as i32).into_iter().collect()).into_iter().filter_map(kernel::cpu_time).sum()
+}
+
+fn with_descendants(mut pids: Vec<Pid>) -> Vec<Pid> {
+    let mut next = 0;
+    while let Some(&pid) = pids.get(next) {
+        pids.extend(kernel::children(pid));
+        next += 1;
+    }
+    pids
+}

@@ -1,0 +1,14 @@
+//! Anonymous pipes on Windows can't be waited on, so everything here polls.
+
+pub mod line;
+pub mod pipe;
+pub mod trees;
+
+use std::io;
+use std::time::Duration;
+
+const POLL_PERIOD: Duration = Duration::from_millis(2);
+
+fn check(succeeded: i32) -> io::Result<()> {
+    if succeeded == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}

@@ -1,0 +1,139 @@
+//! Pipes whose engine end never blocks.
+
+use super::{POLL_PERIOD, check};
+use std::fs::File;
+use std::io::{self, IoSlice, Read, Write};
+use std::os::windows::io::{AsRawHandle, FromRawHandle};
+use std::path::Path;
+use std::ptr::{null, null_mut};
+use windows_sys::Win32::System::Pipes::{CreatePipe, PIPE_NOWAIT, PeekNamedPipe, SetNamedPipeHandleState};
+
+/// Large, since it is all that can move between two polls.
+const PIPE_BYTES: usize = 1 << 20;
+/// A write that doesn't wait is refused whole unless it fits.
+const WRITE_BYTES_MAX: usize = 64 << 10;
+
+pub struct PipeEnd {
+    pub(super) file: File,
+    /// Only the reading end can tell how full a pipe is.
+    pub(super) reader: Option<File>,
+}
+
+pub struct PipeWriter(pub(super) File);
+
+pub struct PipeReader(pub(super) File);
+
+/// Windows has no pipes with a name in a folder.
+pub enum NamedPipe {}
+
+impl PipeEnd {
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, reader: self.reader.as_ref().map(File::try_clone).transpose()? })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.reader.as_ref().is_some_and(|reader| peek(reader).is_ok_and(|bytes| bytes >= PIPE_BYTES))
+    }
+}
+
+impl From<PipeEnd> for std::process::Stdio {
+    fn from(end: PipeEnd) -> Self {
+        end.file.into()
+    }
+}
+
+impl PipeWriter {
+    pub fn new() -> io::Result<(Self, PipeEnd)> {
+        let (reader, writer) = pipe()?;
+        Ok((Self::from_file(writer)?, PipeEnd { file: reader, reader: None }))
+    }
+
+    pub(super) fn from_file(file: File) -> io::Result<Self> {
+        // SAFETY: the handle is open, and the settings left alone may be null.
+        check(unsafe { SetNamedPipeHandleState(file.as_raw_handle(), &PIPE_NOWAIT, null(), null()) })?;
+        Ok(Self(file))
+    }
+
+    pub fn duplicate(&self) -> io::Result<PipeEnd> {
+        Ok(PipeEnd { file: self.0.try_clone()?, reader: None })
+    }
+
+    pub async fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        loop {
+            match self.try_write(&slices[0])? {
+                0 => tokio::time::sleep(POLL_PERIOD).await,
+                count => return Ok(count),
+            }
+        }
+    }
+
+    pub(super) fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        (&self.0).write(&bytes[..bytes.len().min(WRITE_BYTES_MAX)])
+    }
+
+    /// The writing end can't tell, so an open input always counts as one that may be awaited.
+    pub fn is_empty(&self) -> bool {
+        true
+    }
+
+    pub fn grow(&self, _bytes: usize) -> bool {
+        false
+    }
+}
+
+impl PipeReader {
+    pub fn new() -> io::Result<(Self, PipeEnd)> {
+        let (reader, writer) = pipe()?;
+        let end = PipeEnd { file: writer, reader: Some(reader.try_clone()?) };
+        Ok((Self(reader), end))
+    }
+
+    pub async fn readable(&self) -> io::Result<bool> {
+        loop {
+            match peek(&self.0) {
+                Ok(0) => tokio::time::sleep(POLL_PERIOD).await,
+                Ok(_) => return Ok(true),
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        peek(&self.0).unwrap_or(0)
+    }
+
+    pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.queued_bytes().min(bytes_max)];
+        (&self.0).read_exact(&mut bytes).map(|()| bytes)
+    }
+
+    pub fn grow(&self, _bytes: usize) -> bool {
+        false
+    }
+}
+
+impl NamedPipe {
+    pub fn create(_path: &Path) -> io::Result<(Self, PipeWriter)> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "Windows has no named pipes in folders"))
+    }
+
+    pub fn admit_readers(&self) {}
+}
+
+fn pipe() -> io::Result<(File, File)> {
+    let (mut reader, mut writer) = (null_mut(), null_mut());
+    // SAFETY: on success both handles are new, and nothing else owns them.
+    unsafe {
+        check(CreatePipe(&mut reader, &mut writer, null(), PIPE_BYTES as u32))?;
+        Ok((File::from_raw_handle(reader), File::from_raw_handle(writer)))
+    }
+}
+
+/// Fails with `BrokenPipe` once the pipe is empty and has no writer.
+pub(super) fn peek(reader: &File) -> io::Result<usize> {
+    let mut bytes = 0;
+    // SAFETY: the handle is open, and the results that aren't wanted may be null.
+    check(unsafe { PeekNamedPipe(reader.as_raw_handle(), null_mut(), 0, null_mut(), &mut bytes, null_mut()) })?;
+    Ok(bytes as usize)
+}
