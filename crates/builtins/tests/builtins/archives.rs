@@ -1,0 +1,86 @@
+//! `tar` and `untar`, against the `tar` tool.
+
+use crate::harness::{Call, builtin, shell};
+use crate::values::*;
+use offshoot_graph::FileKind::{File as Plain, Folder, Symlink};
+
+fn tar(files: &[File]) -> Vec<u8> {
+    builtin("tar", [&Stream::of_files(files)], BYTES).run().bytes()
+}
+
+fn untar(archive: &[u8]) -> Call {
+    builtin("untar", [&Stream::of_bytes(archive)], FILES)
+}
+
+/// Sorted by path.
+fn tree() -> Vec<File> {
+    let long = format!("long/{}/{}", "d".repeat(90), "é".repeat(40));
+    vec![
+        file("a b/run.sh", Plain, 0o755, "echo"),
+        file("a b/up", Symlink, 0o777, "../big"),
+        file("big", Plain, 0o600, noise(&mut fastrand::Rng::with_seed(0), (1 << 20) + 513)),
+        file("empty", Plain, 0o644, ""),
+        file("far", Symlink, 0o777, &long[..]),
+        file("hollow", Folder, 0o750, ""),
+        file(long, Plain, 0o644, [7; 512]),
+        file(*b"not-utf8-\xFF", Plain, 0o644, "x"),
+    ]
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_tree_survives_the_tar_tool_in_both_directions() {
+    let folder = tempfile::tempdir().unwrap();
+    shell(folder.path(), "tar -xpf -", &tar(&tree()));
+    assert_eq!(shell(folder.path(), "'a b/run.sh' && wc -c < far", b""), b"\n512\n");
+    for format in ["gnu", "pax"] {
+        let mut files = untar(&shell(folder.path(), &format!("tar --format={format} -cf - ."), b"")).run().files();
+        files.sort_by_key(|(header, _)| header.path.clone());
+        assert!(files == tree(), "{format}: {:?}", files.iter().map(|file| &file.0).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn hard_links_become_symbolic_and_special_files_fail() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = |script| untar(&shell(folder.path(), script, b""));
+    let linked = archive("mkdir d; echo x > a; ln a d/b; tar --format=ustar -cf - a d").run().files();
+    assert_eq!(linked[1..], [file("d/b", Symlink, 0o777, "../a")]);
+    archive("mkfifo pipe; tar -cf - pipe").fails_with("`pipe` isn't a file");
+}
+
+#[test]
+fn archives_come_back_whole_also_when_joined() {
+    assert!(untar(&[tar(&tree()), tar(&[]), tar(&tree())].concat()).run().files() == [tree(), tree()].concat());
+    assert_eq!(untar(&tar(&[])).run().files(), []);
+}
+
+#[test]
+fn nothing_leaves_its_folder() {
+    let link = |path, target| file(path, Symlink, 0o777, target);
+    for (files, reason) in [
+        (vec![file("../x", Plain, 0o644, "")], "`..`"),
+        (vec![file("a/../../x", Folder, 0o755, "")], "`..`"),
+        (vec![file("/x", Plain, 0o644, "")], "absolute"),
+        (vec![link("x", "/tmp")], "absolute"),
+        (vec![link("x", "")], "empty"),
+        (vec![link("x", "..")], "could leave"),
+        (vec![link("a/x", "../../y")], "could leave"),
+        (vec![link("here", "."), link("x", "here/../y")], "could leave"),
+        (vec![link("a/up", ".."), link("a/up/x", "../..")], "under a link"),
+        (vec![link("a", "b"), file("./a//x", Plain, 0o644, "")], "under a link"),
+    ] {
+        untar(&tar(&files)).fails_with(reason);
+    }
+}
+
+#[test]
+fn damaged_or_short_archives_fail() {
+    let whole = tar(&[file("n".repeat(120), Plain, 0o644, [0; 1030]), file("b", Plain, 0o644, "x")]);
+    for length in (0..whole.len() - 512).step_by(64) {
+        untar(&whole[..length]).fails_with("cut short");
+    }
+    untar(&[b"x", &whole[1..]].concat()).fails_with("checksum");
+    untar(&[b'x'; 2000]).fails_with("isn't a tar archive");
+}

@@ -1,0 +1,138 @@
+//! Digests, compression and JSON, against other implementations.
+
+use crate::harness::{builtin, shell};
+use crate::values::*;
+use fastrand::Rng;
+use offshoot_graph::{Shape, Type, Value};
+use std::time::Duration;
+
+fn tool(script: &str, input: &[u8]) -> Vec<u8> {
+    shell(&std::env::temp_dir(), script, input)
+}
+
+#[test]
+fn digests_match_at_every_kind_of_length() {
+    let mut random = Rng::with_seed(0);
+    for length in [0, 1, 63, 64, 1023, 1024, 1025, 2048, 2049, 3072, 4096, 7168, 8192, 8193, 65_536, 300_001] {
+        let data = noise(&mut random, length);
+        let expected =
+            [("sha256", text(&tool("sha256sum", &data)[..64])), ("blake3", text(blake3::hash(&data).to_string()))];
+        for (name, digest) in expected {
+            let call = builtin(name, [&Stream::of_bytes(&data[..])], STRINGS);
+            for output in [call.run(), call.run_roughly(&mut random).unwrap().0] {
+                assert_eq!(output.items(), std::slice::from_ref(&digest), "{name} of {length} bytes");
+            }
+        }
+    }
+}
+
+#[test]
+fn random_bytes_and_xor_are_as_specified() {
+    let mut expected = [0; 1000];
+    blake3::Hasher::new().update(&[2, 1, 0, 0, 0, 0, 0, 0]).finalize_xof().fill(&mut expected);
+    let data = builtin("random_bytes", [], BYTES).arg(int(1000)).arg(int(258)).run();
+    assert_eq!(data.bytes(), expected);
+    assert_eq!(builtin("xor", [&data], BYTES).arg(int(15)).run().bytes(), expected.map(|byte| byte ^ 15));
+    builtin("xor", [&data], BYTES).arg(int(256)).fails_with("from 0 to 255");
+}
+
+#[test]
+fn the_gzip_tool_reads_ours_and_we_read_its() {
+    for length in [0, 1, (2 << 20) + 5] {
+        let data = noise(&mut Rng::with_seed(0), length);
+        let ours = builtin("gzip", [&Stream::of_bytes(&data[..])], BYTES).arg(int(6)).run();
+        assert!(tool("gzip -dc", &ours.bytes()) == data);
+        assert!(builtin("gunzip", [&Stream::of_bytes(tool("gzip -1c", &data))], BYTES).run().bytes() == data);
+    }
+}
+
+#[test]
+fn the_zstd_library_reads_ours_and_we_read_its() {
+    for length in [0, 1, (4 << 20) + 5] {
+        let data = noise(&mut Rng::with_seed(0), length);
+        let ours = builtin("zstd", [&Stream::of_bytes(&data[..])], BYTES).arg(int(3)).run();
+        assert!(zstd::decode_all(&ours.bytes()[..]).unwrap() == data);
+        let theirs = Stream::of_bytes(zstd::encode_all(&data[..], 1).unwrap());
+        assert!(builtin("unzstd", [&theirs], BYTES).run().bytes() == data);
+    }
+}
+
+/// Engines must agree on these bytes, also after a restart. An upgrade of either library that changes them changes
+/// what a resumed run would write.
+#[test]
+fn compressed_bytes_are_pinned() {
+    let numbers = Stream::of_bytes((0..400_000).map(|number| format!("{}\n", number * 7 % 9973)).collect::<String>());
+    let digest =
+        |name, level| blake3::hash(&builtin(name, [&numbers], BYTES).arg(int(level)).run().bytes()).to_string();
+    assert_eq!(
+        [&digest("zstd", 3)[..16], &digest("gzip", 1)[..16], &digest("gzip", 6)[..16]],
+        ["f44ed67533c76845", "0ea3cfcb9fcdfeb2", "c733ef4619c209bb"]
+    );
+}
+
+#[test]
+fn damaged_or_short_compressed_input_fails() {
+    let data = Stream::of_bytes(noise(&mut Rng::with_seed(0), 300));
+    for (pack, unpack) in [("gzip", "gunzip"), ("zstd", "unzstd")] {
+        let whole = builtin(pack, [&data], BYTES).arg(int(3)).run().bytes();
+        let unpacked = |input: &[u8]| builtin(unpack, [&Stream::of_bytes(input)], BYTES);
+        unpacked(b"").fails_with("empty");
+        unpacked(b"this is plain text").fails_with("isn't");
+        for length in 1..whole.len() {
+            unpacked(&whole[..length]).fails_with("cut short");
+            unpacked(&[&whole, &whole[..length]].concat()).fails_with("cut short");
+        }
+        let mut damaged = whole.clone();
+        *damaged.last_mut().unwrap() ^= 1;
+        unpacked(&damaged).fails_with("damaged");
+    }
+}
+
+#[test]
+fn a_window_larger_than_the_limit_is_refused() {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(27).unwrap();
+    std::io::Write::write_all(&mut encoder, b"small").unwrap();
+    builtin("unzstd", [&Stream::of_bytes(encoder.finish().unwrap())], BYTES).is_over_limit("window");
+}
+
+fn event() -> Shape {
+    Shape::Stream(record_type([
+        ("by_id", Type::Map(Type::Int.into(), Type::Float.into())),
+        ("by_ok", Type::Map(Type::Bool.into(), Type::Byte.into())),
+        ("name", Type::String),
+        ("tags", Type::List(Type::String.into())),
+        ("took", Type::Option(Type::Duration.into())),
+    ]))
+}
+
+#[test]
+fn json_lines_are_read_as_people_save_them() {
+    let saved = "\u{FEFF}{\"name\": \"é\\n\", \"tags\": [\"a\"], \"took\": 1.5, \"other\": [{}], \
+                 \"by_id\": {\"10\": 1, \"9\": 0.1, \"10\": 2}, \"by_ok\": [[true, 255]]}\r\n\r\n  \n\
+                 {\"name\": \"\", \"tags\": [], \"by_id\": {}, \"by_ok\": []}";
+    let events = builtin("parse_json", [&Stream::of_bytes(saved)], event()).run();
+    let by_id = list([list([int(9), Value::Float(0.1)]), list([int(10), Value::Float(2.0)])]);
+    let (by_ok, took) = (list([list([Value::Bool(true), int(255)])]), Value::Duration(Duration::from_millis(1500)));
+    assert_eq!(events.items()[0], record([by_id, by_ok, text("é\n"), list([text("a")]), list([took])]));
+    let written = builtin("to_json", [&events], BYTES).run();
+    let expected = r#"{"by_id":{"9":0.1,"10":2.0},"by_ok":[[true,255]],"name":"é\n","tags":["a"],"took":1.5}
+{"by_id":{},"by_ok":[],"name":"","tags":[],"took":null}
+"#;
+    assert_eq!(String::from_utf8(written.bytes()).unwrap(), expected);
+    assert_eq!(builtin("parse_json", [&written], event()).run(), events);
+}
+
+#[test]
+fn bad_json_names_its_line() {
+    let parse = |data: &[u8], shape| builtin("parse_json", [&Stream::of_bytes(data)], shape);
+    parse(b"1\n\n\"2\"\n", INTS).fails_with("line 3, column 3: invalid type: string \"2\"");
+    parse(b"1 2", INTS).fails_with("trailing characters");
+    parse(b"{}", event()).fails_with("`by_id` is missing");
+    parse(b"{\n}", event()).fails_with("whole on one line");
+    parse(b"{\"tags\": 1}", event()).fails_with("expected a list");
+    parse(b"\xFF\xFE1\0", INTS).fails_with("UTF-16");
+    parse(format!("{{\"x\":{}", "[".repeat(100_000)).as_bytes(), event()).fails_with("line 1");
+    parse(b"[1,1,1,1]", Shape::Stream(Type::List(Type::Int.into()))).limit(100).is_over_limit("line 1");
+    builtin("to_json", [&Stream::of_items(STRINGS, [text(*b"\xFF")])], BYTES).fails_with("isn't UTF-8");
+}

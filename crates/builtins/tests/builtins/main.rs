@@ -1,0 +1,9 @@
+//! Runs the built-ins through the same trait as an engine does.
+
+mod archives;
+mod formats;
+mod harness;
+mod keyed;
+mod properties;
+mod streams;
+mod values;

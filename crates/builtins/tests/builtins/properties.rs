@@ -1,0 +1,163 @@
+//! No cut, room or restart changes what any built-in gives.
+
+use crate::harness::{Call, REGISTRY, builtin};
+use crate::values::*;
+use fastrand::Rng;
+use offshoot_graph::BinaryOp::{Add, Less, Remainder};
+use offshoot_graph::Expr::{self, Const, Var};
+use offshoot_graph::{FileHeader, FileKind, Function, Shape, Type, Value};
+use std::collections::BTreeMap;
+
+const SEEDS: u64 = 40;
+const UNSAVED: [&str; 4] = ["fold_by", "group_by", "join_by", "sort_by"];
+
+fn some_noise(random: &mut Rng, bits_max: u32) -> Vec<u8> {
+    let bits = random.u32(0..=bits_max);
+    let length = random.usize(..1 << bits);
+    noise(random, length)
+}
+
+fn some_files(random: &mut Rng) -> Stream {
+    let one = |number| {
+        let path = format!("{}/{number}", "d".repeat(random.usize(1..150)));
+        match random.u8(..6) {
+            0 => file(path, FileKind::Symlink, 0o777, "t".repeat(random.usize(1..150))),
+            1 => file(path, FileKind::Folder, 0o755, ""),
+            _ => file(path, FileKind::File, 0o644, some_noise(random, 12)),
+        }
+    };
+    Stream::of_files(&(0..8).map(one).collect::<Vec<_>>())
+}
+
+/// The generic built-ins, over one kind of item. `number_of` gives an `Int` for the item in a variable.
+fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random: &mut Rng) -> Vec<Call> {
+    let same = || input.shape.clone();
+    let key = |variable| binary(number_of(variable), Remainder, Const(int(61)));
+    let block = || Shape::Block(Type::Int);
+    vec![
+        builtin("_copy", [input], same()),
+        builtin("concat", [input, input, input], same()),
+        builtin("take", [input], same()).arg(int(random.i64(0..12))),
+        builtin("skip", [input], same()).arg(int(random.i64(0..12))),
+        builtin("count", [input], block()),
+        builtin("first", [input], block()),
+        builtin("collect", [input], block()).limit(random.usize(..100_000)),
+        builtin("enumerate", [input], OTHER),
+        builtin("zip", [input, other], OTHER),
+        builtin("zip", [other, input], OTHER),
+        builtin("to_json", [input], BYTES),
+        builtin("map", [input], same()).lambda(Var(0)),
+        builtin("map", [input], STRINGS).lambda(Expr::Interpolate(vec![Const(text("> ")), Var(0)])),
+        builtin("filter", [input], same()).lambda(binary(key(0), Less, Const(int(30)))),
+        builtin("fold", [input], block()).arg(int(0)).lambda(binary(Var(1), Add, number_of(2))),
+        builtin("sort_by", [input], same()).lambda(key(0)).limit(8000),
+        builtin("group_by", [input], OTHER).lambda(key(0)).limit(8000),
+        builtin("fold_by", [input], OTHER).arg(int(0)).lambda(key(1)).lambda(binary(Var(1), Add, number_of(2))),
+        builtin("join_by", [input, other], OTHER).lambda(key(0)).lambda(Var(0)).limit(8000),
+    ]
+}
+
+fn calls(random: &mut Rng) -> Vec<Call> {
+    let (data, files) = (Stream::of_bytes(some_noise(random, 15)), some_files(random));
+    let strings = Stream::of_items(STRINGS, (0..random.u32(..200)).map(|_| text(some_noise(random, 9))));
+    let ints = Stream::of_items(INTS, (0..random.u32(..200)).map(|_| int(random.i64(0..256))));
+    let lists = Stream::of_items(OTHER, ints.items().chunks(3).map(|chunk| list(chunk.to_vec())));
+    let twice = |name, level| {
+        let frame = builtin(name, [&data], BYTES).arg(int(level)).run();
+        builtin("concat", [&frame, &frame], BYTES).run()
+    };
+    let size = int(random.i64(1..600));
+    let mut calls = vec![
+        builtin("range", [], INTS).arg(size.clone()),
+        builtin("items", [], STRINGS).arg(list(strings.items())),
+        builtin("items", [], BYTES).arg(list(ints.items())),
+        builtin("flatten", [&lists], INTS),
+        builtin("_widen", [&data], INTS),
+        builtin("_narrow", [&ints], BYTES),
+        builtin("lines", [&data], STRINGS).limit(random.usize(20..200)),
+        builtin("unlines", [&strings], BYTES),
+        builtin("text", [&data], Shape::Block(Type::String)),
+        builtin("bytes", [], BYTES).arg(text(data.bytes())),
+        builtin("parse_json", [&builtin("to_json", [&ints], BYTES).run()], INTS),
+        builtin("chunks", [&data], FILES).arg(size.clone()),
+        builtin("chunks_at", [&data], FILES).arg(size.clone()).arg(text(&"\naab"[random.usize(..4)..])),
+        builtin("content_chunks", [&data], FILES).arg(size.clone()),
+        builtin("file", [&data], FILES).arg(text("a/b")).arg(Value::Bool(true)),
+        builtin("_refile", [&data], FILES).arg(FileHeader::plain("a").to_value()),
+        builtin("sha256", [&data], Shape::Block(Type::String)),
+        builtin("blake3", [&data], Shape::Block(Type::String)),
+        builtin("zstd", [&data], BYTES).arg(int(random.i64(-7..6))),
+        builtin("gzip", [&data], BYTES).arg(int(random.i64(0..10))),
+        builtin("unzstd", [&twice("zstd", 3)], BYTES),
+        builtin("gunzip", [&twice("gzip", 6)], BYTES),
+        builtin("tar", [&files], BYTES).limit(1000),
+        builtin("untar", [&builtin("tar", [&files], BYTES).run()], FILES),
+        builtin("xor", [&data], BYTES).arg(int(15)),
+        builtin("random_bytes", [], BYTES).arg(size).arg(int(random.i64(..))),
+    ];
+    calls.extend(over_items(&strings, &ints, |variable| call(Function::Len, [Var(variable)]), random));
+    calls.extend(over_items(&Stream::of_bytes(some_noise(random, 9)), &ints, Var, random));
+    calls.extend(over_items(&files, &ints, |variable| call(Function::Len, [field(variable, 3)]), random));
+    calls
+}
+
+#[test]
+fn cuts_room_and_restarts_change_nothing() {
+    // For each built-in that has succeeded, how often it did so from a saved state.
+    let mut restores = BTreeMap::new();
+    for seed in 0..SEEDS {
+        let mut random = Rng::with_seed(seed);
+        for call in calls(&mut random) {
+            let rough = call.run_roughly(&mut random).map(|(output, trace)| {
+                *restores.entry(call.name).or_insert(0) += trace.restores;
+                output
+            });
+            assert!(rough == call.try_run(), "{} differs with seed {seed}", call.name);
+        }
+    }
+    for name in REGISTRY.iter().map(|builtin| builtin.name()) {
+        assert_eq!(restores.get(name).map(|count| *count > 0), Some(!UNSAVED.contains(&name)), "{name}");
+    }
+}
+
+#[test]
+fn compressors_restart_between_frames() {
+    let mut random = Rng::with_seed(1);
+    for length in [2 << 20, (4 << 20) + 77] {
+        let data = Stream::of_bytes(noise(&mut random, length));
+        for name in ["zstd", "gzip"] {
+            let call = builtin(name, [&data], BYTES).arg(int(1));
+            assert!(call.run_roughly(&mut random).unwrap().0 == call.run(), "{name} differs for {length} bytes");
+        }
+    }
+}
+
+#[test]
+fn what_expands_keeps_to_its_room() {
+    const ROOM: usize = 4096;
+    let zeros = Stream::of_bytes(vec![0; 3 << 20]);
+    let packed = |name| builtin(name, [&zeros], BYTES).arg(int(6)).run();
+    let ones = Stream::of_items(INTS, vec![int(1); 300]);
+    for call in [
+        builtin("unzstd", [&packed("zstd")], BYTES),
+        builtin("gunzip", [&packed("gzip")], BYTES),
+        builtin("gzip", [&zeros], BYTES).arg(int(0)),
+        builtin("random_bytes", [], BYTES).arg(int(1 << 20)).arg(int(0)),
+        builtin("range", [], INTS).arg(int(100_000)),
+        builtin("map", [&ones], STRINGS).arg(text([b'x'; 1000])).lambda(Var(0)),
+        builtin("join_by", [&ones, &ones], OTHER).lambda(Var(0)).lambda(Var(0)),
+        builtin("tar", [&Stream::of_files(&[file("big", FileKind::File, 0o644, zeros.bytes())])], BYTES),
+    ] {
+        let (output, trace) = call.run_with_room(ROOM).unwrap();
+        assert!(output.bytes().len() > 50 * ROOM && trace.step_bytes_max < 2 * ROOM, "{}", call.name);
+    }
+}
+
+#[test]
+fn the_reference_page_has_everything_that_a_program_can_call() {
+    let page = offshoot_builtins::reference_page(&REGISTRY);
+    for builtin in REGISTRY.iter() {
+        assert_eq!(page.contains(builtin.signature), !builtin.name().starts_with('_'), "{}", builtin.name());
+    }
+    assert!(Function::ALL.iter().flat_map(|function| function.signatures()).all(|signature| page.contains(signature)));
+}
