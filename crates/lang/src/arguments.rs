@@ -1,0 +1,127 @@
+//! Turns `NAME=VALUE` from a command line into the arguments of `main`.
+
+use crate::check::Ty;
+use crate::diagnostics::suggest_or_list;
+use crate::units::{parse_duration, parse_whole};
+use offshoot_graph::{EvalError, Parameter, Program, Type, Value, eval};
+use serde_json::Value as Json;
+
+/// Defaults are evaluated before any engine, with its own limit, exists.
+const DEFAULT_BYTES_MAX: usize = 16 << 20;
+
+/// Gives a value for each of [`Program::parameters`], or says everything that is wrong, one thing to a line.
+pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Value>, String> {
+    let parameters = &program.parameters;
+    let names: Vec<_> = parameters.iter().map(|parameter| parameter.name.as_str()).collect();
+    let (mut given, mut problems) = (vec![None; parameters.len()], Vec::new());
+    for argument in arguments {
+        let Some((name, text)) = argument.split_once('=') else {
+            problems.push(format!(
+                "expected NAME=VALUE, found `{argument}`: {}",
+                suggest_or_list("", &names, "parameters")
+            ));
+            continue;
+        };
+        match names.iter().position(|known| *known == name) {
+            Some(place) if given[place].is_some() => problems.push(format!("parameter `{name}` is given twice")),
+            Some(place) => given[place] = Some(text),
+            None => {
+                problems.push(format!("unknown parameter `{name}`: {}", suggest_or_list(name, &names, "parameters")))
+            }
+        }
+    }
+    let mut values = Vec::new();
+    for (parameter, text) in parameters.iter().zip(given) {
+        let Parameter { name, ty, default } = parameter;
+        let value = match (text, default) {
+            (Some(text), _) => {
+                from_text(text, ty).map_err(|why| format!("parameter `{name}: {}`: {why}", Ty::from(ty)))
+            }
+            // It may use a parameter that has no value.
+            (None, Some(_)) if !problems.is_empty() => continue,
+            (None, Some(default)) => eval(default, &values, DEFAULT_BYTES_MAX).map_err(
+                |(EvalError::Failed(why) | EvalError::TooLarge(why))| format!("the default of `{name}`: {why}"),
+            ),
+            (None, None) if matches!(ty, Type::Option(_)) => Ok(Value::List([].into())),
+            (None, None) => Err(format!("missing parameter `{name}: {}`: give it as {name}=VALUE", Ty::from(ty))),
+        };
+        match value {
+            Ok(value) => values.push(value),
+            Err(problem) => problems.push(problem),
+        }
+    }
+    if problems.is_empty() { Ok(values) } else { Err(problems.join("\n")) }
+}
+
+fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
+    let is_json = |open: char| text.trim_start().starts_with(open);
+    let json = || from_json(&serde_json::from_str(text).map_err(|error| format!("`{text}` is not JSON: {error}"))?, ty);
+    let parts = || text.split(',').map(str::trim).filter(|_| !text.is_empty());
+    match ty {
+        Type::String => Ok(Value::string(text)),
+        Type::Bool => text.parse().map(Value::Bool).map_err(|_| format!("`{text}` is neither true nor false")),
+        Type::Int => whole(text).map(Value::Int),
+        Type::Byte => Some(whole(text)?)
+            .filter(|n| (0..=255).contains(n))
+            .map(Value::Int)
+            .ok_or_else(|| format!("`{text}` is not from 0 to 255")),
+        Type::Float => text
+            .parse()
+            .ok()
+            .filter(|x: &f64| x.is_finite())
+            .map(Value::Float)
+            .ok_or_else(|| format!("`{text}` is not a number")),
+        Type::Duration => parse_duration(text).map(Value::Duration),
+        Type::Option(item) => Ok(Value::List([from_text(text, item)?].into())),
+        Type::List(item) if !is_json('[') => {
+            parts().map(|part| from_text(part, item)).collect::<Result<_, _>>().map(Value::List)
+        }
+        Type::Map(key, value) if !is_json('{') => map(parts().map(|part| {
+            let entry = part.split_once('=').ok_or_else(|| format!("expected KEY=VALUE, found `{part}`"))?;
+            Ok([from_text(entry.0, key)?, from_text(entry.1, value)?])
+        })),
+        Type::List(_) | Type::Map(..) | Type::Record(_) | Type::File => json(),
+    }
+}
+
+fn whole(text: &str) -> Result<i64, String> {
+    let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
+    let problem = || format!("`{text}` is not a whole number of 64 bits, or a size such as 64MiB");
+    text.parse().ok().or_else(|| parse_whole(digits).ok()?.checked_mul(sign)).ok_or_else(problem)
+}
+
+fn from_json(json: &Json, ty: &Type) -> Result<Value, String> {
+    match (json, ty) {
+        (Json::Null, Type::Option(_)) => Ok(Value::List([].into())),
+        (_, Type::Option(item)) => Ok(Value::List([from_json(json, item)?].into())),
+        (Json::String(text), Type::String | Type::Int | Type::Duration) => from_text(text, ty),
+        (Json::Number(_), Type::Int | Type::Byte | Type::Float) | (Json::Bool(_), Type::Bool) => {
+            from_text(&json.to_string(), ty)
+        }
+        (Json::Array(items), Type::List(item)) => {
+            items.iter().map(|json| from_json(json, item)).collect::<Result<_, _>>().map(Value::List)
+        }
+        (Json::Object(entries), Type::Map(key, value)) => {
+            map(entries.iter().map(|(name, json)| Ok([from_text(name, key)?, from_json(json, value)?])))
+        }
+        (Json::Object(entries), Type::Record(fields)) => {
+            let names: Vec<_> = fields.iter().map(|(name, _)| name.as_str()).collect();
+            if let Some(unknown) = entries.keys().find(|name| !names.contains(&name.as_str())) {
+                return Err(format!("unknown field `{unknown}`: {}", suggest_or_list(unknown, &names, "fields")));
+            }
+            let field = |(name, ty): &(String, Type)| {
+                from_json(entries.get(name).unwrap_or(&Json::Null), ty).map_err(|why| format!("field `{name}`: {why}"))
+            };
+            fields.iter().map(field).collect::<Result<_, _>>().map(Value::Record)
+        }
+        _ => Err(format!("expected `{}`, found {json}", Ty::from(ty))),
+    }
+}
+
+/// Leaves the order of keys to the evaluator, whose lookups depend on it.
+fn map(entries: impl Iterator<Item = Result<[Value; 2], String>>) -> Result<Value, String> {
+    use offshoot_graph::{Expr, Function};
+    let entries = entries.map(|entry| Ok(Value::Record(entry?.into()))).collect::<Result<_, String>>()?;
+    let to_map = Expr::Call(Function::ToMap, vec![Expr::Const(Value::List(entries))]);
+    eval(&to_map, &[], DEFAULT_BYTES_MAX).map_err(|(EvalError::Failed(why) | EvalError::TooLarge(why))| why)
+}

@@ -1,0 +1,161 @@
+//! Checks blocks, `let` and `if`.
+
+use super::arguments::Piped;
+use super::drafts::node;
+use super::operand::Operand;
+use super::types::Ty;
+use super::{Checker, Context};
+use crate::diagnostics::{Diagnostic, Span};
+use crate::emit::{Draft, Owner, walk};
+use crate::syntax::ast::{self, ExprKind, Statement};
+use offshoot_graph::{Expr, Op, Place};
+
+/// The label of a `{ ... }` that is handed off.
+pub const BLOCK_LABEL: &str = "block";
+
+struct Branch {
+    draft: Draft,
+    result: Operand,
+    span: Span,
+}
+
+impl Checker<'_> {
+    /// Gives its last expression, if its result is `used`.
+    pub fn block(&mut self, block: &ast::Block, used: bool) -> Option<Operand> {
+        let mark = self.names.mark();
+        let mut result = Some(Operand::Nothing);
+        for (statement, count) in block.statements.iter().zip(1..) {
+            let used = used && count == block.statements.len();
+            result = match statement {
+                Statement::Expr(expr) => self.stage(expr, Piped::none(used)),
+                Statement::Let { name, ty, value } => {
+                    let operand = self.binding(name, ty.as_ref(), value);
+                    self.names.bind(&name.text, operand);
+                    Some(Operand::Nothing)
+                }
+            };
+        }
+        self.names.forget(mark);
+        if used { result } else { Some(Operand::Nothing) }
+    }
+
+    fn binding(&mut self, name: &ast::Name, ty: Option<&ast::Type>, value: &ast::Expr) -> Option<Operand> {
+        let wanted = ty.map(|ty| self.resolve(ty));
+        let (mut draft, operand) = self.drafting(|checker| match (checker.expr(value)?, wanted) {
+            (operand, Some(wanted)) => checker.coerce(operand, &wanted?, value.span),
+            (operand, None) => Some(operand),
+        });
+        // A `let` starts with the graph around it, so its plain values are as well computed there.
+        self.draft.values.append(&mut draft.values);
+        let operand = match draft.is_pure() {
+            true => {
+                self.draft.nodes.append(&mut draft.nodes);
+                operand?
+            }
+            false => self.let_scope(&name.text, draft, operand?),
+        };
+        Some(self.define(operand, &name.text))
+    }
+
+    /// Makes a subgraph of a `let`'s nodes. Only what they produce goes through its outputs.
+    fn let_scope(&mut self, name: &str, mut draft: Draft, operand: Operand) -> Operand {
+        self.lend_name(&mut draft);
+        let (inner, mut outputs) = (draft.defined(), Vec::new());
+        let (draft, operand) = self.resume(draft, |checker| {
+            operand.map_leaves(&mut |leaf| {
+                let uses = if let Operand::Value(_, expr) = &leaf {
+                    walk::variables(expr)
+                } else {
+                    Vec::from_iter(leaf.symbol())
+                };
+                if !uses.iter().any(|symbol| inner.contains(symbol)) {
+                    return leaf;
+                }
+                let leaf = checker.export(leaf);
+                checker.outputs(&mut outputs, leaf)
+            })
+        });
+        let scope = self.scope(name, draft, Owner::Let, Place::Here);
+        self.draft.nodes.push(offshoot_graph::Node { outputs, ..scope });
+        operand
+    }
+
+    /// Lets an `each`, or a lone block that is handed off, go by the name of the `let` around it.
+    fn lend_name(&self, draft: &mut Draft) {
+        let alone = draft.nodes.len() == 1;
+        let nameless = draft.nodes.iter_mut().find(|node| match node.op {
+            Op::Each { .. } => true,
+            Op::Scope { body, .. } => alone && node.label == BLOCK_LABEL && self.builder.owner(body) == Owner::Other,
+            _ => false,
+        });
+        nameless.into_iter().for_each(|node| node.label.clear());
+    }
+
+    pub fn choice(
+        &mut self,
+        condition: &ast::Expr,
+        then: &ast::Expr,
+        otherwise: Option<&ast::Expr>,
+        used: bool,
+    ) -> Option<Operand> {
+        let (span, used) = (condition.span, used && otherwise.is_some());
+        let condition = self.expr_of(condition, &Ty::Bool);
+        let empty = || Some(Branch { draft: Draft::default(), result: Operand::Nothing, span });
+        let (then, otherwise) = (self.branch(then, used), otherwise.map_or_else(empty, |expr| self.branch(expr, used)));
+        let (condition, [then, otherwise]) = (condition?, self.agree(then?, otherwise?)?);
+        match (then.result, otherwise.result) {
+            (Operand::Value(ty, a), Operand::Value(_, b)) if then.draft.is_pure() && otherwise.draft.is_pure() => {
+                let (a, b) = (self.inline(then.draft, a, then.span)?, self.inline(otherwise.draft, b, otherwise.span)?);
+                Some(Operand::Value(ty, Expr::If(condition.into(), a.into(), b.into())))
+            }
+            (a, b) => {
+                let (mut then, like) = self.resume(then.draft, |checker| checker.export(a));
+                let (mut otherwise, _) = self.resume(otherwise.draft, |checker| checker.export(b));
+                let ports = self.builder.captures([&mut then, &mut otherwise], &[]);
+                let [then, otherwise] = [then, otherwise].map(|draft| self.builder.add(draft, &ports, Owner::Other));
+                Some(
+                    self.emit_like(
+                        node("", Op::If { condition, then, otherwise }, ports.arg_exprs(), ports.inputs),
+                        like,
+                    ),
+                )
+            }
+        }
+    }
+
+    fn branch(&mut self, expr: &ast::Expr, used: bool) -> Option<Branch> {
+        let context = Context { conditional: true, ..self.context };
+        let (draft, result) =
+            self.drafting(|checker| checker.within(context, |checker| checker.stage(expr, Piped::none(used))));
+        let span = if let ExprKind::Block(block) = &expr.kind { result_span(block) } else { expr.span };
+        Some(Branch { draft, result: result?, span })
+    }
+
+    /// Converts the results of both branches to one type.
+    fn agree(&mut self, then: Branch, otherwise: Branch) -> Option<[Branch; 2]> {
+        let (a, b) = (then.result.ty(), otherwise.result.ty());
+        let common = a.common(&b).or_else(|| then.result.clone().first_part().ty().common(&b));
+        let Some(ty) = common.filter(|_| then.result.lengths() == otherwise.result.lengths()) else {
+            let error = Diagnostic::at(otherwise.span, "the branches of this `if` give different things")
+                .label(format!("this one gives {}", self.describe(&otherwise.result)))
+                .related(then.span, format!("this one gives {}", self.describe(&then.result)));
+            return self.fail(error.maybe_help((a == b).then(|| "lists of streams must be equally long".into())));
+        };
+        let [then, otherwise] = [then, otherwise].map(|Branch { draft, result, span }| {
+            let (draft, result) = self.resume(draft, |checker| checker.coerce(result, &ty, span));
+            Some(Branch { draft, result: result?, span })
+        });
+        Some([then?, otherwise?])
+    }
+}
+
+/// Where a block's result comes from: its last expression, or else its closing brace.
+pub fn result_span(block: &ast::Block) -> Span {
+    match block.statements.last() {
+        Some(Statement::Expr(ast::Expr { kind: ExprKind::Pipe(_, stages), span })) => {
+            stages.last().map_or(*span, |last| last.span)
+        }
+        Some(Statement::Expr(expr)) => expr.span,
+        _ => Span { start: block.span.end - 1, ..block.span },
+    }
+}

@@ -1,0 +1,128 @@
+//! Checks `each`, and `matrix`, which makes items for it.
+
+use super::arguments::{Given, Piped};
+use super::drafts::node;
+use super::operand::Operand;
+use super::types::Ty;
+use super::{Checker, Context, all};
+use crate::diagnostics::{Diagnostic, Span};
+use crate::emit::{Owner, Ports, Symbol, walk};
+use crate::syntax::ast;
+use offshoot_graph::{Expr, Function, Node, Op, Place};
+
+/// Each one nests the pairs that a matrix is made of one level deeper.
+const MATRIX_LISTS_MAX: usize = 16;
+
+impl Checker<'_> {
+    pub fn each(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
+        let [items, body, width] = self.assign_fixed(call, piped.input, ["items", "body", "width"], 2, 0)?;
+        let (items, width, body) = (self.items(items?), self.count_setting(width, "width"), body?);
+        let (names, body) = self.lambda_syntax(&body, 1)?;
+        let item = items.as_ref().map(|(ty, _)| self.new_parameter(ty, &mut std::iter::empty()));
+
+        let mark = self.names.mark();
+        self.names.bind(&names[0].text, item.clone());
+        let context = Context { conditional: true, in_each: true, ..self.context };
+        let (mut draft, result) = self.drafting(|checker| {
+            let result = checker.within(context, |checker| checker.stage(body, Piped::none(piped.used)))?;
+            let result = checker.joinable(if piped.used { result } else { Operand::Nothing }, body.span)?;
+            Some(checker.export(result))
+        });
+        self.names.forget(mark);
+
+        let ((_, items), width, result, (value, file_body)) = (items?, width?, result?, item?.split());
+        let value: Vec<_> = value.iter().flat_map(walk::variables).collect();
+        let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
+        let inner =
+            Ports { args: [&outer.args[..], &value].concat(), inputs: [&file_body[..], &outer.inputs].concat() };
+        let op = Op::Each { body: self.builder.add(draft, &inner, Owner::Other), width };
+        let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
+        Some(self.join_results(each, result, piped.place))
+    }
+
+    /// The type of the items, and a wire on which they are encoded one by one.
+    fn items(&mut self, argument: Given) -> Option<(Ty, Symbol)> {
+        let span = argument.span;
+        match self.argument(argument)?.first_part() {
+            Operand::Stream(Ty::Byte, bytes) => {
+                Some((Ty::Byte, self.helper("_widen", Vec::new(), vec![bytes], Ty::Int).symbol()?))
+            }
+            Operand::Stream(item, wire) => Some((item, wire)),
+            other => {
+                let is_list = matches!(other, Operand::Value(Ty::List(_), _));
+                let help = is_list.then(|| "`| items()` turns a list into a stream".into());
+                self.fail(self.mismatch(span, "a stream", &other).maybe_help(help))
+            }
+        }
+    }
+
+    /// Prepares an item's result to be joined to those of the others.
+    fn joinable(&mut self, result: Operand, span: Span) -> Option<Operand> {
+        match result {
+            Operand::File(_) => self.coerce(result, &Ty::stream(Ty::File), span),
+            Operand::Bundle(parts) => {
+                all(parts.into_iter().map(|(name, part)| Some((name, self.joinable(part, span)?)))).map(Operand::Bundle)
+            }
+            Operand::Streams(..) => {
+                let error = Diagnostic::at(span, "the body of an `each` can't give a list of streams");
+                self.fail(error.help("join them with `concat(list)`, or give a bundle"))
+            }
+            _ => Some(result),
+        }
+    }
+
+    /// Adds the node, with a stream for each leaf of an item's result.
+    fn join_results(&mut self, each: Node, result: Operand, place: Option<(Place, Span)>) -> Operand {
+        let mut narrow = Vec::new();
+        let like = result.map_leaves(&mut |leaf| {
+            narrow.push(matches!(leaf, Operand::Value(Ty::Byte, _)));
+            match leaf {
+                Operand::Value(Ty::Byte, _) => self.new_stream(Ty::Int),
+                Operand::Value(item, _) => self.new_stream(item),
+                stream => stream,
+            }
+        });
+        let mut narrow = narrow.into_iter();
+        self.emit_at(each, like, place).map_leaves(&mut |leaf| match narrow.next() {
+            Some(true) => self.helper("_narrow", Vec::new(), leaf.split().1, Ty::Byte),
+            _ => leaf,
+        })
+    }
+
+    /// `matrix(a: xs, b: ys)` is a stream of `{ a, b }` for every combination. The last list changes fastest.
+    pub fn matrix(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
+        self.no_type_arguments(call)?;
+        let named = call.arguments.iter().map(|argument| Some((argument.name.as_ref()?, &argument.value)));
+        let named = all(named).filter(|named| (1..=MATRIX_LISTS_MAX).contains(&named.len()) && piped.input.is_none());
+        let Some(named) = named else {
+            let error =
+                Diagnostic::at(call.span, format!("`matrix` takes 1 to {MATRIX_LISTS_MAX} lists, each with a name"));
+            return self.fail(error.help("as in `matrix(os: [\"linux\", \"macos\"], shard: [0, 1])`"));
+        };
+        let lists = all(named.iter().enumerate().map(|(place, (name, list))| match self.expr_value(list)? {
+            _ if named[..place].iter().any(|(earlier, _)| earlier.text == name.text) => {
+                self.fail(Diagnostic::at(name.span, format!("`{}` is given twice", name.text)))
+            }
+            (Ty::List(item), list) => Some((name.text.clone(), (*item).clone(), list)),
+            (ty, found) => self.fail(self.mismatch(list.span, "a list", &Operand::Value(ty, found))),
+        }))?;
+
+        // Pairs nest to the right, as (a, (b, c)), and one lambda then picks the fields out of them.
+        let (mut fields, mut rest, count) = (Vec::new(), Expr::Var(0), lists.len());
+        for (place, (name, ty, _)) in lists.iter().enumerate() {
+            let value = if place + 1 == count { rest.clone() } else { Expr::Field(rest.clone().into(), 0) };
+            fields.push(((name.clone(), ty.clone()), value));
+            rest = Expr::Field(rest.into(), 1);
+        }
+        fields.sort_by(|a, b| a.0.0.cmp(&b.0.0));
+        let (types, values) = fields.into_iter().unzip();
+        let (pair, pairs) = lists.into_iter().map(|(_, ty, list)| (ty, list)).rev().reduce(|right, left| {
+            let pair = Ty::record(vec![("left".into(), left.0), ("right".into(), right.0)]);
+            (pair, Expr::Call(Function::Product, vec![left.1, right.1]))
+        })?;
+        let pairs = self.helper("items", vec![pairs], Vec::new(), pair).split().1;
+        let op = Op::Builtin { name: "map".into(), lambdas: vec![Expr::Record(values)] };
+        let like = self.new_stream(Ty::record(types));
+        Some(self.emit_at(node("matrix", op, Vec::new(), pairs), like, piped.place))
+    }
+}

@@ -1,0 +1,141 @@
+//! Checks types and builds graphs, in one walk over each treatment.
+//!
+//! A method gives `None` only once an error has been reported, and whatever depends on that result reports no more.
+//! Calls need only signatures, so bodies are compiled one after another from a queue, never inside one another.
+
+mod arguments;
+mod calls;
+mod commands;
+mod control;
+mod declarations;
+mod drafts;
+mod each;
+mod expressions;
+mod lambdas;
+mod names;
+mod operand;
+mod operators;
+mod placement;
+mod recursion;
+mod treatments;
+mod types;
+
+use crate::diagnostics::{Diagnostic, Diagnostics, Span};
+use crate::emit::{Builder, Draft, finish};
+use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
+use crate::syntax::ast;
+use declarations::Declarations;
+use names::Names;
+use offshoot_graph::Program;
+use offshoot_treatment::Registry;
+use treatments::Instances;
+pub use types::Ty;
+
+/// Where in the program the walk is.
+#[derive(Clone, Copy, Default)]
+struct Context {
+    /// The treatment being compiled, by its place among the definitions.
+    treatment: usize,
+    /// The call that this copy of a generic treatment is made for.
+    called_at: Option<Span>,
+    /// Whether a generic treatment is being checked for its own sake, in which case its graphs are thrown away.
+    probing: bool,
+    /// Under an `if` or an `each`, where recursion can end.
+    conditional: bool,
+    in_each: bool,
+    /// What is being compiled, if it may only compute a value.
+    pure: Option<&'static str>,
+    depth: usize,
+}
+
+struct Checker<'a> {
+    registry: &'a Registry,
+    diagnostics: &'a mut Diagnostics,
+    declarations: Declarations<'a>,
+    instances: Instances,
+    calls: recursion::Calls,
+    builder: Builder,
+    draft: Draft,
+    names: Names,
+    /// The type parameters in scope.
+    generics: Vec<(std::rc::Rc<str>, Ty)>,
+    context: Context,
+    /// See [`WORK_MAX`].
+    work: usize,
+}
+
+/// The last of `files` holds `main`. The result means nothing if there are diagnostics.
+pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: &mut Diagnostics) -> Option<Program> {
+    let mut checker = Checker {
+        registry,
+        diagnostics,
+        declarations: Declarations::default(),
+        instances: Instances::default(),
+        calls: recursion::Calls::default(),
+        builder: Builder::default(),
+        draft: Draft::default(),
+        names: Names::default(),
+        generics: Vec::new(),
+        context: Context::default(),
+        work: 0,
+    };
+    checker.declare(files);
+    checker.compile_treatments();
+    checker.reject_endless_recursion();
+    let (main, parameters) = checker.main(path)?;
+    checker.diagnostics.is_empty().then(|| Program {
+        graphs: finish(checker.builder.graphs, main),
+        main: 0,
+        parameters,
+    })
+}
+
+impl Checker<'_> {
+    fn report(&mut self, error: Diagnostic) {
+        self.diagnostics.report(match self.context.called_at {
+            Some(call) => error.related(call, "with the arguments of this call"),
+            None => error,
+        });
+    }
+
+    fn fail<T>(&mut self, error: Diagnostic) -> Option<T> {
+        self.report(error);
+        None
+    }
+
+    fn within<T>(&mut self, context: Context, walk: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.context, context);
+        let result = walk(self);
+        self.context = outer;
+        result
+    }
+
+    /// Counts work, and gives `None` once the compiler has given up.
+    fn spend(&mut self, amount: usize, span: Span) -> Option<()> {
+        const SPENT: usize = usize::MAX;
+        if self.work == SPENT || self.diagnostics.is_full() {
+            return None;
+        }
+        self.work += amount;
+        if self.work <= WORK_MAX {
+            return Some(());
+        }
+        self.work = SPENT;
+        self.fail(Diagnostic::at(span, format!("the program is too large: it has more than {WORK_MAX} parts by here")))
+    }
+
+    /// Refuses a type that has grown too large, and counts the work of handling one that hasn't.
+    fn bound(&mut self, ty: &Ty, span: Span) -> Option<()> {
+        let (parts, depth) = ty.measure();
+        if parts <= TYPE_PARTS_MAX && depth <= TYPE_NESTING_MAX {
+            return self.spend(parts.div_ceil(4), span);
+        }
+        let help = format!("a type may have {TYPE_PARTS_MAX} parts, nested {TYPE_NESTING_MAX} deep");
+        self.fail(Diagnostic::at(span, "this type is too large").help(help))
+    }
+}
+
+/// Like `collect::<Option<_>>()`, but carries on after a failure, so that every error is reported.
+fn all<T>(results: impl IntoIterator<Item = Option<T>>) -> Option<Vec<T>> {
+    results.into_iter().collect::<Vec<_>>().into_iter().collect()
+}

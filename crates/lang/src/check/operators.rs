@@ -1,0 +1,71 @@
+//! Which types each operator takes and gives.
+
+use super::Checker;
+use super::operand::{Operand, convert};
+use super::types::Ty;
+use crate::diagnostics::Diagnostic;
+use crate::syntax::ast::{self, Operator};
+use offshoot_graph::{BinaryOp, Expr, Function, Value};
+
+impl Checker<'_> {
+    pub fn negate(&mut self, operand: &ast::Expr) -> Option<Operand> {
+        Some(match self.expr_value(operand)? {
+            (Ty::Int, Expr::Const(Value::Int(n))) => Operand::Value(Ty::Int, Expr::Const(Value::Int(-n))),
+            (Ty::Int | Ty::Byte, expr) => Operand::Value(Ty::Int, Expr::Negate(expr.into())),
+            (ty @ (Ty::Float | Ty::Never), expr) => Operand::Value(ty, Expr::Negate(expr.into())),
+            (ty, expr) => self.fail(self.mismatch(operand.span, "a number", &Operand::Value(ty, expr)))?,
+        })
+    }
+
+    pub fn binary(&mut self, operator: Operator, left: &ast::Expr, right: &ast::Expr) -> Option<Operand> {
+        let (a, b) = (self.expr_value(left), self.expr_value(right));
+        let (a, b) = (a?, b?);
+        let types = (a.0.clone(), b.0.clone());
+        let result = match operator {
+            Operator::Plain(op) => apply(op, a, b),
+            Operator::OrElse => or_else(a, b),
+        };
+        result.or_else(|| {
+            let title = format!("`{}` can't be used on `{}` and `{}`", operator.symbol(), types.0, types.1);
+            let joins_text = operator == Operator::Plain(BinaryOp::Add) && [&types.0, &types.1].contains(&&Ty::String);
+            let help = joins_text.then(|| "interpolation joins text and other values, as in \"part {n}\"".into());
+            self.fail(Diagnostic::at(left.span.to(right.span), title).maybe_help(help))
+        })
+    }
+}
+
+fn apply(op: BinaryOp, (left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<Operand> {
+    use BinaryOp::{Add, And, Divide, Equal, Multiply, NotEqual, Or, Remainder, Subtract};
+    let result = |ty, left: Expr, right: Expr| Some(Operand::Value(ty, Expr::Binary(op, left.into(), right.into())));
+    let number = |ty: &Ty| matches!(ty, Ty::Int | Ty::Byte | Ty::Float);
+    match (op, &left_ty, &right_ty) {
+        (Multiply | Divide, Ty::Duration, factor) | (Multiply, factor, Ty::Duration) if number(factor) => {
+            return result(Ty::Duration, left, right);
+        }
+        _ => {}
+    }
+    let common = left_ty.common(&right_ty)?;
+    let ty = match (op, &common) {
+        (Equal | NotEqual, _) | (And | Or, Ty::Bool | Ty::Never) => Ty::Bool,
+        (Add | Subtract | Multiply | Divide | Remainder, Ty::Int | Ty::Byte) => Ty::Int,
+        (Add | Subtract | Multiply | Divide | Remainder, Ty::Float | Ty::Never) => common.clone(),
+        (Add | Subtract | Remainder, Ty::Duration) | (Add, Ty::String | Ty::List(_)) => common.clone(),
+        (Divide, Ty::Duration) => Ty::Float,
+        (Add | Subtract | Multiply | Divide | Remainder | And | Or, _) | (_, Ty::Option(_)) => return None,
+        _ => Ty::Bool,
+    };
+    result(ty, convert(left, &left_ty, &common)?, convert(right, &right_ty, &common)?)
+}
+
+/// `optional ?? fallback`. With an optional fallback the result is optional too, so that they can be chained.
+fn or_else((left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<Operand> {
+    let Ty::Option(item) = &left_ty else { return None };
+    if let Some(ty) = left_ty.join(&right_ty).filter(|_| right_ty != Ty::Never) {
+        // An optional value is stored as a list of at most one.
+        let both = Expr::Binary(BinaryOp::Add, left.into(), right.into());
+        return Some(Operand::Value(ty, Expr::Call(Function::At, vec![both, Expr::Const(Value::Int(0))])));
+    }
+    let ty = item.join(&right_ty).unwrap_or_else(|| (**item).clone());
+    let fallback = convert(right, &right_ty, &ty)?;
+    Some(Operand::Value(ty, Expr::Call(Function::UnwrapOr, vec![left, fallback])))
+}

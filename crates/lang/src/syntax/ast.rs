@@ -1,0 +1,130 @@
+//! The tree of a parsed file.
+
+use crate::diagnostics::Span;
+use offshoot_graph::{BinaryOp, Value};
+use std::rc::Rc;
+
+#[derive(Clone, Debug)]
+pub struct Name {
+    pub text: Rc<str>,
+    pub span: Span,
+}
+
+#[derive(Debug, Default)]
+pub struct File {
+    pub uses: Vec<Name>,
+    pub types: Vec<TypeDefinition>,
+    pub treatments: Vec<Treatment>,
+    /// Treatments and types that could not be parsed. Using one is no further error.
+    pub broken: Vec<Name>,
+    /// Where the `<`, `>` and `-` that aren't binary operators start, which spacing depends on.
+    pub tight: Vec<usize>,
+}
+
+#[derive(Debug)]
+pub struct TypeDefinition {
+    pub name: Name,
+    pub ty: Type,
+}
+
+#[derive(Debug)]
+pub struct Treatment {
+    pub signature: Signature,
+    pub body: Block,
+}
+
+#[derive(Debug)]
+pub struct Signature {
+    pub name: Name,
+    pub generics: Vec<Name>,
+    pub parameters: Vec<Parameter>,
+    pub result: Option<Type>,
+}
+
+#[derive(Debug)]
+pub struct Parameter {
+    pub name: Name,
+    pub ty: Type,
+    pub default: Option<Rc<Expr>>,
+    pub repeats: bool,
+}
+
+#[derive(Debug)]
+pub struct Type {
+    pub kind: TypeKind,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum TypeKind {
+    Named(Name, Vec<Type>),
+    Record(Vec<(Name, Type)>),
+    Bundle(Vec<(Name, Type)>),
+    Lambda(Vec<Type>, Box<Type>),
+}
+
+#[derive(Debug)]
+pub struct Block {
+    pub statements: Vec<Statement>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Statement {
+    Let { name: Name, ty: Option<Type>, value: Expr },
+    Expr(Expr),
+}
+
+#[derive(Debug)]
+pub struct Expr {
+    pub kind: ExprKind,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum ExprKind {
+    /// Stands for text with a syntax error, which has been reported.
+    Broken,
+    Literal(Value),
+    Interpolate(Vec<Expr>),
+    Name(Name),
+    List(Vec<Expr>),
+    Map(Vec<(Expr, Expr)>),
+    Record(Vec<(Name, Expr)>),
+    Bundle(Vec<(Name, Expr)>),
+    Parenthesized(Box<Expr>),
+    Block(Block),
+    Field(Box<Expr>, Name),
+    Index(Box<Expr>, Box<Expr>),
+    Not(Box<Expr>),
+    Negate(Box<Expr>),
+    Binary(Operator, Box<Expr>, Box<Expr>),
+    /// The condition, and then blocks, or another `if` after `else`.
+    If(Box<Expr>, Box<Expr>, Option<Box<Expr>>),
+    Lambda(Vec<Name>, Box<Expr>),
+    Call(Box<Call>),
+    /// Flat, so that a long pipeline isn't a deep tree.
+    Pipe(Box<Expr>, Vec<Expr>),
+    On(Box<Expr>, Box<Call>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operator {
+    Plain(BinaryOp),
+    /// `optional ?? fallback`
+    OrElse,
+}
+
+#[derive(Debug)]
+pub struct Call {
+    pub name: Name,
+    pub types: Vec<Type>,
+    pub arguments: Vec<Argument>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub struct Argument {
+    pub name: Option<Name>,
+    pub value: Expr,
+}
