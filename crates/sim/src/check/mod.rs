@@ -1,0 +1,150 @@
+//! One checker for each promise. They see only what crosses the core's interface.
+//!
+//! | Promise | Checked |
+//! |---|---|
+//! | 1. Outputs are those of a fault-free run | By [`outputs`], with the oracle, whenever a root ends |
+//! | 2. Acknowledged output stays | By the simulated disk at each start, write and commit, and by [`outputs`] |
+//! | 3. Memory is bounded | By [`memory`], on the peak after every input. The spool, at each write |
+//! | 4. No engine means `no_engine` | By [`ending`], and by the world's patience |
+//! | 5. Orphans stop within a lease | By [`Leases`], on every action |
+
+mod leases;
+
+pub use leases::Leases;
+
+use crate::oracle::{self, Ending, History, Reference, Saved};
+use crate::scenario::{Scenario, Weather};
+use crate::storage::Disk;
+use offshoot_core::{Limits, Outcome, Status};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Check {
+    /// Promise 1
+    Outputs,
+    /// Promise 2
+    Acknowledged,
+    /// Promise 3
+    Memory,
+    /// Promise 4
+    Deadline,
+    /// Promise 5
+    Lease,
+    /// A `once` command started twice.
+    Once,
+    /// The run didn't end after its faults had healed.
+    Liveness,
+    /// The run ended with a status that its faults don't explain.
+    Status,
+    /// A run without faults lost an engine or did something twice.
+    Waste,
+    /// Something outlived the run.
+    Leak,
+    /// The core broke a rule of its own interface.
+    Interface,
+    /// The process panicked, or never returned from a call.
+    Crash,
+    /// The generated program doesn't compile, or fails by itself.
+    Program,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub check: Check,
+    /// The same for failures of one kind.
+    pub summary: String,
+    pub detail: String,
+}
+
+impl Failure {
+    pub fn new(check: Check, summary: impl Into<String>, detail: impl Into<String>) -> Self {
+        Self { check, summary: summary.into(), detail: detail.into() }
+    }
+
+    /// Fails unless `holds`.
+    pub(crate) fn unless(holds: bool, check: Check, summary: &str, detail: impl std::fmt::Debug) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self::new(check, summary, format!("{detail:?}"))) }
+    }
+}
+
+/// Gives the reference that the acknowledged outputs agree with.
+pub fn outputs(scenario: &Scenario, history: &History, disk: &Disk, succeeded: bool) -> Result<Reference, Failure> {
+    let saved = disk.outputs().filter_map(|(path, staging)| {
+        let state = staging.acknowledged.as_ref().filter(|state| state.complete || state.length > 0)?;
+        Some((path.as_str(), Saved { bytes: &staging.bytes[..state.length], complete: state.complete }))
+    });
+    let judgement = oracle::judge(scenario, history, &saved.collect(), succeeded)
+        .map_err(|error| Failure::new(Check::Program, "the reference interpreter failed", error))?;
+    if let Some((summary, detail)) = judgement.difference {
+        let check = if summary == oracle::UNACKNOWLEDGED { Check::Acknowledged } else { Check::Outputs };
+        return Err(Failure::new(check, summary, detail));
+    }
+    for (path, staging) in
+        disk.outputs().filter(|(path, _)| succeeded && judgement.reference.outputs.contains_key(*path))
+    {
+        Failure::unless(staging.published, Check::Acknowledged, "success with an output that isn't published", path)?;
+    }
+    Ok(judgement.reference)
+}
+
+/// Beyond the shared buffer, a connection may hold its reserved share, one page on its way to or from the disk, one
+/// message or whole connection on its way in, and what one step emits.
+pub fn memory(limits: &Limits, reference: &Reference, peak_bytes: u64) -> Result<(), Failure> {
+    let piece = limits.chunk_bytes_max + reference.item_bytes_max;
+    let slack = limits.window_bytes_min + limits.page_bytes + piece.max(limits.whole_bytes_max) + piece;
+    let (buffer, connections) = (limits.buffer_bytes, reference.connections);
+    let detail = format_args!("{peak_bytes} bytes, over {buffer} + {connections} connections * {slack}");
+    Failure::unless(peak_bytes <= buffer + connections * slack, Check::Memory, "an engine passed its buffer", detail)
+}
+
+/// What has befallen a run so far.
+#[derive(Debug, Default)]
+pub struct Record {
+    pub cancelled: bool,
+    /// Whether anything has happened that can destroy a running command.
+    pub destruction: bool,
+    pub engines_lost: u32,
+    /// Whether the disk has refused or lost a page.
+    pub disk_failed: bool,
+}
+
+/// Checks that the faults explain how a root ended, after running for `age`.
+pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Duration) -> Result<(), Failure> {
+    let explained = match outcome.status {
+        Status::Succeeded => true,
+        Status::Cancelled => record.cancelled,
+        Status::NoEngine => {
+            let waited = weather.deadline.is_some_and(|deadline| age >= deadline);
+            return Failure::unless(
+                waited,
+                Check::Deadline,
+                "no_engine although engines could be had in time",
+                outcome,
+            );
+        }
+        Status::OverLimit => weather.spool_bytes.is_some() || record.disk_failed,
+        Status::Failed if lost_once_command(outcome) => record.destruction || record.disk_failed,
+        Status::Failed => weather.attempts.is_some_and(|attempts| record.engines_lost >= attempts),
+        Status::Invalid | Status::Diverged => false,
+    };
+    let reason =
+        outcome.subgraph.as_ref().and_then(|name| outcome.message.strip_prefix(name)).unwrap_or(&outcome.message);
+    Failure::unless(explained, Check::Status, &format!("{:?} {reason}", outcome.status), outcome)
+}
+
+/// Such a run fails again if it is resumed.
+pub fn lost_once_command(outcome: &Outcome) -> bool {
+    outcome.status == Status::Failed && outcome.message.contains("once")
+}
+
+/// For a run without faults. A rejected attempt restarts its readers, so then only engines are counted.
+pub fn thrift(outcome: &Outcome, history: &History, record: &Record) -> Result<(), Failure> {
+    Failure::unless(record.engines_lost == 0, Check::Waste, "an engine was lost without a fault", record)?;
+    if history.values().flatten().any(|ending| *ending == Ending::Rejected) {
+        return Ok(());
+    }
+    let repeated = history.iter().find(|(_, attempts)| attempts.len() > 1);
+    Failure::unless(repeated.is_none(), Check::Waste, "a command started twice without a fault", repeated)?;
+    Failure::unless(outcome.bytes_redone == 0, Check::Waste, "bytes were redone without a fault", outcome)
+}

@@ -1,0 +1,172 @@
+//! Writes random, well-typed programs that succeed when nothing goes wrong.
+//!
+//! A program is `main(dir: String, out: String)`. It reads the files of [`Generated::inputs`] from `dir`, and writes
+//! only directly under `out`.
+
+mod commands;
+mod nesting;
+mod scope;
+mod steps;
+
+use crate::dice::Dice;
+use clap::ValueEnum;
+use scope::Scope;
+use std::collections::BTreeSet;
+
+/// Something that a program may use. Sources, sinks, forks and simple built-ins are always allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Feature {
+    /// `on engine`
+    Engines,
+    /// `on pool`
+    Pools,
+    /// `concat` and `zip`
+    Joins,
+    /// Readers that stop early
+    Stops,
+    /// Blocks, as results and as arguments
+    Blocks,
+    /// `{ ... }` and calls of treatments
+    Calls,
+    Recursion,
+    If,
+    Each,
+    /// Sources and sinks outside `main`'s own body
+    InnerIo,
+    Append,
+    /// Streams of files
+    Files,
+    /// `gzip`, which can't save its state
+    Gzip,
+    Commands,
+    /// Commands that don't say `repeatable: true`
+    Unrepeatable,
+    /// Commands with `pipes`, or whose `stderr` is read
+    Pipes,
+    /// `check: false`
+    Unchecked,
+    Retries,
+    Once,
+}
+
+#[derive(Clone, Debug)]
+pub struct Recipe {
+    /// Each program uses some of these.
+    pub features: BTreeSet<Feature>,
+    /// Use only POSIX programs that give the same bytes every time, instead of the simulator's commands.
+    pub real_commands: bool,
+    /// The largest input. Other streams are at most a few times as long.
+    pub input_bytes_max: u64,
+    /// Roughly the most steps that a run starts, counting those of every item and call.
+    pub steps_max: u64,
+}
+
+impl Default for Recipe {
+    fn default() -> Self {
+        let features = Feature::value_variants().iter().copied().collect();
+        Self { features, real_commands: false, input_bytes_max: 4096, steps_max: 40 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Generated {
+    /// The `.flow` file.
+    pub text: String,
+    /// Each input file's name and content.
+    pub inputs: Vec<(String, Vec<u8>)>,
+    /// The names that its `let`s bind.
+    pub lets: Vec<String>,
+}
+
+pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
+    let mut dice = Dice::new(seed, "program");
+    let mut features = dice.subset(&recipe.features);
+    // Without cuts, most faults have nothing to hit.
+    if recipe.features.contains(&Feature::Engines) && dice.percent(85) {
+        features.insert(Feature::Engines);
+    }
+    let mut generator = Generator {
+        features,
+        real_commands: recipe.real_commands,
+        input_bytes_max: recipe.input_bytes_max.max(8),
+        steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
+        cut_percent: dice.one_of([15, 35, 70]),
+        names: 0,
+        generated: Generated { text: String::new(), inputs: Vec::new(), lets: Vec::new() },
+        dice,
+    };
+    generator.main();
+    generator.generated
+}
+
+struct Generator {
+    dice: Dice,
+    features: BTreeSet<Feature>,
+    real_commands: bool,
+    input_bytes_max: u64,
+    steps_left: u64,
+    cut_percent: u64,
+    names: u32,
+    generated: Generated,
+}
+
+impl Generator {
+    fn main(&mut self) {
+        let mut scope = Scope::main();
+        self.source(&mut scope);
+        while self.steps_left > 0 {
+            self.step(&mut scope);
+        }
+        // What stays unread must still run to its end.
+        for (index, var) in scope.unread().into_iter().rev().enumerate() {
+            if index == 0 || self.dice.percent(85) {
+                let sink = self.sink_call(&scope);
+                scope.lines.push(format!("{} | {sink}", var.as_bytes()));
+            }
+        }
+        self.generated.text += &format!("treatment main(dir: String, out: String) {}\n", scope.block(""));
+    }
+
+    fn has(&self, feature: Feature) -> bool {
+        self.features.contains(&feature)
+    }
+
+    fn sometimes(&mut self, feature: Feature, chance: u64) -> bool {
+        self.has(feature) && self.dice.percent(chance)
+    }
+
+    fn name(&mut self, prefix: &str) -> String {
+        self.names += 1;
+        format!("{prefix}{}", self.names)
+    }
+
+    /// Adds an input file of short lines, and gives its name and length.
+    fn input(&mut self) -> (String, u64) {
+        let length = match self.dice.range(0..=19) {
+            0 => 0,
+            1..=3 => self.dice.magnitude(1..=self.input_bytes_max),
+            _ => self.dice.range(self.input_bytes_max / 3..=self.input_bytes_max),
+        };
+        let letter = |draw: u64| if draw < 26 { b'a' + draw as u8 } else { b'\n' };
+        let content = (0..length).map(|_| letter(self.dice.range(0..=27))).collect();
+        let name = self.name("in");
+        self.generated.inputs.push((name.clone(), content));
+        (name, length)
+    }
+
+    /// What follows a call or a block: often a hand-off.
+    fn place(&mut self, scope: &Scope) -> String {
+        if !self.dice.percent(self.cut_percent) {
+            return String::new();
+        }
+        let needs = self.dice.one_of(["", "", "", "tags: [\"a\"]", "cpus: 1"]);
+        if scope.in_each && self.sometimes(Feature::Pools, 60) {
+            let (size, slots) = (self.dice.range(1..=3), self.dice.range(1..=2));
+            format!(" on pool(size: {size}, slots: {slots}{}{needs})", if needs.is_empty() { "" } else { ", " })
+        } else if self.has(Feature::Engines) {
+            format!(" on engine({needs})")
+        } else {
+            String::new()
+        }
+    }
+}

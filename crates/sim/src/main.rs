@@ -1,0 +1,104 @@
+//! Runs many seeds and groups their failures, or traces one.
+
+mod campaign;
+
+use clap::Parser;
+use offshoot_sim::generate::Feature;
+use offshoot_sim::{Hazard, Options, Plant, program_of, simulate};
+use std::io::Write;
+use std::ops::Range;
+use std::process::ExitCode;
+
+#[derive(Parser)]
+#[command(about = "Runs the engine's core through random programs and faults")]
+struct Arguments {
+    /// The seeds to run, on all cores
+    #[arg(long, value_name = "FROM..TO", default_value = "0..10000", value_parser = parse_range)]
+    seeds: Range<u64>,
+    /// Run only this seed, and show its program
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// Show the seed's settings and faults, and every input (<) and action (>) of every engine (#)
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// The most characters in a line of the trace
+    #[arg(long, default_value_t = 600)]
+    width: usize,
+    /// Use only these features, or none if the list is empty
+    #[arg(long, value_delimiter = ',', num_args = 0..=1)]
+    features: Option<Vec<Feature>>,
+    /// Leave these features out
+    #[arg(long, value_delimiter = ',', hide_possible_values = true)]
+    no_features: Vec<Feature>,
+    /// Use only these faults, or none if the list is empty
+    #[arg(long, value_delimiter = ',', num_args = 0..=1)]
+    faults: Option<Vec<Hazard>>,
+    /// Leave these faults out
+    #[arg(long, value_delimiter = ',', hide_possible_values = true)]
+    no_faults: Vec<Hazard>,
+    /// Roughly the most steps in a program
+    #[arg(long, default_value_t = Options::default().recipe.steps_max, value_parser = clap::value_parser!(u64).range(1..))]
+    size: u64,
+    /// Plant a bug, to see it caught
+    #[arg(long)]
+    plant: Option<Plant>,
+    /// How many seeds run at once [default: the number of cores]
+    #[arg(long)]
+    jobs: Option<std::num::NonZeroUsize>,
+    /// Run these seeds for another process, and print each verdict as JSON
+    #[arg(long, hide = true, value_parser = parse_range)]
+    worker: Option<Range<u64>>,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or_else(|| "expected a range such as 0..1000".into())
+}
+
+impl Arguments {
+    fn options(&self) -> Options {
+        fn allowed<T: PartialEq>(item: &T, only: Option<&Vec<T>>, without: &[T]) -> bool {
+            only.is_none_or(|only| only.contains(item)) && !without.contains(item)
+        }
+        let mut options = Options { plant: self.plant, ..Options::default() };
+        options.recipe.steps_max = self.size;
+        options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
+        options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));
+        options
+    }
+}
+
+fn main() -> std::io::Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let options = arguments.options();
+    let passed = match (arguments.worker.clone(), arguments.seed) {
+        (Some(seeds), _) => campaign::work(seeds, &options).map(|()| true)?,
+        (None, Some(seed)) => run_one(seed, &options, &arguments),
+        (None, None) => {
+            let jobs = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+            campaign::run(arguments.seeds, &options, jobs.get())?
+        }
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_one(seed: u64, options: &Options, arguments: &Arguments) -> bool {
+    let print = |text: std::fmt::Arguments<'_>| {
+        for line in text.to_string().lines() {
+            // The reader has gone, as `head` does.
+            if writeln!(std::io::stdout(), "{line:.width$}", width = arguments.width).is_err() {
+                std::process::exit(1);
+            }
+        }
+    };
+    if !arguments.trace {
+        print(format_args!("{}", program_of(seed, options)));
+    }
+    let verdict = simulate(seed, options, arguments.trace.then_some(&print));
+    print(format_args!("{:?}", verdict.tally));
+    match &verdict.failure {
+        Some(failure) => print(format_args!("{:?}: {}\n{}", failure.check, failure.summary, failure.detail)),
+        None => print(format_args!("passed")),
+    }
+    verdict.failure.is_none()
+}

@@ -1,0 +1,215 @@
+//! Runs a program one node at a time, over whole streams. It knows nothing of engines, offsets or limits.
+
+use super::{Choice, Ending, History};
+use crate::scenario::{BUILTINS, Scenario};
+use crate::script::{Process, Script, reading_order};
+use bytes::Bytes;
+use offshoot_graph::{Command, Expr, FileHeader, Graph, GraphId, Node, Op, Piece, Shape, Type, Value, item};
+use offshoot_treatment::{Input, Output, Start, Want};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+const VALUE_BYTES_MAX: usize = 16 << 20;
+
+/// All that one connection carries.
+type Stream = Rc<[Piece]>;
+
+/// What one fault-free run gives.
+#[derive(Debug, Default)]
+pub struct Reference {
+    /// By path.
+    pub outputs: BTreeMap<String, Vec<u8>>,
+    /// Checked commands that had to run, and have no accepted attempt on their input.
+    pub untested: Vec<String>,
+    /// Commands that have a further attempt to try.
+    pub(super) alternatives: Vec<String>,
+    /// Each reader of each wire, in every item and call.
+    pub connections: u64,
+    /// The largest item or block. Bytes and files' bodies aren't items.
+    pub item_bytes_max: u64,
+}
+
+pub(super) fn interpret(scenario: &Scenario, history: &History, choice: &Choice) -> Result<Reference, String> {
+    let mut interpreter = Interpreter { scenario, history, choice, reference: Reference::default() };
+    interpreter.graph(scenario.program.main, scenario.arguments.clone(), Vec::new(), true)?;
+    Ok(interpreter.reference)
+}
+
+struct Interpreter<'a> {
+    scenario: &'a Scenario,
+    history: &'a History,
+    choice: &'a Choice,
+    reference: Reference,
+}
+
+impl Interpreter<'_> {
+    /// It is `certain` to run unless it is in an item of an `each` whose readers might stop first.
+    fn graph(&mut self, id: GraphId, mut variables: Vec<Value>, inputs: Vec<Stream>, certain: bool) -> Outputs {
+        let graph = &self.scenario.program.graphs[id as usize];
+        for value in &graph.values {
+            variables.push(eval(value, &variables)?);
+        }
+        let mut wires = inputs;
+        wires.resize(graph.wires.len(), Stream::default());
+        for node in &graph.nodes {
+            let blocks = node.blocks.iter().flat_map(|wire| items(&wires[*wire as usize]));
+            let variables: Vec<Value> = variables.iter().cloned().chain(blocks).collect();
+            let inputs = node.inputs.iter().map(|wire| wires[*wire as usize].clone()).collect();
+            let outputs = self.node(graph, node, &variables, inputs, certain)?;
+            self.reference.connections += (node.inputs.len() + node.blocks.len()).max(1) as u64;
+            for (wire, stream) in node.outputs.iter().zip(outputs) {
+                self.measure(&graph.wires[*wire as usize], &stream);
+                wires[*wire as usize] = stream;
+            }
+        }
+        Ok(graph.outputs.iter().map(|wire| wires[*wire as usize].clone()).collect())
+    }
+
+    fn measure(&mut self, shape: &Shape, stream: &Stream) {
+        let largest = match shape {
+            Shape::Stream(Type::Byte) => None,
+            Shape::Stream(Type::File) => {
+                stream.iter().map(|piece| if let Piece::FileStart(header) = piece { header.len() } else { 0 }).max()
+            }
+            _ => items(stream).iter().map(|value| item::to_bytes(value).len()).max(),
+        };
+        self.reference.item_bytes_max = self.reference.item_bytes_max.max(largest.unwrap_or(0) as u64);
+    }
+
+    fn node(&mut self, graph: &Graph, node: &Node, variables: &[Value], inputs: Vec<Stream>, certain: bool) -> Outputs {
+        let args = node.args.iter().map(|arg| eval(arg, variables)).collect::<Result<Vec<_>, _>>()?;
+        match &node.op {
+            Op::Value => Ok(vec![block(&args[0])]),
+            Op::Builtin { name, lambdas } => Ok(vec![self.builtin(graph, node, name, lambdas, &args, &inputs)?]),
+            Op::Command(command) => self.command(command, variables, &inputs, certain),
+            Op::Scope { body, .. } => self.graph(*body, args, inputs, certain),
+            Op::If { condition, then, otherwise } => {
+                let chosen = if eval(condition, variables)?.as_bool() { then } else { otherwise };
+                self.graph(*chosen, args, inputs, certain)
+            }
+            Op::Each { body, .. } => {
+                let mut joined = vec![Vec::new(); node.outputs.len()];
+                for (item, data) in entries(&graph.wires[node.inputs[0] as usize], &inputs[0]) {
+                    let args = args.iter().cloned().chain([item]).collect();
+                    let inputs = data.into_iter().chain(inputs[1..].iter().cloned()).collect();
+                    let results = self.graph(*body, args, inputs, certain && node.outputs.is_empty())?;
+                    joined.iter_mut().zip(results).for_each(|(joined, result)| joined.extend_from_slice(&result));
+                }
+                Ok(joined.into_iter().map(Stream::from).collect())
+            }
+        }
+    }
+
+    fn builtin(
+        &mut self,
+        graph: &Graph,
+        node: &Node,
+        name: &str,
+        lambdas: &[Expr],
+        args: &[Value],
+        inputs: &[Stream],
+    ) -> Result<Stream, String> {
+        if name == "read" {
+            return Ok(bytes(self.scenario.inputs[&args[0].to_text()].clone()));
+        }
+        if name == "write" || name == "append" {
+            let content = data(&inputs[0]).flat_map(|data| data.iter().copied()).collect::<Vec<u8>>();
+            let (path, count) = (args[0].to_text(), Value::Int(content.len() as i64));
+            let earlier = self.reference.outputs.insert(path.clone(), content);
+            return earlier.map_or(Ok(block(&count)), |_| Err(format!("{path} is written twice")));
+        }
+        let shapes: Vec<Shape> = node.inputs.iter().map(|wire| graph.wires[*wire as usize].clone()).collect();
+        let start = Start {
+            name,
+            path: &[],
+            args,
+            lambdas,
+            inputs: &shapes,
+            output: &graph.wires[node.outputs[0] as usize],
+            state: None,
+            generation: 0,
+            value_bytes_max: VALUE_BYTES_MAX,
+            scratch: "".as_ref(),
+        };
+        let failed = |fault| format!("{name}: {fault:?}");
+        let builtin = BUILTINS.get(name).ok_or_else(|| format!("no built-in is called {name}"))?;
+        let mut treatment = (builtin.start)(start).map_err(failed)?;
+        let mut readers: Vec<_> = inputs.iter().map(|stream| stream.iter().cloned()).collect();
+        let mut out = Output::new(1 << 16);
+        loop {
+            let input = match treatment.wants() {
+                Want::Input(index) => readers[index].next().map_or(Input::End, Input::Piece),
+                Want::Room => Input::Room,
+                Want::Nothing => return Ok(out.pieces.into()),
+            };
+            let mut step = Output::new(out.room());
+            treatment.step(input, &mut step).map_err(failed)?;
+            out.pieces.append(&mut step.pieces);
+        }
+    }
+
+    fn command(&mut self, command: &Command, variables: &[Value], inputs: &[Stream], certain: bool) -> Outputs {
+        let argv = eval(&command.argv, variables)?;
+        let script = Script::parse(&argv.as_slice().iter().map(|word| word.as_bytes().clone()).collect::<Vec<_>>());
+        let run = |nonce| {
+            let mut process = Process::start(script.clone(), nonce);
+            let order = reading_order(command.stdin, command.files, command.pipes.len());
+            order.into_iter().flat_map(|input| inputs[input].iter()).for_each(|piece| process.read(piece));
+            process
+        };
+        // No attempt has the nonce 0, so a command that never ran matches only if its output doesn't matter.
+        let mut process = run(0);
+        let passed = Ending::Accepted { input_digest: process.input_digest };
+        let attempts = self.history.get(&script.name).map_or(&[][..], Vec::as_slice);
+        let newest_first = |ending| (1..=attempts.len()).rev().filter(move |nonce| attempts[nonce - 1] == ending);
+        let mut candidates: Vec<usize> = newest_first(passed).collect();
+        if candidates.is_empty() && certain && !script.unchecked {
+            self.reference.untested.push(script.name.clone());
+        }
+        if script.unchecked || !certain || candidates.is_empty() {
+            candidates.extend(newest_first(Ending::Unfinished));
+        }
+        if script.differs_from.is_some() && !candidates.is_empty() {
+            let place = self.choice.get(&script.name).copied().unwrap_or(0).min(candidates.len() - 1);
+            self.reference.alternatives.extend((place + 1 < candidates.len()).then(|| script.name.clone()));
+            process = run(candidates[place] as u64);
+        }
+        let (files, status) = process.exit();
+        Ok(vec![bytes(process.stdout.into()), bytes(process.stderr.into()), files.into(), block(&Value::Int(status))])
+    }
+}
+
+type Outputs = Result<Vec<Stream>, String>;
+
+fn eval(expr: &Expr, variables: &[Value]) -> Result<Value, String> {
+    offshoot_graph::eval(expr, variables, VALUE_BYTES_MAX).map_err(|error| format!("{error:?}"))
+}
+
+fn bytes(data: Bytes) -> Stream {
+    (!data.is_empty()).then_some(Piece::Data(data)).into_iter().collect()
+}
+
+fn block(value: &Value) -> Stream {
+    bytes(item::to_bytes(value))
+}
+
+fn data(stream: &Stream) -> impl Iterator<Item = &Bytes> {
+    stream.iter().filter_map(|piece| if let Piece::Data(data) = piece { Some(data) } else { None })
+}
+
+fn items(stream: &Stream) -> Vec<Value> {
+    let batch = |mut batch: Bytes| std::iter::from_fn(move || (!batch.is_empty()).then(|| item::take(&mut batch)));
+    data(stream).cloned().flat_map(batch).collect()
+}
+
+/// Each item, with its body if it is a file.
+fn entries(shape: &Shape, stream: &Stream) -> Vec<(Value, Option<Stream>)> {
+    if *shape != Shape::Stream(Type::File) {
+        return items(stream).into_iter().map(|item| (item, None)).collect();
+    }
+    let file = |pieces: &[Piece]| match pieces {
+        [Piece::FileStart(header), body @ ..] => Some((FileHeader::decode(header).to_value(), Some(body.into()))),
+        _ => None,
+    };
+    stream.split(|piece| *piece == Piece::FileEnd).filter_map(file).collect()
+}

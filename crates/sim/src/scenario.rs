@@ -1,0 +1,258 @@
+//! Everything that a seed decides before a run starts.
+
+use crate::check::{Check, Failure};
+use crate::dice::Dice;
+use crate::generate::{Generated, Recipe, generate};
+use crate::{Tracer, storage};
+use bytes::Bytes;
+use clap::ValueEnum;
+use offshoot_core::{Limits, Settings};
+use offshoot_fleet::Policy;
+use offshoot_graph::{Program, Value};
+use offshoot_treatment::Registry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+const INPUT_BYTES_MAX: u64 = 16 << 10;
+const STRIKES_MAX: u64 = 6;
+
+/// The pure built-ins.
+pub static BUILTINS: LazyLock<Registry> = LazyLock::new(|| {
+    let mut registry = Registry::default();
+    offshoot_builtins::register(&mut registry);
+    registry
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Hazard {
+    Kill,
+    /// Several kills at almost the same time
+    Wave,
+    /// An engine dies without refusing connections, and the orchestrator doesn't notice
+    Vanish,
+    Freeze,
+    Partition,
+    RootCrash,
+    /// The root dies, and what wasn't synced is lost
+    PowerLoss,
+    HandOff,
+    Drain,
+    Leave,
+    Cancel,
+    Status,
+    /// The orchestrator refuses for ever
+    Starve,
+    /// The orchestrator refuses some requests
+    Refusals,
+    /// The orchestrator has few places
+    Capacity,
+    /// Spooled pages can't be read back
+    PageLoss,
+    /// Pages can't be written
+    DiskFull,
+    SmallSpool,
+    /// A subgraph may lose only an engine or two
+    FewAttempts,
+}
+
+impl Hazard {
+    /// Whether it strikes at one moment, or lasts for the whole run.
+    fn strikes(self) -> bool {
+        self <= Self::Starve
+    }
+
+    /// Whether it can destroy a running command.
+    pub(crate) fn destroys(self) -> bool {
+        self <= Self::PowerLoss || self == Self::Cancel
+    }
+}
+
+/// A bug put between the core and the world, to show that a promise's checker can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Plant {
+    /// A source gives two payloads in the wrong order.
+    SwappedPayloads,
+    /// A commit is answered without syncing the journal.
+    UnsyncedCommit,
+    /// Engines are told of far more memory than they have.
+    LyingLimits,
+    /// The root is told of a far later deadline, so `no_engine` never shows.
+    HiddenDeadline,
+    /// Engines are told of a longer lease.
+    StretchedLease,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The size of inputs follows from each seed's limits, and commands are always simulated.
+    pub recipe: Recipe,
+    /// Each seed meets some of these.
+    pub hazards: BTreeSet<Hazard>,
+    pub plant: Option<Plant>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { recipe: Recipe::default(), hazards: Hazard::value_variants().iter().copied().collect(), plant: None }
+    }
+}
+
+/// The longest that each kind of thing takes.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    pub control: Duration,
+    pub bulk: Duration,
+    pub job: Duration,
+    pub disk: Duration,
+    pub command: Duration,
+    pub boot: Duration,
+    /// The share of inputs after which the driver waits for more before it polls.
+    pub batch_percent: u64,
+    /// Otherwise a released engine has to end by itself, as it must when the orchestrator can't reach it.
+    pub release_kills: bool,
+}
+
+pub struct Scenario {
+    pub seed: u64,
+    pub program: Program,
+    pub arguments: Vec<Value>,
+    /// By path.
+    pub inputs: BTreeMap<String, Bytes>,
+    pub lets: Vec<String>,
+    pub settings: Settings,
+    pub timing: Timing,
+    pub plant: Option<Plant>,
+}
+
+impl Scenario {
+    pub fn new(seed: u64, options: &Options, tracer: Tracer<'_>) -> Result<Self, Failure> {
+        let (limits, Generated { text, inputs, lets }) = draw_program(seed, options);
+        let mut dice = Dice::new(seed, "settings");
+        let policy = Policy {
+            ask_ahead: dice.percent(60),
+            extra: dice.one_of([0.0, 0.25]),
+            spares: dice.one_of([0, 0, 2]),
+            ..Policy::default()
+        };
+        let (lease, direct) = (Duration::from_secs(dice.one_of([2, 10])), dice.percent(75));
+        let settings = Settings { single: dice.percent(2), lease, attempts: 1000, direct, policy, limits };
+        let timing = draw_timing(&mut dice, lease);
+        let inputs: BTreeMap<String, Bytes> =
+            inputs.into_iter().map(|(name, content)| (format!("in/{name}"), content.into())).collect();
+        if let Some(trace) = tracer {
+            let sizes: Vec<_> = inputs.iter().map(|(path, content)| (path, content.len())).collect();
+            text.lines().for_each(|line| trace(format_args!("{line}")));
+            trace(format_args!("inputs {sizes:?}\n{settings:?}\n{timing:?}"));
+        }
+        let arguments = vec![Value::string("in"), Value::string("out")];
+        Ok(Self { seed, program: compile(&text)?, arguments, inputs, lets, settings, timing, plant: options.plant })
+    }
+}
+
+pub fn compile(text: &str) -> Result<Program, Failure> {
+    offshoot_lang::compile("seed.flow", &|_| Ok(text.into()), &storage::registry(None))
+        .map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
+}
+
+pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
+    let mut dice = Dice::new(seed, "limits");
+    let chunk = dice.magnitude(4..=2048);
+    let window_bytes_min = dice.magnitude(chunk / 4..=chunk * 2);
+    let limits = Limits {
+        buffer_bytes: dice.magnitude(chunk..=chunk * 128),
+        spool_bytes: 1 << 30,
+        value_bytes_max: 16 << 20,
+        window_bytes_max: dice.magnitude(window_bytes_min..=chunk * 16),
+        window_bytes_min,
+        chunk_bytes_max: chunk,
+        page_bytes: dice.magnitude(chunk / 2..=chunk * 8),
+        mark_every_bytes: dice.magnitude(chunk / 2..=chunk * 32),
+        whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
+    };
+    // The cost of a run follows the number of chunks, not of bytes.
+    let input_bytes_max = (chunk * dice.magnitude(2..=100)).min(INPUT_BYTES_MAX);
+    (limits, generate(seed, &Recipe { input_bytes_max, real_commands: false, ..options.recipe.clone() }))
+}
+
+fn draw_timing(dice: &mut Dice, lease: Duration) -> Timing {
+    // Control messages are quick enough that a healthy tree never loses a lease. Nothing else has to be.
+    let control = lease / dice.one_of([100, 1000, 10_000]);
+    Timing {
+        control,
+        bulk: control * dice.one_of([1, 3, 10]),
+        job: lease / dice.one_of([20, 1000, 100_000]),
+        disk: lease / dice.one_of([4, 100, 1000, 10_000]),
+        command: lease / dice.one_of([10, 100, 10_000]),
+        boot: lease * 2 / dice.one_of([1, 20, 1000]),
+        batch_percent: dice.one_of([0, 0, 20, 70]),
+        release_kills: dice.percent(40),
+    }
+}
+
+/// The faults of one run.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Weather {
+    /// Each with the step that it follows, in order.
+    pub strikes: VecDeque<(u64, Hazard)>,
+    pub refusal_percent: u64,
+    pub page_loss_percent: u64,
+    pub disk_full_percent: u64,
+    pub capacity: Option<u64>,
+    pub spool_bytes: Option<u64>,
+    pub attempts: Option<u32>,
+    pub deadline: Option<Duration>,
+}
+
+impl Weather {
+    pub fn calm() -> Self {
+        Self::default()
+    }
+
+    pub fn is_calm(&self) -> bool {
+        *self == Self::calm()
+    }
+
+    /// `steps` is how long the calm run took.
+    pub fn stormy(scenario: &Scenario, allowed: &BTreeSet<Hazard>, steps: u64) -> Self {
+        let mut dice = Dice::new(scenario.seed, "weather");
+        let hazards = dice.subset(allowed);
+        let strikes = draw_strikes(&mut dice, &hazards, steps);
+        // These end many runs early, so they are rare unless little else is allowed.
+        let chance = (300 / allowed.len().max(1) as u64).max(20);
+        let mut lasts =
+            |hazard, range| (hazards.contains(&hazard) && dice.percent(chance)).then(|| dice.magnitude(range));
+        let (chunk, lease) = (scenario.settings.limits.chunk_bytes_max, scenario.settings.lease);
+        let capacity = lasts(Hazard::Capacity, 1..=12);
+        let short_of_engines = capacity.is_some() || strikes.iter().any(|(_, hazard)| *hazard == Hazard::Starve);
+        Self {
+            strikes,
+            refusal_percent: lasts(Hazard::Refusals, 10..=40).unwrap_or(0),
+            page_loss_percent: lasts(Hazard::PageLoss, 1..=30).unwrap_or(0),
+            disk_full_percent: lasts(Hazard::DiskFull, 1..=100).unwrap_or(0),
+            capacity,
+            spool_bytes: lasts(Hazard::SmallSpool, chunk..=chunk * 200),
+            attempts: lasts(Hazard::FewAttempts, 1..=3).map(|attempts| attempts as u32),
+            deadline: short_of_engines.then(|| lease * dice.range(4..=10) as u32),
+        }
+    }
+}
+
+fn draw_strikes(dice: &mut Dice, hazards: &BTreeSet<Hazard>, steps: u64) -> VecDeque<(u64, Hazard)> {
+    let weight = |hazard| if matches!(hazard, Hazard::Kill | Hazard::Partition | Hazard::HandOff) { 3 } else { 1 };
+    let striking = hazards.iter().copied().filter(|hazard| hazard.strikes());
+    let weighted: Vec<Hazard> = striking.flat_map(|hazard| std::iter::repeat_n(hazard, weight(hazard))).collect();
+    let (mut strikes, mut step) = (Vec::new(), 0);
+    for index in 0..dice.magnitude(1..=STRIKES_MAX) {
+        let Some(hazard) = dice.pick(&weighted) else { break };
+        // Waiting takes few steps, so a strike soon after another falls in the recovery from it.
+        let follows = index > 0 && dice.percent(60);
+        step = if follows { step + dice.magnitude(1..=steps.max(50)) } else { dice.range(0..=steps) };
+        for _ in 0..if hazard == Hazard::Wave { dice.range(2..=4) } else { 1 } {
+            step += dice.range(0..=3);
+            strikes.push((step, hazard));
+        }
+    }
+    strikes.sort();
+    strikes.into()
+}

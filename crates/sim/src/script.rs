@@ -1,0 +1,128 @@
+//! What a simulated command computes. The world runs it a piece at a time, and the oracle all at once.
+
+use crate::dice::{DIGEST_START, digest};
+use bytes::Bytes;
+use offshoot_graph::{FileHeader, Piece};
+
+/// The most that an unrepeatable command prints after its input has ended.
+pub const TAIL_BYTES_MAX: u64 = 12;
+
+/// A command prints a prelude, then its inputs, changed, and then a tail. It is all said in its `argv`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Script {
+    /// Differs for every instance in a run, and is the same for every attempt.
+    pub name: String,
+    pub prelude: u64,
+    /// It exits after reading this much.
+    pub head: Option<u64>,
+    /// Where its attempts start to differ, if they do. Their tails then differ too, in content and length.
+    pub differs_from: Option<u64>,
+    /// How many attempts exit with a status that isn't accepted.
+    pub failures: u64,
+    pub unchecked: bool,
+    pub once: bool,
+}
+
+impl Script {
+    /// As a list in a program.
+    pub fn argv(&self) -> String {
+        let settings = [
+            ("prelude", Some(self.prelude)),
+            ("head", self.head),
+            ("differs_from", self.differs_from),
+            ("failures", Some(self.failures).filter(|failures| *failures > 0 && !self.unchecked)),
+            ("unchecked", self.unchecked.then_some(1)),
+            ("once", self.once.then_some(1)),
+        ];
+        let settings = settings.into_iter().filter_map(|(key, value)| Some(format!(", \"{key}={}\"", value?)));
+        format!("[\"{}\"{}]", self.name, settings.collect::<String>())
+    }
+
+    pub fn parse(argv: &[Bytes]) -> Self {
+        let words: Vec<_> = argv.iter().map(|word| String::from_utf8_lossy(word)).collect();
+        let get =
+            |key: &str| words[1..].iter().find_map(|word| word.strip_prefix(key)?.strip_prefix('=')?.parse().ok());
+        Self {
+            name: words[0].to_string(),
+            prelude: get("prelude").unwrap_or(0),
+            head: get("head"),
+            differs_from: get("differs_from"),
+            failures: get("failures").unwrap_or(0),
+            unchecked: get("unchecked").is_some(),
+            once: get("once").is_some(),
+        }
+    }
+}
+
+/// The order in which a command reads its inputs, each to its end: `files`, `stdin`, and the pipes backwards.
+pub fn reading_order(stdin: bool, files: bool, pipes: usize) -> Vec<usize> {
+    let first_pipe = usize::from(stdin) + usize::from(files);
+    (0..first_pipe).rev().chain((first_pipe..first_pipe + pipes).rev()).collect()
+}
+
+/// One attempt's computation.
+#[derive(Debug)]
+pub struct Process {
+    pub script: Script,
+    nonce: u64,
+    /// Everything that it has printed so far.
+    pub stdout: Vec<u8>,
+    pub stderr: Vec<u8>,
+    input_bytes: u64,
+    pub input_digest: u64,
+}
+
+impl Process {
+    pub fn start(script: Script, nonce: u64) -> Self {
+        let (prelude, first) = (script.prelude, digest(DIGEST_START, script.name.as_bytes()) % 251);
+        let mut process =
+            Self { script, nonce, stdout: Vec::new(), stderr: Vec::new(), input_bytes: 0, input_digest: DIGEST_START };
+        (first..first + prelude).for_each(|n| process.print(if n % 13 == 0 { b'\n' } else { b'a' + (n % 23) as u8 }));
+        process
+    }
+
+    pub fn wants_input(&self) -> bool {
+        self.script.head.is_none_or(|head| self.input_bytes < head)
+    }
+
+    pub fn read(&mut self, piece: &Piece) {
+        let (Piece::Data(data) | Piece::FileStart(data)) = piece else { return };
+        let wanted = self.script.head.map_or(u64::MAX, |head| head - self.input_bytes);
+        let data = &data[..wanted.min(data.len() as u64) as usize];
+        self.input_bytes += data.len() as u64;
+        self.input_digest = digest(self.input_digest, data);
+        data.iter().for_each(|byte| self.print(if *byte == b'\n' { b'\n' } else { byte.wrapping_add(1) }));
+    }
+
+    fn noise(&self, place: u64) -> u64 {
+        digest(digest(DIGEST_START, &place.to_le_bytes()), &self.nonce.to_le_bytes()) >> 24
+    }
+
+    fn print(&mut self, byte: u8) {
+        let place = self.stdout.len() as u64;
+        let differs = self.script.differs_from.is_some_and(|from| place >= from) && byte != b'\n';
+        let byte = if differs { byte ^ (self.noise(place) % 8) as u8 } else { byte };
+        self.stdout.push(byte);
+        if place.is_multiple_of(2) {
+            self.stderr.push(byte);
+        }
+    }
+
+    /// Prints the tail, and gives the files that it leaves and its status.
+    pub fn exit(&mut self) -> (Vec<Piece>, i64) {
+        if self.script.differs_from.is_some() {
+            let length = self.noise(u64::MAX) % (TAIL_BYTES_MAX + 1);
+            (0..length).for_each(|place| self.print(b'A' + (self.noise(place) % 26) as u8));
+        }
+        let summary = digest(DIGEST_START, &self.stdout) >> 24;
+        let mut files = Vec::new();
+        for (index, body) in self.stderr.chunks(self.stderr.len() / 2 + 1).enumerate() {
+            let header = FileHeader::plain(format!("kept{index}")).to_piece();
+            files.extend([header, Piece::Data(Bytes::copy_from_slice(body)), Piece::FileEnd]);
+        }
+        if summary.is_multiple_of(3) {
+            files.extend([FileHeader::plain("kept_empty").to_piece(), Piece::FileEnd]);
+        }
+        (files, if self.script.unchecked { (summary % 5) as i64 } else { 0 })
+    }
+}

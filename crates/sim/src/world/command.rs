@@ -1,0 +1,160 @@
+//! One attempt at a command, as its runner shows it to the engine.
+//!
+//! Like a real process, it reads one input at a time, and stops reading while an output's pipe is full.
+
+use crate::dice::Dice;
+use crate::script::{Process, reading_order};
+use bytes::Bytes;
+use offshoot_core::{CommandOrder, Time};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
+use std::collections::VecDeque;
+
+const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
+
+#[derive(Debug, Default)]
+struct Pipe {
+    fed: Option<Vec<Piece>>,
+    ended: bool,
+    closed: bool,
+}
+
+#[derive(Debug)]
+pub struct Command {
+    pub process: Process,
+    /// Its place among the attempts of its name.
+    pub attempt: usize,
+    /// Whether a step is scheduled.
+    pub busy: bool,
+    /// When its latest event reaches the engine.
+    pub events_at: Time,
+    inputs: Vec<Pipe>,
+    /// The inputs that it has yet to finish, in order.
+    unread: VecDeque<usize>,
+    read: [bool; 3],
+    requests: [Option<usize>; 3],
+    /// How much of `stdout` and `stderr` has been given out.
+    given: [usize; 2],
+    files: VecDeque<Piece>,
+    pipe_bytes: usize,
+    logs_left: u64,
+    log_unsaved: bool,
+    outcome: Option<CommandOutcome>,
+}
+
+impl Command {
+    pub fn new(spec: &CommandSpec, process: Process, attempt: usize, dice: &mut Dice) -> Self {
+        let unread: VecDeque<usize> = reading_order(spec.stdin, spec.files, spec.pipes.len()).into();
+        Self {
+            process,
+            attempt,
+            busy: false,
+            events_at: Time::ZERO,
+            inputs: unread.iter().map(|_| Pipe::default()).collect(),
+            unread,
+            read: spec.read,
+            requests: [None; 3],
+            given: [0; 2],
+            files: VecDeque::new(),
+            pipe_bytes: dice.magnitude(1..=4096) as usize,
+            logs_left: dice.one_of([0, 0, 1, 3]),
+            log_unsaved: false,
+            outcome: None,
+        }
+    }
+
+    pub fn is_rejected(&self) -> bool {
+        matches!(self.outcome, Some(CommandOutcome::Rejected(_)))
+    }
+
+    /// Gives false if the order breaks the rules.
+    pub fn obey(&mut self, order: CommandOrder) -> bool {
+        match order {
+            CommandOrder::Feed { input, pieces } => self
+                .inputs
+                .get_mut(input)
+                .is_some_and(|pipe| pipe.closed || (!pipe.ended && pipe.fed.replace(pieces).is_none())),
+            CommandOrder::EndInput { input } => self.inputs.get_mut(input).map(|pipe| pipe.ended = true).is_some(),
+            CommandOrder::Read { output, bytes_max } => {
+                let index = OUTPUTS.iter().position(|known| *known == output).filter(|index| self.read[*index]);
+                bytes_max > 0 && index.is_some_and(|index| self.requests[index].replace(bytes_max).is_none())
+            }
+            CommandOrder::LogSaved => std::mem::take(&mut self.log_unsaved),
+            CommandOrder::Spawn(_) | CommandOrder::Kill => false,
+        }
+    }
+
+    /// Does what it can just now. If it `fails`, it exits with a status that isn't accepted, sooner or later. Gives
+    /// whether it got anywhere, and so should be advanced again.
+    pub fn advance(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {
+        let computed = self.outcome.is_none() && self.compute(fails, dice, events);
+        for index in 0..OUTPUTS.len() {
+            events.extend(self.answer(index, dice));
+        }
+        if self.logs_left > 0 && !self.log_unsaved {
+            (self.logs_left, self.log_unsaved) = (self.logs_left - 1, true);
+            events.push(CommandEvent::Log(Bytes::from_static(b"working\n")));
+        }
+        let drained = (0..2).all(|index| self.pending(index).is_empty()) && self.files.is_empty();
+        let over = |outcome: &&CommandOutcome| drained || !matches!(outcome, CommandOutcome::Accepted(_));
+        if let Some(outcome) = self.outcome.as_ref().filter(over).filter(|_| !self.log_unsaved) {
+            events.push(CommandEvent::Finished(outcome.clone()));
+        }
+        computed || !events.is_empty()
+    }
+
+    fn compute(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {
+        if fails && dice.percent(10) {
+            self.exit(true, events);
+            return true;
+        }
+        if (0..2).any(|index| self.pending(index).len() > self.pipe_bytes) {
+            return false;
+        }
+        let Some(&input) = self.unread.front().filter(|_| self.process.wants_input()) else {
+            self.exit(fails, events);
+            return true;
+        };
+        let Some(pieces) = self.inputs[input].fed.take() else {
+            return self.unread.pop_front_if(|input| self.inputs[*input].ended).is_some();
+        };
+        pieces.iter().for_each(|piece| self.process.read(piece));
+        events.push(CommandEvent::Fed { input });
+        true
+    }
+
+    fn exit(&mut self, fails: bool, events: &mut Vec<CommandEvent>) {
+        for input in self.unread.drain(..) {
+            self.inputs[input].closed = true;
+            events.push(CommandEvent::Closed { input });
+        }
+        if fails {
+            self.outcome = Some(CommandOutcome::Rejected(1));
+            return;
+        }
+        let (files, status) = self.process.exit();
+        self.files.extend(files.into_iter().filter(|_| self.read[2]));
+        self.outcome = Some(CommandOutcome::Accepted(status));
+    }
+
+    fn pending(&self, index: usize) -> &[u8] {
+        let printed = [&self.process.stdout, &self.process.stderr][index];
+        if self.read[index] { &printed[self.given[index]..] } else { &[] }
+    }
+
+    fn answer(&mut self, index: usize, dice: &mut Dice) -> Option<CommandEvent> {
+        let most = self.requests[index]?;
+        let most = if dice.percent(25) { dice.range(1..=most as u64) as usize } else { most };
+        let piece = if OUTPUTS[index] == CommandOutput::Files {
+            match self.files.front_mut()? {
+                Piece::Data(data) if data.len() > most => Piece::Data(data.split_to(most)),
+                _ => self.files.pop_front()?,
+            }
+        } else {
+            let data = Bytes::copy_from_slice(self.pending(index).chunks(most).next()?);
+            self.given[index] += data.len();
+            Piece::Data(data)
+        };
+        self.requests[index] = None;
+        Some(CommandEvent::Output { output: OUTPUTS[index], pieces: vec![piece] })
+    }
+}

@@ -1,0 +1,84 @@
+//! Runs an engine's commands, and keeps the history of their attempts for the oracle.
+
+use super::command::Command;
+use super::machine::Task;
+use super::{Checked, Due, World};
+use crate::check::{Check, Failure};
+use crate::oracle::Ending;
+use crate::script::{Process, Script};
+use offshoot_core::{CommandOrder, EngineId, Input};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec};
+
+impl World<'_> {
+    pub(super) fn order_command(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
+        let commands = &mut self.machine(engine).commands;
+        match (order, commands.get_mut(&id)) {
+            (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
+            (CommandOrder::Kill, _) => drop(commands.remove(&id)),
+            (order, Some(command)) => {
+                let detail = (engine, id, std::mem::discriminant(&order));
+                Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
+            }
+            // Its last event is still on the way.
+            (_, None) => {}
+        }
+        self.stir(engine, id);
+        Ok(())
+    }
+
+    fn spawn(&mut self, engine: EngineId, id: u64, spec: &CommandSpec) -> Checked {
+        let script = Script::parse(&spec.argv);
+        let attempts = self.history.entry(script.name.clone()).or_default();
+        let attempt = attempts.len();
+        Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;
+        attempts.push(Ending::Unfinished);
+        self.count(if attempt == 0 { "commands started" } else { "commands started again" });
+        let command = Command::new(spec, Process::start(script, attempt as u64 + 1), attempt, &mut self.dice);
+        self.machine(engine).commands.insert(id, command);
+        Ok(())
+    }
+
+    fn stir(&mut self, engine: EngineId, id: u64) {
+        let command = self.machine(engine).commands.get_mut(&id);
+        if command.is_some_and(|command| !std::mem::replace(&mut command.busy, true)) {
+            self.later(self.scenario.timing.command, engine, Task::Command(id));
+        }
+    }
+
+    pub(super) fn advance_command(&mut self, engine: EngineId, id: u64) {
+        let Some(mut command) = self.machine(engine).commands.remove(&id) else { return };
+        let attempts = self.history.get_mut(&command.process.script.name).expect("its start was recorded");
+        let rejected = attempts.iter().filter(|ending| **ending == Ending::Rejected).count() as u64;
+        let mut events = Vec::new();
+        let moved = command.advance(rejected < command.process.script.failures, &mut self.dice, &mut events);
+        if command.is_rejected() {
+            attempts[command.attempt] = Ending::Rejected;
+        } else if let Some(CommandEvent::Finished(_)) = events.last() {
+            attempts[command.attempt] = Ending::Accepted { input_digest: command.process.input_digest };
+        }
+        let finished = matches!(events.last(), Some(CommandEvent::Finished(_)));
+        events.into_iter().for_each(|event| self.report(engine, id, &mut command, event));
+        if !finished {
+            command.busy = false;
+            self.machine(engine).commands.insert(id, command);
+            if moved {
+                self.stir(engine, id);
+            }
+        }
+    }
+
+    fn report(&mut self, engine: EngineId, id: u64, command: &mut Command, event: CommandEvent) {
+        command.events_at = command.events_at.max(self.soon(self.scenario.timing.job));
+        self.at(command.events_at, Due::On(engine, Task::Input(Input::Command { id, event })));
+    }
+
+    /// The guard kills an engine's commands when its lease runs out, even if the engine is frozen.
+    pub(super) fn guard_commands(&mut self, engine: EngineId) {
+        let (now, machine) = (self.now, self.machine(engine));
+        if machine.guarded_until.is_some_and(|until| until < now) {
+            for (id, mut command) in std::mem::take(&mut machine.commands) {
+                self.report(engine, id, &mut command, CommandEvent::Finished(CommandOutcome::Lost));
+            }
+        }
+    }
+}

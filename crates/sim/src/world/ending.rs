@@ -1,0 +1,172 @@
+//! The life of a run: its roots start, crash or finish, and are resumed until nothing is left to do.
+
+use super::orchestrator::Orchestrator;
+use super::{Checked, Due, World};
+use crate::check::{self, Check, Failure};
+use crate::scenario::Weather;
+use offshoot_core::{Engine, EngineReport, Outcome, Request, Run, Status, Time};
+
+/// The ids of each incarnation's engines start this far from the last one's.
+const IDS_PER_INCARNATION: u64 = 1_000_000_000;
+/// A run that takes more steps is going round in circles. Ordinary runs take a few thousand.
+const STEPS_MAX: u64 = 2_000_000;
+/// A run hangs if nothing moves for this many leases, and for [`RETRY_PATIENCE`] more.
+const PATIENCE_LEASES: u32 = 10;
+/// Longer than the pause before asking again for a refused engine.
+const RETRY_PATIENCE: Time = Time::from_secs(60);
+/// Every engine must be gone this many leases after its root.
+const LINGER_LEASES: u32 = 3;
+
+#[derive(Debug)]
+pub enum Phase {
+    /// No root is running, and the next is due.
+    Down,
+    Running {
+        since: Time,
+    },
+    /// The root has finished, and its journal is catching up.
+    Closing {
+        outcome: Outcome,
+        age: Time,
+    },
+    /// The last root has gone, and the other engines should follow.
+    Lingering,
+    /// The run hangs, and has been asked for its status.
+    Examined(Option<Vec<EngineReport>>),
+}
+
+impl Phase {
+    pub fn is_closing(&self) -> bool {
+        matches!(self, Self::Closing { .. })
+    }
+
+    pub fn take_status(&mut self, reports: Vec<EngineReport>) {
+        if let Self::Examined(status) = self {
+            *status = Some(reports);
+        }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn start_root(&mut self) -> Checked {
+        self.root = self.incarnation * IDS_PER_INCARNATION;
+        self.incarnation += 1;
+        self.phase = Phase::Running { since: self.now };
+        self.storage.lock().reopen();
+        let scenario = self.scenario;
+        let size_of = |path: &[u8]| Some(scenario.inputs.get(str::from_utf8(path).ok()?)?.len() as u64);
+        let run = Run {
+            program: scenario.program.clone(),
+            arguments: scenario.arguments.clone(),
+            records: self.journal.records.clone(),
+            forecast: offshoot_fleet::forecast(&scenario.program, &scenario.arguments, &size_of),
+            seed: scenario.seed,
+        };
+        self.launch(self.root, |setup, now| Engine::root(setup, run, now))
+    }
+
+    pub(super) fn crash_root(&mut self, power_lost: bool) {
+        self.kill(self.root, !power_lost);
+        self.journal.crash();
+        if power_lost {
+            self.journal.lose_power(&mut self.dice);
+            self.storage.lock().lose_power(&mut self.dice);
+        }
+        self.resume();
+    }
+
+    fn resume(&mut self) {
+        self.count("resumes");
+        self.phase = Phase::Down;
+        self.record.destruction = true;
+        let starving = self.orchestrator.starving && self.weather.deadline.is_some();
+        self.orchestrator = Orchestrator::default();
+        self.orchestrator.starving = starving;
+        let time = self.soon(self.scenario.settings.lease * 2);
+        self.at(time, Due::StartRoot);
+    }
+
+    pub(super) fn finish(&mut self, outcome: Outcome) {
+        self.length.get_or_insert(self.steps);
+        self.count(&format!("ended as {:?}", outcome.status));
+        self.remove(self.root, true);
+        if let Phase::Running { since } = self.phase {
+            self.phase = Phase::Closing { outcome, age: self.now - since };
+        }
+    }
+
+    /// `stepped` is false if nothing at all was due.
+    pub(super) fn is_over(&mut self, stepped: bool) -> Result<bool, Failure> {
+        let lease = self.scenario.settings.lease;
+        let idle = if stepped { self.now.saturating_sub(self.progress_at) } else { Time::MAX };
+        match &self.phase {
+            Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
+            Phase::Lingering if idle > lease * LINGER_LEASES => return self.check_leaks().map(|()| true),
+            _ if self.steps > STEPS_MAX => return Err(self.examine(Check::Liveness, "the run goes round in circles")),
+            _ if idle > self.weather.deadline.unwrap_or_default() + lease * PATIENCE_LEASES + RETRY_PATIENCE => {
+                return Err(if self.orchestrator.starving && self.orchestrator.has_denied {
+                    self.examine(Check::Deadline, "the run waits past the deadline")
+                } else {
+                    self.examine(Check::Liveness, "the run hangs")
+                });
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    fn close(&mut self, outcome: &Outcome, age: Time) -> Checked {
+        check::ending(outcome, &self.weather, &self.record, age)?;
+        let succeeded = outcome.status == Status::Succeeded;
+        let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
+        self.progress();
+        if !succeeded && !check::lost_once_command(outcome) {
+            // The user mends what ended the run, and resumes it. Strikes that are still to come stay.
+            self.weather = Weather { strikes: std::mem::take(&mut self.weather.strikes), ..Weather::calm() };
+            self.resume();
+            return Ok(());
+        }
+        if succeeded {
+            check::memory(&self.scenario.settings.limits, &reference, self.peak_buffered_bytes)?;
+        }
+        if self.calm {
+            check::thrift(outcome, &self.history, &self.record)?;
+        }
+        self.weather.strikes.clear();
+        self.phase = Phase::Lingering;
+        Ok(())
+    }
+
+    /// An engine that never reached its root has no lease to run out, and is the orchestrator's to end.
+    fn check_leaks(&self) -> Checked {
+        let alive: Vec<_> = self.machines.iter().filter(|(_, machine)| machine.greeted).map(|(id, _)| id).collect();
+        Failure::unless(alive.is_empty(), Check::Leak, "engines outlive the run", alive)?;
+        let open = self.orchestrator.open();
+        Failure::unless(open.is_empty(), Check::Leak, "engines were never released", open)
+    }
+
+    /// Asks a run that won't end for its status.
+    fn examine(&mut self, check: Check, summary: &str) -> Failure {
+        self.trace(format_args!("!! {summary}: nothing has moved since {:.6?}", self.progress_at));
+        let mut detail = format!("nothing has moved since {:.6?}", self.progress_at);
+        self.phase = Phase::Examined(None);
+        let (until, last_step) = (self.now + self.scenario.settings.lease * 2, self.steps + STEPS_MAX / 10);
+        let mut going = self.ask(Request::Status).is_ok();
+        while going && self.now < until && self.steps < last_step && matches!(self.phase, Phase::Examined(None)) {
+            going = self.step().unwrap_or(false);
+        }
+        let Phase::Examined(Some(reports)) = &self.phase else {
+            return Failure::new(check, summary, detail + ", and the root gives no status");
+        };
+        for EngineReport { engine, parent, answered, buffered_bytes, spooled_bytes, parts, .. } in reports {
+            let silence = if *answered { "" } else { ", no answer" };
+            detail +=
+                &format!("\n#{engine} under {parent:?}: {buffered_bytes} buffered, {spooled_bytes} spooled{silence}");
+            for part in parts {
+                detail +=
+                    &format!("\n    {}: {:?}, {} in, {} out", part.name, part.wait, part.bytes_in, part.bytes_out);
+            }
+        }
+        Failure::new(check, summary, detail)
+    }
+}

@@ -1,0 +1,102 @@
+//! Makes the weather's strikes happen, to whichever engines are alive at the time.
+
+use super::machine::Task;
+use super::network::Partition;
+use super::{Checked, Due, World};
+use crate::scenario::Hazard;
+use offshoot_core::{EngineId, Input, Request, Time};
+
+impl World<'_> {
+    pub(super) fn strike(&mut self) -> Checked {
+        while let Some((_, hazard)) = self.weather.strikes.pop_front_if(|(step, _)| *step <= self.steps) {
+            let children: Vec<EngineId> = self.machines.keys().copied().filter(|id| *id != self.root).collect();
+            let child = self.dice.pick(&children);
+            let root = self.machines.contains_key(&self.root).then_some(self.root);
+            let victim = match hazard {
+                Hazard::Freeze if self.dice.percent(15) => root,
+                Hazard::Kill | Hazard::Wave | Hazard::Vanish | Hazard::Freeze | Hazard::Partition => child,
+                Hazard::Drain | Hazard::Leave => child,
+                _ => root,
+            };
+            let Some(victim) = victim else { continue };
+            self.trace(format_args!("!! {hazard:?} #{victim}"));
+            self.count(&format!("struck by {hazard:?}"));
+            self.record.destruction |= hazard.destroys();
+            self.progress();
+            self.inflict(hazard, victim)?;
+        }
+        Ok(())
+    }
+
+    fn inflict(&mut self, hazard: Hazard, victim: EngineId) -> Checked {
+        match hazard {
+            Hazard::Kill | Hazard::Wave => self.kill(victim, true),
+            Hazard::Vanish => self.kill(victim, false),
+            Hazard::Freeze => {
+                let until = self.outage();
+                self.machine(victim).held.get_or_insert_default();
+                self.at(until, Due::Wake(victim));
+            }
+            Hazard::Partition => {
+                let (partition, until) = (self.draw_partition(victim), self.outage());
+                self.partition(partition, until);
+            }
+            Hazard::RootCrash | Hazard::PowerLoss => self.crash_root(hazard == Hazard::PowerLoss),
+            Hazard::HandOff => {
+                let name = self.dice.pick(&self.scenario.lets).unwrap_or_default();
+                return self.ask(Request::HandOff(name));
+            }
+            Hazard::Drain => return self.ask(Request::Drain(victim)),
+            Hazard::Leave => return self.perform(victim, Task::Input(Input::Leave)),
+            Hazard::Cancel => {
+                self.record.cancelled = true;
+                return self.ask(Request::Cancel);
+            }
+            Hazard::Status => return self.ask(Request::Status),
+            Hazard::Starve => self.orchestrator.starving = self.weather.deadline.is_some(),
+            lasting => unreachable!("{lasting:?} doesn't strike"),
+        }
+        Ok(())
+    }
+
+    pub(super) fn ask(&mut self, request: Request) -> Checked {
+        self.perform(self.root, Task::Input(Input::Request { id: self.steps, request }))
+    }
+
+    pub(super) fn kill(&mut self, victim: EngineId, noticed: bool) {
+        for (_, to) in self.network.pairs().filter(|(from, _)| *from == victim).collect::<Vec<_>>() {
+            self.may_lose_letters(victim, to);
+        }
+        self.remove(victim, noticed);
+    }
+
+    /// When a freeze or a partition ends: well within the lease, about at its end, or long after.
+    fn outage(&mut self) -> Time {
+        let lease = self.scenario.settings.lease;
+        let (least, spread) = self.dice.one_of([(Time::ZERO, lease / 2), (lease / 2, lease), (lease, lease * 3)]);
+        let until = self.now + least + self.dice.within(spread);
+        self.progress_at = self.progress_at.max(until);
+        until
+    }
+
+    fn draw_partition(&mut self, victim: EngineId) -> Partition {
+        let alive = |id: &EngineId| self.machines.contains_key(id);
+        let pairs: Vec<_> = self.network.pairs().filter(|(from, to)| alive(from) && alive(to)).collect();
+        match (self.dice.range(0..=4), self.dice.pick(&pairs)) {
+            (0, Some((from, to))) => Partition::Pair(from, to),
+            (1, Some((from, to))) => Partition::OneWay(from, to),
+            (2, _) => Partition::Island(self.machines.keys().copied().filter(|_| self.dice.percent(50)).collect()),
+            _ => Partition::Island([victim].into()),
+        }
+    }
+
+    pub(super) fn wake(&mut self, engine: EngineId) -> Checked {
+        let Some(held) = self.machines.get_mut(&engine).and_then(|machine| machine.held.take()) else { return Ok(()) };
+        self.trace(format_args!("!! #{engine} wakes"));
+        // Nothing says that a process which wakes sees its timer before its sockets.
+        let timers_last = self.dice.percent(50);
+        let (last, first): (Vec<_>, Vec<_>) =
+            held.into_iter().partition(|task| timers_last && matches!(task, Task::Timer(_)));
+        first.into_iter().chain(last).try_for_each(|task| self.perform(engine, task))
+    }
+}

@@ -1,0 +1,260 @@
+//! One engine's process: hands its core inputs, and carries out its actions.
+
+use super::command::Command;
+use super::spool::Spool;
+use super::{Checked, Due, World};
+use crate::check::{Check, Failure};
+use crate::scenario::Plant;
+use crate::storage;
+use offshoot_core::{Action, Engine, EngineId, Event, Input, Job, Peer, Reply, Settings, Setup, Time};
+use offshoot_graph::Piece;
+use std::collections::BTreeMap;
+
+/// More actions than this from one round of polling means that it would never end.
+const ACTIONS_MAX: u32 = 1_000_000;
+/// How late a timer may fire.
+const TIMER_SLACK: Time = Time::from_micros(50);
+/// By how much planted bugs overstate a limit.
+const LIE: u32 = 1000;
+
+/// Something that happens inside an engine's process.
+#[derive(Debug)]
+pub enum Task {
+    Input(Input),
+    /// The timer that was set for this time.
+    Timer(Time),
+    Run(Job),
+    WritePage(u64, Vec<Piece>),
+    ReadPage(u64),
+    Command(u64),
+    Journal,
+}
+
+pub struct Machine {
+    core: Engine,
+    /// How far its clock is ahead of the world's.
+    skew: Time,
+    timer: Option<Time>,
+    /// Whether it has had inputs since it was last polled.
+    unpolled: bool,
+    buffered_bytes: u64,
+    /// While it is frozen, what has come due.
+    pub held: Option<Vec<Task>>,
+    /// Whether any message has reached it.
+    pub greeted: bool,
+    /// When its guard kills its commands, on the world's clock.
+    pub guarded_until: Option<Time>,
+    pub commands: BTreeMap<u64, Command>,
+    pub spool: Spool,
+}
+
+pub fn peer(id: EngineId) -> Peer {
+    Peer { id, address: (std::net::Ipv4Addr::LOCALHOST, (id % 60_000) as u16 + 1024).into() }
+}
+
+impl World<'_> {
+    /// The settings that the checkers hold the engines to.
+    pub(super) fn settings(&self) -> Settings {
+        let mut settings = self.scenario.settings.clone();
+        settings.attempts = self.weather.attempts.unwrap_or(settings.attempts);
+        settings.policy.deadline = self.weather.deadline.unwrap_or(settings.policy.deadline);
+        settings.limits.spool_bytes = self.weather.spool_bytes.unwrap_or(settings.limits.spool_bytes);
+        settings
+    }
+
+    fn setup(&self, id: EngineId) -> Setup {
+        let mut settings = self.settings();
+        match self.scenario.plant {
+            Some(Plant::LyingLimits) => {
+                settings.limits.buffer_bytes *= u64::from(LIE);
+                settings.limits.window_bytes_max *= u64::from(LIE);
+            }
+            Some(Plant::HiddenDeadline) => settings.policy.deadline *= LIE,
+            Some(Plant::StretchedLease) => settings.lease += settings.lease / 10,
+            _ => {}
+        }
+        let registry = storage::registry((id == self.root).then_some(&self.storage));
+        Setup { me: peer(id), pid: id as u32, settings, registry, scratch: Default::default() }
+    }
+
+    pub(super) fn launch(&mut self, id: EngineId, core: impl FnOnce(Setup, Time) -> Result<Engine, String>) -> Checked {
+        let skew = self.dice.delay(Time::from_secs(100_000));
+        self.trace(format_args!("#{id} starts, with its clock {skew:.6?} ahead"));
+        let core = core(self.setup(id), self.now + skew)
+            .map_err(|error| Failure::new(Check::Status, error, "at the start"))?;
+        let machine = Machine {
+            core,
+            skew,
+            timer: None,
+            unpolled: false,
+            buffered_bytes: 0,
+            held: None,
+            greeted: false,
+            guarded_until: None,
+            commands: BTreeMap::new(),
+            spool: Spool::new(self.settings().limits.spool_bytes),
+        };
+        self.machines.insert(id, machine);
+        self.progress();
+        self.poll(id)
+    }
+
+    /// For an engine that is known to be alive.
+    pub(super) fn machine(&mut self, id: EngineId) -> &mut Machine {
+        self.machines.get_mut(&id).expect("the engine is alive")
+    }
+
+    pub(super) fn perform(&mut self, id: EngineId, task: Task) -> Checked {
+        if matches!(task, Task::Journal) && self.phase.is_closing() && id == self.root {
+            return self.work_on_journal();
+        }
+        let Some(machine) = self.machines.get_mut(&id) else { return Ok(()) };
+        if let Some(held) = &mut machine.held {
+            held.push(task);
+            return Ok(());
+        }
+        self.guard_commands(id);
+        if !matches!(task, Task::Input(_) | Task::Timer(_) | Task::Journal) {
+            self.progress();
+        }
+        match task {
+            Task::Input(input) => return self.hand_in(id, input),
+            Task::Timer(time) => return self.ring(id, time),
+            Task::Run(job) => self.later(self.scenario.timing.job, id, Task::Input(Input::JobDone(job.run()))),
+            Task::WritePage(page, pieces) => return self.finish_write(id, page, pieces),
+            Task::ReadPage(page) => return self.finish_read(id, page),
+            Task::Command(command) => self.advance_command(id, command),
+            Task::Journal => return self.work_on_journal(),
+        }
+        Ok(())
+    }
+
+    fn ring(&mut self, id: EngineId, time: Time) -> Checked {
+        let (now, machine) = (self.now, self.machine(id));
+        if machine.timer.take_if(|timer| *timer == time).is_none() {
+            return Ok(());
+        }
+        // Ticks that weren't asked for would hide a timeout that the core forgot.
+        if machine.core.poll_timeout() <= now + machine.skew {
+            machine.unpolled = true;
+            machine.core.handle(now + machine.skew, Input::Tick);
+            self.trace(format_args!("#{id} < Tick"));
+        } else if machine.unpolled {
+            machine.core.handle(now + machine.skew, Input::Tick);
+        }
+        self.poll(id)
+    }
+
+    pub(super) fn hand_in(&mut self, id: EngineId, input: Input) -> Checked {
+        match &input {
+            Input::Message { from, message } => self.trace(format_args!("#{id} < #{} {message:?}", from.id)),
+            _ => self.trace(format_args!("#{id} < {input:?}")),
+        }
+        let (now, machine) = (self.now, self.machine(id));
+        machine.greeted |= matches!(input, Input::Message { .. });
+        machine.unpolled = true;
+        machine.core.handle(now + machine.skew, input);
+        if self.dice.percent(self.scenario.timing.batch_percent) {
+            let time = self.soon(self.scenario.timing.control);
+            self.set_timer(id, time);
+            return Ok(());
+        }
+        self.poll(id)
+    }
+
+    fn set_timer(&mut self, id: EngineId, time: Time) {
+        let machine = self.machine(id);
+        if machine.timer.is_none_or(|timer| time < timer) {
+            machine.timer = Some(time);
+            let late = self.dice.within(TIMER_SLACK);
+            self.at(time.max(self.now) + late, Due::On(id, Task::Timer(time)));
+        }
+    }
+
+    fn poll(&mut self, id: EngineId) -> Checked {
+        for _ in 0..ACTIONS_MAX {
+            let Some(machine) = self.machines.get_mut(&id) else { return Ok(()) };
+            let (action, skew) = (machine.core.poll_action(), machine.skew);
+            let Some(action) = action else {
+                self.rest(id);
+                return Ok(());
+            };
+            match &action {
+                Action::Send { to, message } => self.trace(format_args!("#{id} > #{} {message:?}", to.id)),
+                _ => self.trace(format_args!("#{id} > {action:?}")),
+            }
+            self.leases.acted(id, &action, self.now, skew)?;
+            self.act(id, action)?;
+        }
+        Err(Failure::new(Check::Liveness, "polling never ends", format!("on #{id}")))
+    }
+
+    fn rest(&mut self, id: EngineId) {
+        let machine = self.machine(id);
+        machine.unpolled = false;
+        let (timeout, skew, buffered_bytes) =
+            (machine.core.poll_timeout(), machine.skew, machine.core.buffered_bytes());
+        if std::mem::replace(&mut machine.buffered_bytes, buffered_bytes) != buffered_bytes {
+            self.peak_buffered_bytes = self.peak_buffered_bytes.max(buffered_bytes);
+            self.progress();
+        }
+        if timeout != Time::MAX {
+            self.set_timer(id, timeout.saturating_sub(skew));
+        }
+    }
+
+    fn act(&mut self, id: EngineId, action: Action) -> Checked {
+        match action {
+            Action::Send { to, message } => self.send(id, to.id, &message),
+            Action::Forget(other) => self.may_lose_letters(id, other),
+            Action::Run(job) => self.later(self.scenario.timing.job, id, Task::Run(job)),
+            Action::Command { id: command, order } => self.order_command(id, command, order)?,
+            Action::LeaseUntil(until) => {
+                let machine = self.machine(id);
+                machine.guarded_until = Some(until.saturating_sub(machine.skew));
+            }
+            Action::WritePage { page, pieces } => self.write_page(id, page, pieces)?,
+            Action::ReadPage { page } => self.read_page(id, page)?,
+            Action::DropPage { page } => self.machine(id).spool.drop_page(page)?,
+            Action::Exit { orphaned } if id != self.root => {
+                self.count(if orphaned.is_some() { "engines orphaned" } else { "engines ended" });
+                self.remove(id, true);
+            }
+            action if id == self.root => self.act_as_root(action)?,
+            action => return Err(Failure::new(Check::Interface, "a child acted as the root", format!("{action:?}"))),
+        }
+        Ok(())
+    }
+
+    fn act_as_root(&mut self, action: Action) -> Checked {
+        match action {
+            Action::Order(order) => self.send_order(order),
+            Action::Journal(order) => self.order_journal(order),
+            Action::Event(Event::EngineStarted { engine, parent, .. }) => self.leases.assigned(engine, parent),
+            Action::Event(Event::EngineLost { .. }) => {
+                self.record.engines_lost += 1;
+                self.count("engines lost");
+            }
+            Action::Event(_) => {}
+            Action::Log { id, .. } => {
+                self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id }))
+            }
+            Action::Reply { reply: Reply::Status(reports), .. } => self.phase.take_status(reports),
+            Action::Reply { reply: Reply::Done, .. } => self.count("requests granted"),
+            Action::Reply { reply: Reply::Refused(_), .. } => self.count("requests refused"),
+            Action::Finish(outcome) => self.finish(outcome),
+            action => return Err(Failure::new(Check::Interface, "the root acted as a child", format!("{action:?}"))),
+        }
+        Ok(())
+    }
+
+    /// Ends a process. If that is `noticed`, its port refuses connections and the orchestrator reports it.
+    pub(super) fn remove(&mut self, id: EngineId, noticed: bool) {
+        if self.machines.remove(&id).is_some() {
+            self.unplug(id, noticed);
+            if noticed {
+                self.exited(id);
+            }
+        }
+    }
+}

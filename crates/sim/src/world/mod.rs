@@ -1,0 +1,178 @@
+//! Drives the cores of one run, as the real driver would, on a virtual clock.
+
+mod command;
+mod commands;
+mod ending;
+mod faults;
+mod journal;
+mod machine;
+mod network;
+mod orchestrator;
+mod spool;
+
+use crate::check::{Failure, Leases, Record};
+use crate::dice::Dice;
+use crate::oracle::History;
+use crate::scenario::{Plant, Scenario, Weather};
+use crate::storage::Storage;
+use crate::{Tally, Tracer};
+use ending::Phase;
+use journal::Journal;
+use machine::{Machine, Task};
+use network::{Letter, Network};
+use offshoot_core::{EngineId, Time};
+use offshoot_fleet::Order;
+use orchestrator::Orchestrator;
+use std::collections::BTreeMap;
+
+type Checked = Result<(), Failure>;
+
+/// Something that happens at a set time.
+#[derive(Debug)]
+enum Due {
+    /// Dropped if the engine is gone, and held while it is frozen.
+    On(EngineId, Task),
+    Deliver(Letter),
+    /// From the root with this id.
+    Order(EngineId, Order),
+    Boot(EngineId),
+    Terminate(EngineId),
+    Wake(EngineId),
+    Heal(u64),
+    StartRoot,
+}
+
+pub struct World<'a> {
+    scenario: &'a Scenario,
+    weather: Weather,
+    tracer: Tracer<'a>,
+    tally: &'a mut Tally,
+    dice: Dice,
+
+    now: Time,
+    steps: u64,
+    /// By time, and then in the order of scheduling.
+    agenda: BTreeMap<(Time, u64), Box<Due>>,
+    scheduled: u64,
+
+    machines: BTreeMap<EngineId, Machine>,
+    network: Network,
+    orchestrator: Orchestrator,
+    storage: Storage,
+    journal: Journal,
+    /// The newest root, alive or not.
+    root: EngineId,
+    incarnation: u64,
+    phase: Phase,
+
+    calm: bool,
+    record: Record,
+    history: History,
+    leases: Leases,
+    peak_buffered_bytes: u64,
+    /// When data last moved or a fault last healed, which may be yet to come.
+    progress_at: Time,
+    /// The step at which the first root ended.
+    length: Option<u64>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario, weather: Weather, tracer: Tracer<'a>, tally: &'a mut Tally) -> Self {
+        Self {
+            scenario,
+            calm: weather.is_calm(),
+            weather,
+            tracer,
+            tally,
+            dice: Dice::new(scenario.seed, "world"),
+            now: Time::ZERO,
+            steps: 0,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            machines: BTreeMap::new(),
+            network: Network::default(),
+            orchestrator: Orchestrator::default(),
+            storage: Storage::new(scenario.inputs.clone(), scenario.plant == Some(Plant::SwappedPayloads)),
+            journal: Journal::default(),
+            root: 0,
+            incarnation: 0,
+            phase: Phase::Down,
+            record: Record::default(),
+            history: History::new(),
+            leases: Leases::new(scenario.settings.lease),
+            peak_buffered_bytes: 0,
+            progress_at: Time::ZERO,
+            length: None,
+        }
+    }
+
+    /// Gives the number of steps until the first root ended.
+    pub fn run(mut self) -> Result<u64, Failure> {
+        let name = if self.calm { "calm" } else { "stormy" };
+        self.trace(format_args!("==== {name} run: {:?}", self.weather));
+        self.count(&format!("{name} runs"));
+        let result = self.run_to_end();
+        *self.tally.entry("steps".into()).or_default() += self.steps;
+        result.map(|()| self.length.unwrap_or(self.steps)).map_err(|failure| {
+            let detail = format!("in the {name} run at {:.6?}: {}", self.now, failure.detail);
+            Failure { detail, ..failure }
+        })
+    }
+
+    fn run_to_end(&mut self) -> Checked {
+        self.start_root()?;
+        loop {
+            self.strike()?;
+            let stepped = self.step()?;
+            if self.is_over(stepped)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Does the next thing that is due, if there is one.
+    fn step(&mut self) -> Result<bool, Failure> {
+        let Some(((time, _), due)) = self.agenda.pop_first() else { return Ok(false) };
+        (self.now, self.steps) = (time, self.steps + 1);
+        match *due {
+            Due::On(engine, task) => self.perform(engine, task)?,
+            Due::Deliver(letter) => self.deliver(letter)?,
+            Due::Order(root, order) => self.take_order(root, order),
+            Due::Boot(engine) => self.boot(engine)?,
+            Due::Terminate(engine) => self.kill(engine, true),
+            Due::Wake(engine) => self.wake(engine)?,
+            Due::Heal(partition) => self.heal(partition)?,
+            Due::StartRoot => self.start_root()?,
+        }
+        self.storage.lock().failure.take().map_or(Ok(true), Err)
+    }
+
+    fn at(&mut self, time: Time, due: Due) {
+        self.scheduled += 1;
+        self.agenda.insert((time, self.scheduled), Box::new(due));
+    }
+
+    /// A random time, at most `longest` from now.
+    fn soon(&mut self, longest: Time) -> Time {
+        self.now + self.dice.delay(longest)
+    }
+
+    fn later(&mut self, longest: Time, engine: EngineId, task: Task) {
+        let time = self.soon(longest);
+        self.at(time, Due::On(engine, task));
+    }
+
+    fn progress(&mut self) {
+        self.progress_at = self.progress_at.max(self.now);
+    }
+
+    fn count(&mut self, what: &str) {
+        *self.tally.entry(what.into()).or_default() += 1;
+    }
+
+    fn trace(&self, line: std::fmt::Arguments<'_>) {
+        if let Some(trace) = self.tracer {
+            trace(format_args!("{:.6} {line}", self.now.as_secs_f64()));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Carries encoded messages. Control keeps its order between two engines, and bulk data doesn't.
+
+use super::machine::{Task, peer};
+use super::{Checked, Due, World};
+use crate::check::{Check, Failure};
+use bytes::Bytes;
+use offshoot_core::{EngineId, Input, Message, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug)]
+pub struct Letter {
+    from: EngineId,
+    to: EngineId,
+    bytes: Bytes,
+    epoch: u64,
+    /// For the checker of leases.
+    vouch: Time,
+}
+
+/// One direction between two engines.
+#[derive(Debug, Default)]
+struct Link {
+    /// When its latest control message arrives.
+    control_at: Time,
+    /// Letters of an earlier epoch are lost.
+    epoch: u64,
+    held: Vec<Letter>,
+}
+
+#[derive(Debug)]
+pub enum Partition {
+    /// These reach only one another.
+    Island(BTreeSet<EngineId>),
+    /// These two don't reach each other.
+    Pair(EngineId, EngineId),
+    /// The first doesn't reach the second.
+    OneWay(EngineId, EngineId),
+}
+
+impl Partition {
+    fn blocks(&self, from: EngineId, to: EngineId) -> bool {
+        match self {
+            Self::Island(engines) => engines.contains(&from) != engines.contains(&to),
+            Self::Pair(a, b) => (*a, *b) == (from, to) || (*a, *b) == (to, from),
+            Self::OneWay(a, b) => (*a, *b) == (from, to),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Network {
+    links: BTreeMap<(EngineId, EngineId), Link>,
+    partitions: BTreeMap<u64, Partition>,
+    /// Dead engines whose ports refuse connections.
+    refusing: BTreeSet<EngineId>,
+}
+
+impl Network {
+    /// Each sender and receiver that have ever been in touch.
+    pub fn pairs(&self) -> impl Iterator<Item = (EngineId, EngineId)> {
+        self.links.keys().copied()
+    }
+
+    fn is_blocked(&self, from: EngineId, to: EngineId) -> bool {
+        self.partitions.values().any(|partition| partition.blocks(from, to))
+    }
+}
+
+impl World<'_> {
+    pub(super) fn send(&mut self, from: EngineId, to: EngineId, message: &Message) {
+        let (timing, bulk) = (&self.scenario.timing, message.is_bulk());
+        let mut time = self.soon(if bulk { timing.bulk } else { timing.control });
+        let link = self.network.links.entry((from, to)).or_default();
+        if !bulk {
+            time = time.max(link.control_at);
+            link.control_at = time;
+        }
+        let (bytes, vouch) = (message.encode().concat().into(), self.leases.vouch(from, self.now));
+        let letter = Letter { from, to, bytes, epoch: link.epoch, vouch };
+        self.at(time, Due::Deliver(letter));
+    }
+
+    pub(super) fn deliver(&mut self, letter: Letter) -> Checked {
+        let Letter { from, to, .. } = letter;
+        let blocked = self.network.is_blocked(from, to);
+        let link = self.network.links.entry((from, to)).or_default();
+        if letter.epoch != link.epoch {
+            return Ok(());
+        }
+        if blocked {
+            link.held.push(letter);
+            return Ok(());
+        }
+        if self.network.refusing.contains(&to) {
+            self.later(self.scenario.timing.control, from, Task::Input(Input::Unreachable(to)));
+            return Ok(());
+        }
+        let undecodable = || Failure::new(Check::Interface, "a message can't be decoded", format!("#{from} to #{to}"));
+        let message = Message::decode(letter.bytes).ok_or_else(undecodable)?;
+        if message.is_bulk() {
+            self.progress();
+        }
+        self.leases.received(to, from, letter.vouch);
+        self.perform(to, Task::Input(Input::Message { from: peer(from), message }))
+    }
+
+    /// What is on its way may or may not arrive.
+    pub(super) fn may_lose_letters(&mut self, from: EngineId, to: EngineId) {
+        if let Some(link) = self.network.links.get_mut(&(from, to)) {
+            link.epoch += u64::from(self.dice.percent(50));
+        }
+    }
+
+    /// A dead engine's peers that try to reconnect find out at once. The rest find out when they next send.
+    pub(super) fn unplug(&mut self, id: EngineId, refusing: bool) {
+        if !refusing {
+            return;
+        }
+        self.network.refusing.insert(id);
+        for (from, _) in self.network.pairs().filter(|(_, to)| *to == id).collect::<Vec<_>>() {
+            if !self.network.is_blocked(from, id) && self.dice.percent(50) {
+                self.later(self.scenario.timing.bulk, from, Task::Input(Input::Unreachable(id)));
+            }
+        }
+    }
+
+    pub(super) fn partition(&mut self, partition: Partition, until: Time) {
+        self.trace(format_args!("!! {partition:?} until {until:.6?}"));
+        let id = self.scheduled;
+        self.network.partitions.insert(id, partition);
+        self.at(until, Due::Heal(id));
+    }
+
+    pub(super) fn heal(&mut self, id: u64) -> Checked {
+        let partition = self.network.partitions.remove(&id);
+        self.trace(format_args!("!! healed {partition:?}"));
+        let mut held: Vec<_> = self.network.links.values_mut().map(|link| std::mem::take(&mut link.held)).collect();
+        while !held.is_empty() {
+            let next = self.dice.range(0..=held.len() as u64 - 1) as usize;
+            held.swap_remove(next).into_iter().try_for_each(|letter| self.deliver(letter))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! The core keeps its promises on a few thousand seeds, and each checker catches a bug that is planted for it.
+
+use offshoot_sim::{Check, Hazard, Options, Plant, Tally, simulate};
+use std::cell::RefCell;
+
+const SEEDS: u64 = 2000;
+/// A planted bug must show within this many seeds.
+const PLANTED_SEEDS: u64 = 1000;
+
+/// Names the seed if the core panics.
+struct Running(u64);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("replay with: cargo run --release -p offshoot-sim -- --seed {} --trace", self.0);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn every_promise_holds_while_faults_hit() {
+    let (options, mut tally) = (Options::default(), Tally::new());
+    for seed in 0..SEEDS {
+        let _running = Running(seed);
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None);
+        tally.extend(verdict.tally);
+    }
+    let recoveries = ["engines lost", "engines orphaned", "commands started again", "resumes", "pages written"];
+    for event in recoveries.into_iter().chain(["requests granted", "ended as NoEngine", "ended as Cancelled"]) {
+        assert!(tally.contains_key(event), "no seed reached `{event}`");
+    }
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn a_seed_replays_exactly() {
+    let trace_of = |seed| {
+        let lines = RefCell::new(Vec::new());
+        let verdict = simulate(seed, &Options::default(), Some(&|line| lines.borrow_mut().push(line.to_string())));
+        (lines.into_inner(), verdict)
+    };
+    for seed in 0..40 {
+        let _running = Running(seed);
+        let (lines, verdict) = trace_of(seed);
+        assert!(lines.iter().any(|line| line.contains("Finish")));
+        assert_eq!(verdict, simulate(seed, &Options::default(), None), "tracing changed the run");
+        assert!((lines, verdict) == trace_of(seed));
+    }
+}
+
+/// Some seed that passes without the bug must fail this check with it.
+fn assert_caught(plant: Plant, hazards: &[Hazard], check: Check) {
+    let sound = Options { hazards: hazards.iter().copied().collect(), ..Options::default() };
+    let planted = Options { plant: Some(plant), ..sound.clone() };
+    let caught = |seed| {
+        simulate(seed, &planted, None).failure.is_some_and(|failure| failure.check == check)
+            && simulate(seed, &sound, None).failure.is_none()
+    };
+    assert!((0..PLANTED_SEEDS).any(caught), "{plant:?} was never caught");
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn swapped_payloads_break_promise_1() {
+    assert_caught(Plant::SwappedPayloads, &[], Check::Outputs);
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn an_unsynced_commit_breaks_promise_2() {
+    assert_caught(Plant::UnsyncedCommit, &[Hazard::PowerLoss], Check::Acknowledged);
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn lying_limits_break_promise_3() {
+    assert_caught(Plant::LyingLimits, &[], Check::Memory);
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn a_hidden_deadline_breaks_promise_4() {
+    assert_caught(Plant::HiddenDeadline, &[Hazard::Starve], Check::Deadline);
+}
+
+#[test]
+#[ignore = "needs the body of the core"]
+fn a_stretched_lease_breaks_promise_5() {
+    assert_caught(Plant::StretchedLease, &[Hazard::Partition], Check::Lease);
+}
