@@ -144,8 +144,11 @@ fn describe(spec: &CommandSpec, folder: &Folder) -> Launch {
 fn explain(program: &[u8], work: &Path, error: &io::Error) -> String {
     let (name, path) = (String::from_utf8_lossy(program), work.join(path_from_bytes(program)));
     let cause = match (error.kind(), program.contains(&b'/'), path.is_file()) {
-        (ErrorKind::NotFound, false, false) => "no such program is on the engine's PATH".into(),
-        (ErrorKind::NotFound, false, true) => {
+        // One closed folder on the PATH turns "not found" into "permission denied".
+        (ErrorKind::NotFound | ErrorKind::PermissionDenied, false, false) => {
+            "the engine's PATH has no such program that it may run".into()
+        }
+        (ErrorKind::NotFound | ErrorKind::PermissionDenied, false, true) => {
             format!("it isn't on the PATH: write `./{name}` for the one in its folder")
         }
         (ErrorKind::NotFound, true, false) => "there is no such file".into(),
