@@ -32,7 +32,7 @@ struct Bench {
 }
 
 impl Bench {
-    fn run(&self, case: &Case<'_>, input: &[Piece], mut take: impl FnMut(Piece)) {
+    fn run(&self, case: &Case<'_>, mut input: impl Iterator<Item = Piece>, mut take: impl FnMut(Piece)) {
         let name = case.label.split(' ').next().unwrap();
         let mut treatment = (self.registry.get(name).unwrap().start)(Start {
             name,
@@ -47,7 +47,6 @@ impl Bench {
             scratch: &self.scratch,
         })
         .unwrap();
-        let mut input = input.iter().cloned();
         loop {
             let given = match treatment.wants() {
                 Want::Nothing => return,
@@ -60,21 +59,41 @@ impl Bench {
         }
     }
 
-    /// Prints the time for each of `units` in `runs` runs, and gives the output.
-    fn time(&self, case: Case<'_>, input: &[Piece], runs: usize, units: usize) -> Vec<Piece> {
-        if self.selected.is_empty() || self.selected.iter().any(|name| case.label.starts_with(name)) {
+    /// Prints the time that `work` takes for each of its `units`.
+    fn report(&self, label: &str, units: usize, work: impl Fn()) {
+        if self.selected.is_empty() || self.selected.iter().any(|name| label.starts_with(name)) {
             let mut seconds = [(); ROUNDS].map(|()| {
                 let began = Instant::now();
-                (0..runs).for_each(|_| self.run(&case, input, |piece| drop(black_box(piece))));
+                work();
                 began.elapsed().as_secs_f64()
             });
             seconds.sort_by(f64::total_cmp);
             let [best, median, worst] = [0, ROUNDS / 2, ROUNDS - 1].map(|rank| seconds[rank] * 1e9 / units as f64);
-            println!("{:32} {median:8.1} ns ({best:.1} to {worst:.1})", case.label);
+            println!("{label:32} {median:8.1} ns ({best:.1} to {worst:.1})");
         }
+    }
+
+    /// Reports on `runs` runs, and gives the output of one.
+    fn time(&self, case: Case<'_>, input: &[Piece], runs: usize, units: usize) -> Vec<Piece> {
+        let run = |_| self.run(&case, input.iter().cloned(), |piece| drop(black_box(piece)));
+        self.report(case.label, units, || (0..runs).for_each(run));
         let mut output = Vec::new();
-        self.run(&case, input, |piece| output.push(piece));
+        self.run(&case, input.iter().cloned(), |piece| output.push(piece));
         output
+    }
+
+    /// Runs each case on a thread of its own, over the output of the one before.
+    fn chain(&self, cases: &[Case<'_>], input: &[Piece]) {
+        const QUEUE_PIECES_MAX: usize = 4;
+        std::thread::scope(|scope| {
+            let mut pieces: Box<dyn Iterator<Item = Piece> + Send> = Box::new(input.iter().cloned());
+            for case in cases {
+                let (sender, receiver) = std::sync::mpsc::sync_channel(QUEUE_PIECES_MAX);
+                let input = std::mem::replace(&mut pieces, Box::new(receiver.into_iter()));
+                scope.spawn(move || self.run(case, input, |piece| sender.send(piece).unwrap()));
+            }
+            pieces.for_each(drop);
+        });
     }
 }
 
@@ -101,8 +120,9 @@ fn main() {
 
     println!("For each line of 50 bytes:");
     let lines = per_line("lines", &log, [BYTES, STRINGS], &[], &[]);
-    let is_debug = call(Function::Contains, [Var(0), constant("DEBUG")]);
-    per_line("filter contains", &lines, [STRINGS; 2], &[], &[Expr::Not(is_debug.into())]);
+    let no_debug = [Expr::Not(call(Function::Contains, [Var(0), constant("DEBUG")]).into())];
+    let quote = [Expr::Interpolate(vec![constant("> "), Var(0)])];
+    per_line("filter contains", &lines, [STRINGS; 2], &[], &no_debug);
     per_line(
         "filter matches",
         &lines,
@@ -110,8 +130,16 @@ fn main() {
         &[],
         &[call(Function::Matches, [Var(0), constant(r"WARN \d+7 ")])],
     );
-    per_line("map interpolate", &lines, [STRINGS; 2], &[], &[Expr::Interpolate(vec![constant("> "), Var(0)])]);
+    per_line("map interpolate", &lines, [STRINGS; 2], &[], &quote);
     per_line("unlines", &lines, [STRINGS, BYTES], &[], &[]);
+    let stage = |label, shapes, lambdas| Case { label, shapes, args: &[], lambdas };
+    let stages = [
+        stage("lines", [BYTES, STRINGS], &[]),
+        stage("filter", [STRINGS; 2], &no_debug),
+        stage("map", [STRINGS; 2], &quote),
+        stage("unlines", [STRINGS, BYTES], &[]),
+    ];
+    bench.report("chain of four, on four threads", LINES, || bench.chain(&stages, &log));
     let word = |place| Expr::Index(call(Function::Split, [Var(0), constant(" ")]).into(), Const(int(place)).into());
     per_line("map split", &lines, [STRINGS; 2], &[], &[word(1)]);
     let row = Shape::Stream(record_type([("code", Type::Int), ("line", Type::String)]));
@@ -127,7 +155,7 @@ fn main() {
     per_line("blake3", &log, [BYTES, STRINGS], &[], &[]);
     per_line("content_chunks", &log, [BYTES, FILES], &[int(1 << 20)], &[]);
     per_line("unzstd", &per_line("zstd", &log, [BYTES; 2], &[int(3)], &[]), [BYTES; 2], &[], &[]);
-    per_line("gunzip", &per_line("gzip", &log, [BYTES; 2], &[int(6)], &[]), [BYTES; 2], &[], &[]);
+    per_line("gunzip", &per_line("gzip at level 1", &log, [BYTES; 2], &[int(1)], &[]), [BYTES; 2], &[], &[]);
 
     println!("For each whole run over 64 bytes:");
     for (label, args) in [("xor", &[int(15)][..]), ("sha256", &[]), ("random_bytes", &[int(64), int(1)])] {

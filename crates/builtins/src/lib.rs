@@ -1,6 +1,6 @@
 //! The built-in treatments that are pure functions of their inputs.
 //!
-//! Each is an [`Entry`] next to its code. Most have one input and are a `support::Stage`, which leaves unread input and
+//! Each is an `Entry` next to its code. Most have one input and are a `support::Stage`, which leaves unread input and
 //! saved state to one shared driver.
 
 mod binary;

@@ -7,7 +7,8 @@ const INTRODUCTION: &str = "\
 # Built-ins and functions
 
 This page is generated from the code. [Built-in treatments](#built-in-treatments) work on connections, and
-[functions](#functions) work on values. Parameters with `=` are optional.
+[functions](#functions) work on values. Parameters with `=` are optional. `each`, `exec` and `sh` belong to the
+language, and aren't listed here.
 
 A treatment over `Stream<T>` also takes a `Stream<Byte>`, whose items are its bytes, and a `Stream<File>`. A lambda sees
 a file's `path`, `kind`, `mode` and `executable`, but not its `data`: use `each` for that.

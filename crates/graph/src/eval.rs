@@ -11,6 +11,8 @@ mod lambda;
 mod numbers;
 mod operators;
 mod pattern;
+#[cfg(test)]
+mod tests;
 mod text;
 mod view;
 
@@ -54,6 +56,9 @@ struct Maker<'a> {
     value_bytes_max: usize,
 }
 
+/// Room for one result.
+type Slot<'a> = std::mem::MaybeUninit<View<'a>>;
+
 type Buffer<'a> = bumpalo::collections::Vec<'a, u8>;
 
 impl<'a> Maker<'a> {
@@ -82,6 +87,7 @@ impl<'a> Maker<'a> {
         Ok(View::String(buffer.into_bump_slice()))
     }
 
+    #[inline]
     fn items(self, items: impl IntoIterator<Item = View<'a>>) -> Outcome<&'a mut [View<'a>]> {
         const ITEMS_USUAL: usize = 16;
         let mut list = bumpalo::collections::Vec::with_capacity_in(ITEMS_USUAL, self.arena);
@@ -94,6 +100,7 @@ impl<'a> Maker<'a> {
         Ok(list.into_bump_slice_mut())
     }
 
+    #[inline(always)]
     fn list(self, items: impl IntoIterator<Item = View<'a>>) -> Outcome<View<'a>> {
         Ok(View::List(self.items(items)?))
     }

@@ -3,7 +3,7 @@
 //! The first byte is a tag. Below [`SHORT_STRING_LIMIT`] it is the length of a `String` that follows. Lengths and
 //! numbers are little-endian.
 
-use crate::{Arena, Value, View};
+use crate::{Arena, Items, Value, View};
 use bytes::{Buf, BufMut, Bytes};
 use std::time::Duration;
 
@@ -55,7 +55,7 @@ pub fn put_record_prefix(count: usize, out: &mut Vec<u8>) {
     put_word(RECORD, count as u64, out);
 }
 
-#[inline]
+#[inline(always)]
 pub fn put_view(view: View<'_>, out: &mut Vec<u8>) {
     match view {
         View::String(text) => put_string(text, out),
@@ -66,20 +66,19 @@ pub fn put_view(view: View<'_>, out: &mut Vec<u8>) {
             put_word(DURATION, value.as_secs(), out);
             out.put_u32_le(value.subsec_nanos());
         }
-        View::List(_) | View::Record(_) | View::Held(_) => put_compound(view, out),
+        View::List(_) | View::Record(_) | View::Held(_) => put_items(view.is_record(), view.items(), out),
     }
 }
 
-fn put_compound(view: View<'_>, out: &mut Vec<u8>) {
-    let items = view.items();
-    put_word(if view.is_record() { RECORD } else { LIST }, items.len() as u64, out);
+fn put_items(is_record: bool, items: Items<'_>, out: &mut Vec<u8>) {
+    put_word(if is_record { RECORD } else { LIST }, items.len() as u64, out);
     items.for_each(|item| put_view(item, out));
 }
 
 #[inline]
 fn put_word(tag: u8, word: u64, out: &mut Vec<u8>) {
     out.push(tag);
-    out.put_u64_le(word);
+    out.extend_from_slice(&word.to_le_bytes());
 }
 
 /// Takes the first item off `batch`, which must hold whole items. Strings share `batch`'s memory.
@@ -101,30 +100,31 @@ pub fn take(batch: &mut Bytes) -> Value {
 }
 
 /// Like [`take`], but borrows from `batch`, and keeps lists and records in `arena`.
-#[inline]
+#[inline(always)]
 pub fn take_view<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> View<'a> {
-    match batch[0] {
-        ..=STRING => View::String(take_string(batch)),
-        _ => take_tagged(batch, arena),
+    if batch[0] <= STRING {
+        return View::String(take_string(batch));
+    }
+    match batch.get_u8() {
+        INT => View::Int(batch.get_i64_le()),
+        RECORD => View::Record(take_views(batch, arena)),
+        LIST => View::List(take_views(batch, arena)),
+        FLOAT => View::Float(batch.get_f64_le()),
+        DURATION => View::Duration(Duration::new(batch.get_u64_le(), batch.get_u32_le())),
+        tag => View::Bool(tag == TRUE),
     }
 }
 
-fn take_tagged<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> View<'a> {
-    match batch.get_u8() {
-        FALSE => View::Bool(false),
-        TRUE => View::Bool(true),
-        INT => View::Int(batch.get_i64_le()),
-        FLOAT => View::Float(batch.get_f64_le()),
-        DURATION => View::Duration(Duration::new(batch.get_u64_le(), batch.get_u32_le())),
-        tag => {
-            let items = arena.alloc_slice_fill_with(batch.get_u64_le() as usize, |_| take_view(batch, arena));
-            if tag == LIST { View::List(items) } else { View::Record(items) }
-        }
+fn take_views<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> &'a [View<'a>] {
+    let views = arena.alloc_slice_fill_copy(batch.get_u64_le() as usize, View::Bool(false));
+    for view in views.iter_mut() {
+        *view = take_view(batch, arena);
     }
+    views
 }
 
 /// Takes the first item, which must be a `String`.
-#[inline]
+#[inline(always)]
 pub fn take_string<'a>(batch: &mut &'a [u8]) -> &'a [u8] {
     let length = match batch.get_u8() {
         STRING => batch.get_u64_le() as usize,

@@ -28,7 +28,7 @@ impl Encoding {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take<'a, 'batch: 'a>(self, batch: &mut &'batch [u8], arena: &'a Arena) -> View<'a> {
         match self {
             Self::Raw => View::Int(batch.get_u8().into()),
@@ -37,7 +37,7 @@ impl Encoding {
     }
 
     /// Moves one item to `out`, as part of a list or a record.
-    #[inline]
+    #[inline(always)]
     pub fn copy_as_part(self, batch: &mut &[u8], out: &mut Vec<u8>) {
         match self {
             Self::Raw => item::put_view(View::Int(batch.get_u8().into()), out),
@@ -45,10 +45,10 @@ impl Encoding {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put(self, item: View<'_>, out: &mut Vec<u8>) -> Result<(), Fault> {
         match self {
-            Self::Raw => out.push(item.as_int().try_into().map_err(|_| not_a_byte(item))?),
+            Self::Raw => out.push(to_byte(item.as_int())?),
             Self::Items => item::put_view(item, out),
         }
         Ok(())
@@ -73,7 +73,7 @@ impl Encoding {
     }
 }
 
-#[cold]
-fn not_a_byte(item: View<'_>) -> Fault {
-    Fault::Failed(format!("{item} isn't a Byte, which is 0 to 255"))
+#[inline]
+fn to_byte(number: i64) -> Result<u8, Fault> {
+    number.try_into().map_err(|_| Fault::Failed(format!("{number} isn't a Byte, which is 0 to 255")))
 }

@@ -4,11 +4,13 @@ use super::collections::{self, key, length, position, value};
 use super::{Maker, Outcome, View, failed, format, numbers, operators, pattern, text};
 use crate::Function;
 
-/// As many as any function takes. Those that a function doesn't take mean nothing.
-pub(super) type Arguments<'a> = [View<'a>; 3];
+pub(super) const ARGUMENTS_MAX: usize = 3;
+
+/// Those that a function doesn't take mean nothing.
+pub(super) type Arguments<'s, 'a> = [&'s View<'a>; ARGUMENTS_MAX];
 
 #[inline(never)]
-pub(super) fn call<'a>(function: Function, args: &Arguments<'a>, maker: Maker<'a>) -> Outcome<View<'a>> {
+pub(super) fn call<'a>(function: Function, args: Arguments<'_, 'a>, maker: Maker<'a>) -> Outcome<View<'a>> {
     use Function as F;
     let [a, b, c] = args;
     let rounded = |round: fn(f64) -> f64| numbers::to_int(View::Float(round(a.as_float())));

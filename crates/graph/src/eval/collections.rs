@@ -13,8 +13,12 @@ pub(super) fn at(list: View<'_>, index: i64) -> Option<View<'_>> {
     list.items().get(index.try_into().ok()?)
 }
 
-pub(super) fn index(list: View<'_>, index: i64) -> Outcome<View<'_>> {
-    at(list, index).ok_or_else(|| failed(format!("index {index} is out of range for a list of {}", length(list))))
+/// `index`, if the list has an item there.
+#[inline]
+pub(super) fn place(list: &View<'_>, index: i64) -> Outcome<usize> {
+    let length = list.items().len();
+    let place = index.try_into().ok().filter(|place| *place < length);
+    place.ok_or_else(|| failed(format!("index {index} is out of range for a list of {length}")))
 }
 
 pub(super) fn position(whole: View<'_>, part: View<'_>) -> Option<usize> {

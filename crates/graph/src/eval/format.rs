@@ -3,30 +3,32 @@
 use super::{Buffer, Maker, Outcome, View};
 use std::fmt::{self, Display, Formatter, Write};
 
-/// What interpolation gives: a `String` as it is, and anything else much as a program would write it.
-#[inline]
-pub(super) fn text<'a>(value: View<'a>, maker: Maker<'a>) -> Outcome<&'a [u8]> {
+/// Appends what interpolation gives: a `String` as it is, and anything else much as a program would write it.
+#[inline(always)]
+pub(super) fn append<'a>(value: &View<'_>, buffer: &mut Buffer<'a>, maker: Maker<'a>) -> Outcome<()> {
     match value {
-        View::String(text) => Ok(text),
-        _ => written(value, maker),
+        View::String(text) => maker.append(buffer, text),
+        _ => write!(Limited { buffer, maker }, "{value}").map_err(|_| super::too_large(maker.value_bytes_max)),
     }
 }
 
-fn written<'a>(value: View<'_>, maker: Maker<'a>) -> Outcome<&'a [u8]> {
-    const NUMBER_BYTES_USUAL: usize = 24;
-    let mut out = Limited { buffer: Buffer::with_capacity_in(NUMBER_BYTES_USUAL, maker.arena), maker };
-    write!(out, "{value}").map_err(|_| super::too_large(maker.value_bytes_max))?;
-    Ok(out.buffer.into_bump_slice())
+pub(super) fn text<'a>(value: View<'a>, maker: Maker<'a>) -> Outcome<&'a [u8]> {
+    if let View::String(text) = value {
+        return Ok(text);
+    }
+    let mut buffer = Buffer::new_in(maker.arena);
+    append(&value, &mut buffer, maker)?;
+    Ok(buffer.into_bump_slice())
 }
 
-struct Limited<'a> {
-    buffer: Buffer<'a>,
+struct Limited<'b, 'a> {
+    buffer: &'b mut Buffer<'a>,
     maker: Maker<'a>,
 }
 
-impl Write for Limited<'_> {
+impl Write for Limited<'_, '_> {
     fn write_str(&mut self, text: &str) -> fmt::Result {
-        self.maker.append(&mut self.buffer, text.as_bytes()).map_err(|_| fmt::Error)
+        self.maker.append(self.buffer, text.as_bytes()).map_err(|_| fmt::Error)
     }
 }
 

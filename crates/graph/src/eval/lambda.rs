@@ -1,6 +1,6 @@
 //! Prepares an expression once, to be run for many items.
 
-use super::{Arena, EvalError, Maker, Outcome, View, call, collections, format, operators, pattern};
+use super::{Arena, Buffer, EvalError, Maker, Outcome, Slot, View, call, collections, format, operators, pattern};
 use crate::{BinaryOp, Expr, Function, Value};
 use memchr::memmem::Finder;
 use regex::bytes::Regex;
@@ -16,10 +16,10 @@ impl Lambda {
         Self { body: Node::new(expr, known), value_bytes_max }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn call<'a>(&'a self, parameters: &[View<'a>], arena: &'a Arena) -> Result<View<'a>, EvalError> {
         let frame = Frame { parameters, maker: Maker { arena, value_bytes_max: self.value_bytes_max } };
-        self.body.run(&frame).map_err(|error| *error)
+        self.body.view(&frame).map_err(|error| *error)
     }
 }
 
@@ -33,6 +33,7 @@ struct Frame<'f, 'a> {
 enum Node {
     Const(Value),
     Parameter(usize),
+    ParameterField(usize, usize),
     List(Vec<Node>),
     Record(Vec<Node>),
     Field(Box<Node>, usize),
@@ -61,6 +62,7 @@ impl Node {
             Expr::Record(fields) => Self::Record(all(fields)),
             Expr::Field(record, place) => match one(record) {
                 Self::Const(record) => Self::Const(record.as_slice()[*place as usize].clone()),
+                Self::Parameter(index) => Self::ParameterField(index, *place as usize),
                 record => Self::Field(record.into(), *place as usize),
             },
             Expr::Index(list, index) => Self::Index([one(list), one(index)].into()),
@@ -89,66 +91,97 @@ impl Node {
         }
     }
 
-    /// Leaves are most of a tree, so they are read in place, with no call.
+    /// Gives a view that already exists, or else one that it writes to `slot`. Copying a view that has just been written
+    /// stalls the processor for longer than most nodes take, so views are passed by reference. Leaves are most of a
+    /// tree, and are read with no call.
     #[inline(always)]
-    fn run<'a>(&'a self, frame: &Frame<'_, 'a>) -> Outcome<View<'a>> {
+    fn run<'s, 'a>(&'a self, frame: &Frame<'s, 'a>, slot: &'s mut Slot<'a>) -> Outcome<&'s View<'a>> {
         match self {
-            Self::Parameter(index) => Ok(frame.parameters[*index]),
-            Self::Const(value) => Ok(value.into()),
-            _ => self.run_branch(frame),
+            Self::Parameter(index) => Ok(&frame.parameters[*index]),
+            Self::Const(value) => Ok(slot.write(value.into())),
+            Self::ParameterField(index, place) => Ok(part(&frame.parameters[*index], *place, slot)),
+            _ => self.run_branch(frame, slot),
         }
     }
 
-    fn run_branch<'a>(&'a self, frame: &Frame<'_, 'a>) -> Outcome<View<'a>> {
-        let maker = frame.maker;
-        match self {
-            Self::Const(_) | Self::Parameter(_) => unreachable!("`run` reads leaves"),
-            Self::List(items) => compound(items, frame, View::List),
-            Self::Record(fields) => compound(fields, frame, View::Record),
-            Self::Field(record, place) => Ok(record.run(frame)?.items().field(*place)),
-            Self::Index(both) => collections::index(both[0].run(frame)?, both[1].run(frame)?.as_int()),
-            Self::Interpolate(parts) => interpolate(parts, frame),
-            Self::Not(operand) => Ok(View::Bool(!operand.run(frame)?.as_bool())),
-            Self::Negate(operand) => operators::negate(operand.run(frame)?),
-            Self::Binary(op, both) => match (op, both[0].run(frame)?) {
-                (BinaryOp::And, decided @ View::Bool(false)) | (BinaryOp::Or, decided @ View::Bool(true)) => {
-                    Ok(decided)
-                }
-                (_, left) => operators::binary(*op, left, both[1].run(frame)?, maker),
-            },
-            Self::If(parts) => parts[if parts[0].run(frame)?.as_bool() { 1 } else { 2 }].run(frame),
-            Self::Call(function, args) => call::call(*function, &arguments(args, frame)?, maker),
-            Self::Contains(whole, finder) => Ok(View::Bool(match whole.run(frame)? {
+    #[inline(always)]
+    fn view<'a>(&'a self, frame: &Frame<'_, 'a>) -> Outcome<View<'a>> {
+        self.run(frame, &mut Slot::uninit()).copied()
+    }
+
+    #[inline(always)]
+    fn test<'a>(&'a self, frame: &Frame<'_, 'a>) -> Outcome<bool> {
+        Ok(self.run(frame, &mut Slot::uninit())?.as_bool())
+    }
+
+    fn run_branch<'s, 'a>(&'a self, frame: &Frame<'s, 'a>, slot: &'s mut Slot<'a>) -> Outcome<&'s View<'a>> {
+        let (maker, [first, second]) = (frame.maker, &mut [Slot::uninit(); 2]);
+        Ok(match self {
+            Self::Const(_) | Self::Parameter(_) | Self::ParameterField(..) => unreachable!("`run` reads leaves"),
+            Self::List(items) => slot.write(View::List(compound(items, frame)?)),
+            Self::Record(fields) => slot.write(View::Record(compound(fields, frame)?)),
+            Self::Field(record, place) => part(record.run(frame, first)?, *place, slot),
+            Self::Index(both) => {
+                let list = both[0].run(frame, first)?;
+                part(list, collections::place(list, both[1].run(frame, second)?.as_int())?, slot)
+            }
+            Self::Interpolate(parts) => slot.write(View::String(interpolate(parts, frame)?)),
+            Self::Not(operand) => slot.write(View::Bool(!operand.test(frame)?)),
+            Self::Negate(operand) => slot.write(operators::negate(operand.view(frame)?)?),
+            Self::Binary(BinaryOp::And, both) => slot.write(View::Bool(both[0].test(frame)? && both[1].test(frame)?)),
+            Self::Binary(BinaryOp::Or, both) => slot.write(View::Bool(both[0].test(frame)? || both[1].test(frame)?)),
+            Self::Binary(op, both) => {
+                operators::binary(*op, both[0].run(frame, first)?, both[1].run(frame, second)?, maker, slot)?
+            }
+            Self::If(parts) => parts[if parts[0].test(frame)? { 1 } else { 2 }].run(frame, slot)?,
+            Self::Call(function, args) => {
+                slot.write(with_arguments(args, frame, |args| call::call(*function, args, maker))?)
+            }
+            Self::Contains(whole, finder) => slot.write(View::Bool(match whole.run(frame, first)? {
                 View::String(text) => finder.find(text).is_some(),
-                list => collections::position(list, View::String(finder.needle())).is_some(),
+                list => collections::position(*list, View::String(finder.needle())).is_some(),
             })),
-            Self::Pattern(function, args, regex) => pattern::call(*function, regex, &arguments(args, frame)?, maker),
-        }
+            Self::Pattern(function, args, regex) => {
+                slot.write(with_arguments(args, frame, |args| pattern::call(*function, regex, args, maker))?)
+            }
+        })
     }
 }
 
 #[inline(always)]
-fn arguments<'a>(args: &'a [Node], frame: &Frame<'_, 'a>) -> Outcome<call::Arguments<'a>> {
-    let mut views: call::Arguments = [View::Bool(false); _];
-    for (view, arg) in views.iter_mut().zip(args) {
-        *view = arg.run(frame)?;
+fn part<'s, 'a>(whole: &View<'a>, place: usize, slot: &'s mut Slot<'a>) -> &'s View<'a> {
+    match *whole {
+        View::Record(items) | View::List(items) => &items[place],
+        _ => slot.write(whole.items().field(place)),
     }
-    Ok(views)
 }
 
 #[inline(never)]
-fn compound<'a>(
-    items: &'a [Node],
+fn with_arguments<'a>(
+    args: &'a [Node],
     frame: &Frame<'_, 'a>,
-    wrap: impl Fn(&'a [View<'a>]) -> View<'a>,
+    call: impl FnOnce(call::Arguments<'_, 'a>) -> Outcome<View<'a>>,
 ) -> Outcome<View<'a>> {
-    let view = wrap(frame.maker.arena.alloc_slice_try_fill_iter(items.iter().map(|item| item.run(frame)))?);
-    frame.maker.check(view.footprint())?;
-    Ok(view)
+    let (mut views, mut slots): (call::Arguments, _) = ([&View::Bool(false); _], [Slot::uninit(); call::ARGUMENTS_MAX]);
+    for ((view, slot), arg) in views.iter_mut().zip(&mut slots).zip(args) {
+        *view = arg.run(frame, slot)?;
+    }
+    call(views)
 }
 
 #[inline(never)]
-fn interpolate<'a>(parts: &'a [Node], frame: &Frame<'_, 'a>) -> Outcome<View<'a>> {
-    let texts = parts.iter().map(|part| format::text(part.run(frame)?, frame.maker));
-    frame.maker.concat(frame.maker.arena.alloc_slice_try_fill_iter(texts)?.iter().copied())
+fn compound<'a>(items: &'a [Node], frame: &Frame<'_, 'a>) -> Outcome<&'a [View<'a>]> {
+    let items = frame.maker.arena.alloc_slice_try_fill_iter(items.iter().map(|item| item.view(frame)))?;
+    frame.maker.check(items.iter().map(|item| item.footprint_as_item()).sum())?;
+    Ok(items)
+}
+
+#[inline(never)]
+fn interpolate<'a>(parts: &'a [Node], frame: &Frame<'_, 'a>) -> Outcome<&'a [u8]> {
+    const TEXT_BYTES_USUAL: usize = 256;
+    let mut buffer = Buffer::with_capacity_in(TEXT_BYTES_USUAL, frame.maker.arena);
+    for part in parts {
+        format::append(part.run(frame, &mut Slot::uninit())?, &mut buffer, frame.maker)?;
+    }
+    Ok(buffer.into_bump_slice())
 }

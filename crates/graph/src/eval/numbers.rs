@@ -54,7 +54,7 @@ pub(super) fn to_duration(seconds: View<'_>) -> Outcome<View<'_>> {
 }
 
 pub(super) fn to_seconds(time: View<'_>) -> View<'_> {
-    let View::Duration(time) = time else { time.mistyped("a Duration") };
+    let View::Duration(time) = time else { super::view::mistyped("a Duration") };
     View::Float(time.as_secs_f64())
 }
 

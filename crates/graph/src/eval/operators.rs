@@ -1,7 +1,7 @@
 //! The operators. Arithmetic never wraps round, and never gives an infinity or a NaN.
 
 use super::numbers::finite;
-use super::{EvalError, Maker, Outcome, View, failed, format};
+use super::{EvalError, Maker, Outcome, Slot, View, failed, format};
 use crate::BinaryOp::{self, *};
 use std::time::Duration;
 
@@ -10,29 +10,42 @@ pub(super) fn negate(operand: View<'_>) -> Outcome<View<'_>> {
         View::Int(number) => number.checked_neg().map(View::Int),
         View::Float(number) => finite(-number),
         View::Duration(time) => time.is_zero().then_some(operand),
-        _ => operand.mistyped("a number"),
+        _ => super::view::mistyped("a number"),
     };
     negated.ok_or_else(|| failed(format!("-({}) is out of range", format::excerpt(operand))))
 }
 
-/// For `&&` and `||`, `left` must have left the answer open.
-#[inline]
-pub(super) fn binary<'a>(op: BinaryOp, left: View<'a>, right: View<'a>, maker: Maker<'a>) -> Outcome<View<'a>> {
-    Ok(View::Bool(match op {
-        And | Or => right.as_bool(),
-        Equal => left.compare(right).is_eq(),
-        NotEqual => left.compare(right).is_ne(),
-        Less => left.compare(right).is_lt(),
-        LessOrEqual => left.compare(right).is_le(),
-        Greater => left.compare(right).is_gt(),
-        GreaterOrEqual => left.compare(right).is_ge(),
-        Add | Subtract | Multiply | Divide | Remainder => return arithmetic(op, left, right, maker),
-    }))
+/// Any operator but `&&` and `||`, which may skip an operand.
+#[inline(always)]
+pub(super) fn binary<'s, 'a>(
+    op: BinaryOp,
+    left: &View<'a>,
+    right: &View<'a>,
+    maker: Maker<'a>,
+    slot: &'s mut Slot<'a>,
+) -> Outcome<&'s View<'a>> {
+    if matches!(op, Add | Subtract | Multiply | Divide | Remainder) {
+        return Ok(match (left, right) {
+            (View::Int(a), View::Int(b)) => {
+                slot.write(View::Int(on_ints(op, *a, *b).ok_or_else(|| no_result(op, *left, *right))?))
+            }
+            _ => slot.write(on_others(op, *left, *right, maker)?),
+        });
+    }
+    let order = left.compare(*right);
+    Ok(slot.write(View::Bool(match op {
+        Equal => order.is_eq(),
+        NotEqual => order.is_ne(),
+        Less => order.is_lt(),
+        LessOrEqual => order.is_le(),
+        Greater => order.is_gt(),
+        _ => order.is_ge(),
+    })))
 }
 
-fn arithmetic<'a>(op: BinaryOp, left: View<'a>, right: View<'a>, maker: Maker<'a>) -> Outcome<View<'a>> {
+#[inline(never)]
+fn on_others<'a>(op: BinaryOp, left: View<'a>, right: View<'a>, maker: Maker<'a>) -> Outcome<View<'a>> {
     let result = match (left, right) {
-        (View::Int(a), View::Int(b)) => on_ints(op, a, b).map(View::Int),
         (View::Duration(_), _) | (_, View::Duration(_)) => on_durations(op, left, right),
         (View::Int(_) | View::Float(_), _) => finite(on_floats(op, left.as_float(), right.as_float())),
         (View::String(a), View::String(b)) => return maker.concat([a, b].into_iter()),
@@ -41,6 +54,7 @@ fn arithmetic<'a>(op: BinaryOp, left: View<'a>, right: View<'a>, maker: Maker<'a
     result.ok_or_else(|| no_result(op, left, right))
 }
 
+#[inline]
 fn on_ints(op: BinaryOp, a: i64, b: i64) -> Option<i64> {
     match op {
         Add => a.checked_add(b),

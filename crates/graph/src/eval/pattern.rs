@@ -12,7 +12,12 @@ pub(super) fn compile(pattern: &[u8]) -> Outcome<Regex> {
     Regex::new(str::from_utf8(pattern).map_err(|error| refuse(&error))?).map_err(|error| refuse(&error))
 }
 
-pub(super) fn call<'a>(function: Function, regex: &Regex, args: &Arguments<'a>, maker: Maker<'a>) -> Outcome<View<'a>> {
+pub(super) fn call<'a>(
+    function: Function,
+    regex: &Regex,
+    args: Arguments<'_, 'a>,
+    maker: Maker<'a>,
+) -> Outcome<View<'a>> {
     let text = args[0].as_bytes();
     match function {
         Function::Matches => Ok(View::Bool(regex.is_match(text))),

@@ -56,19 +56,19 @@ impl<'a> View<'a> {
 
     #[inline]
     pub fn as_bool(self) -> bool {
-        let Self::Bool(value) = self else { self.mistyped("a Bool") };
+        let Self::Bool(value) = self else { mistyped("a Bool") };
         value
     }
 
     #[inline]
     pub fn as_int(self) -> i64 {
-        let Self::Int(value) = self else { self.mistyped("an Int") };
+        let Self::Int(value) = self else { mistyped("an Int") };
         value
     }
 
     #[inline]
     pub fn as_bytes(self) -> &'a [u8] {
-        let Self::String(text) = self else { self.mistyped("a String") };
+        let Self::String(text) = self else { mistyped("a String") };
         text
     }
 
@@ -78,17 +78,13 @@ impl<'a> View<'a> {
         match self {
             Self::List(views) | Self::Record(views) => Items::Views(views),
             Self::Held(value) => Items::Values(value.as_slice()),
-            _ => self.mistyped("a List"),
+            _ => mistyped("a List"),
         }
     }
 
+    #[inline]
     pub fn is_record(self) -> bool {
         matches!(self, Self::Record(_) | Self::Held(Value::Record(_)))
-    }
-
-    #[cold]
-    pub(super) fn mistyped(self, expected: &str) -> ! {
-        panic!("expected {expected}, found {self:?}")
     }
 
     /// The bytes that it counts for against the limit for one value: what it takes as a [`Value`] that shares nothing.
@@ -108,10 +104,17 @@ impl<'a> View<'a> {
     }
 
     /// The order of two values of one type. No `Float` is ever NaN.
+    #[inline(always)]
     pub fn compare(self, other: View<'_>) -> Ordering {
         match (self, other) {
             (Self::String(a), View::String(b)) => a.cmp(b),
             (Self::Int(a), View::Int(b)) => a.cmp(&b),
+            _ => self.compare_rarer(other),
+        }
+    }
+
+    fn compare_rarer(self, other: View<'_>) -> Ordering {
+        match (self, other) {
             (Self::Bool(a), View::Bool(b)) => a.cmp(&b),
             (Self::Duration(a), View::Duration(b)) => a.cmp(&b),
             (Self::Float(_) | Self::Int(_), _) => {
@@ -131,6 +134,11 @@ impl<'a> View<'a> {
             _ => self.as_int() as f64,
         }
     }
+}
+
+#[cold]
+pub(super) fn mistyped(expected: &str) -> ! {
+    panic!("the type checker promised {expected}")
 }
 
 /// The items of a list, or the fields of a record.
@@ -155,6 +163,7 @@ impl<'a> Items<'a> {
         self.get(index).expect("the type has this field")
     }
 
+    #[inline(never)]
     fn footprint(self) -> usize {
         self.map(View::footprint_as_item).sum()
     }
