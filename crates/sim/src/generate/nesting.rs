@@ -118,7 +118,7 @@ impl Generator {
             }
             _ => {
                 let data = self.read(scope, Kind::Bytes);
-                let var = Var::new(format!("{item}.data"), Kind::Bytes, data.size / count + 1);
+                let var = Var::new(format!("{item}.data"), Kind::Bytes, self.chunk_bytes(data.size, count));
                 (format!("{} | chunks({})", data.name, var.size), format!("{item}.path"), var)
             }
         };

@@ -44,16 +44,21 @@ impl Generator {
             let count = self.dice.range(0..=(self.input_bytes_max / 9).clamp(3, 999));
             return self.bind_placed(scope, kind, count * 4, &format!("range({count})"));
         }
-        let data = self.read(scope, Kind::Bytes);
+        let (data, pieces) = (self.read(scope, Kind::Bytes), self.dice.range(1..=4));
         let (call, size) = match kind {
             Kind::Bytes | Kind::Lines => ("lines()".into(), data.size + 1),
             Kind::Ints => ("lines() | map(x => len(x) % 1000)".into(), data.size / 4 + 4),
             Kind::Files if self.dice.percent(25) => ("file(\"whole\")".into(), data.size),
-            Kind::Files => (format!("chunks({})", data.size / self.dice.range(1..=4) + 1), data.size),
+            Kind::Files => (format!("chunks({})", self.chunk_bytes(data.size, pieces)), data.size),
             Kind::Int => ("count()".into(), BLOCK_BYTES),
             Kind::Text => (self.dice.one_of(["sha256()", "blake3()"]).into(), BLOCK_BYTES),
         };
         self.bind_placed(scope, kind, size, &format!("{} | {call}", data.name));
+    }
+
+    /// Sizes are only estimates, so the floor is what keeps a stream from being cut into thousands of items.
+    pub(super) fn chunk_bytes(&self, size: u64, pieces: u64) -> u64 {
+        (size / pieces).max(self.input_bytes_max / 16) + 1
     }
 
     /// An `Int` below `limit`, which sometimes has to wait for a block.

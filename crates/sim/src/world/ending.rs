@@ -102,7 +102,9 @@ impl World<'_> {
         match &self.phase {
             Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
             Phase::Lingering if idle > lease * LINGER_LEASES => return self.check_leaks().map(|()| true),
-            _ if self.steps > STEPS_MAX => return Err(self.examine(Check::Liveness, "the run goes round in circles")),
+            _ if self.steps + self.timers > STEPS_MAX => {
+                return Err(self.examine(Check::Liveness, "the run goes round in circles"));
+            }
             _ if idle > self.weather.deadline.unwrap_or_default() + lease * PATIENCE_LEASES + RETRY_PATIENCE => {
                 return Err(if self.orchestrator.starving && self.orchestrator.has_denied {
                     self.examine(Check::Deadline, "the run waits past the deadline")
@@ -150,10 +152,11 @@ impl World<'_> {
         self.trace(format_args!("!! {summary}: nothing has moved since {:.6?}", self.progress_at));
         let mut detail = format!("nothing has moved since {:.6?}", self.progress_at);
         self.phase = Phase::Examined(None);
-        let (until, last_step) = (self.now + self.scenario.settings.lease * 2, self.steps + STEPS_MAX / 10);
+        let (until, last_step) =
+            (self.now + self.scenario.settings.lease * 2, self.steps + self.timers + STEPS_MAX / 10);
         let mut going = self.ask(Request::Status).is_ok();
-        while going && self.now < until && self.steps < last_step && matches!(self.phase, Phase::Examined(None)) {
-            going = self.step().unwrap_or(false);
+        while going && matches!(self.phase, Phase::Examined(None)) {
+            going = self.step().unwrap_or(false) && self.now < until && self.steps + self.timers < last_step;
         }
         let Phase::Examined(Some(reports)) = &self.phase else {
             return Failure::new(check, summary, detail + ", and the root gives no status");
