@@ -1,0 +1,45 @@
+//! An engine that an orchestrator started.
+
+use crate::commands;
+use crate::driver::{Driver, Ending, Parts};
+use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
+use crate::process::Process;
+use offshoot_core::{Engine, Input, Setup};
+use offshoot_orchestrator::Ticket;
+use offshoot_treatment::Registry;
+use std::io;
+
+/// Serves the ticket's run until it is released, and removes its scratch folder. Gives the reason if it stopped
+/// because it was cut off. The process must then exit, which ends any treatment that is still blocked.
+pub fn run_child(ticket: &Ticket, registry: Registry) -> io::Result<Option<String>> {
+    let bootstrap = postcard::from_bytes(&ticket.bootstrap)
+        .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))?;
+    let mut process = Process::start()?;
+    offshoot_os::create_private_dir(&ticket.scratch)?;
+    let orphaned = serve(&mut process, ticket, bootstrap, registry);
+    _ = std::fs::remove_dir_all(&ticket.scratch);
+    orphaned
+}
+
+fn serve(
+    process: &mut Process,
+    ticket: &Ticket,
+    bootstrap: Bootstrap,
+    registry: Registry,
+) -> io::Result<Option<String>> {
+    let Bootstrap { root, membership } = bootstrap;
+    let driver = Driver::new(&ticket.scratch);
+    let runner = commands::runner(process.runtime(), &driver, &ticket.scratch)?;
+    let (network, me) = membership.join(process.runtime(), &driver, ticket.engine, ticket.listen, Some(root))?;
+    let (settings, scratch) = (membership.settings, ticket.scratch.clone());
+    let setup = Setup { me, pid: std::process::id(), settings, registry, scratch };
+    let core = Engine::child(setup, root, offshoot_os::now());
+    let signalled = driver.clone();
+    process.on_stop_signal(move || signalled.hand_in([Input::Leave]));
+
+    let (ending, Parts { network, runner, .. }) = driver.run(Parts { core, network, runner, root: None });
+    let Ending::Exit { orphaned } = ending else { unreachable!("only the root finishes a run") };
+    let grace = orphaned.is_none();
+    process.runtime().block_on(async { tokio::join!(runner.shutdown(grace), network.flush(FLUSH_WAIT_MAX)) });
+    Ok(orphaned)
+}

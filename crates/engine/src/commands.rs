@@ -1,0 +1,27 @@
+//! Joins the core to the runner of commands.
+
+use crate::driver::Driver;
+use offshoot_commands::Runner;
+use offshoot_core::{CommandOrder, Input};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+
+/// Its guard is this same program, started with `guard`.
+pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path) -> io::Result<Runner> {
+    let (driver, guard) = (driver.clone(), vec![std::env::current_exe()?.into(), "guard".into()]);
+    let events = Arc::new(move |id, event| driver.hand_in([Input::Command { id, event }]));
+    Ok(Runner::new(runtime.clone(), scratch.into(), guard, events))
+}
+
+pub fn carry_out(runner: &Runner, id: u64, order: CommandOrder) {
+    match order {
+        CommandOrder::Spawn(spec) => runner.spawn(id, spec),
+        CommandOrder::Feed { input, pieces } => runner.feed(id, input, pieces),
+        CommandOrder::EndInput { input } => runner.end_input(id, input),
+        CommandOrder::Read { output, bytes_max } => runner.read(id, output, bytes_max),
+        CommandOrder::LogSaved => runner.log_saved(id),
+        CommandOrder::Kill => runner.kill(id),
+    }
+}

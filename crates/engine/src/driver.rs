@@ -1,0 +1,194 @@
+//! The core behind one lock, and the hands that carry out its actions.
+//!
+//! Whichever thread has an input takes the lock, hands the input in and carries out what follows. Under the lock an
+//! action is only ever queued, so lease traffic never waits for a disk. Jobs and pages go to workers afterwards.
+
+use crate::root::Ports;
+use crate::spool::Spool;
+use crate::workers::{Task, Workers};
+use crate::{commands, network};
+use offshoot_commands::Runner;
+use offshoot_core::{Action, Engine, Input, Outcome, Reply, Request, Time};
+use offshoot_graph::Piece;
+use offshoot_link::Network;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+/// Enough to keep a disk busy on a machine with few cores.
+const EAGER_WORKERS_MIN: usize = 8;
+/// A sleep doesn't count suspend, but the core's clock does, so it is read at least this often.
+const SLEEP_MAX: Duration = Duration::from_secs(1);
+
+/// The core, and what it acts through.
+pub struct Parts {
+    pub core: Engine,
+    pub network: Network,
+    pub runner: Runner,
+    pub root: Option<Ports>,
+}
+
+/// The core's last action.
+pub enum Ending {
+    Finish(Outcome),
+    Exit { orphaned: Option<String> },
+}
+
+/// Takes inputs from any thread. It exists before the core does, because the core needs the network's address.
+#[derive(Clone)]
+pub struct Driver(Arc<Shared>);
+
+struct Shared {
+    /// Inputs that come before the core is here wait for it.
+    state: OnceLock<Mutex<State>>,
+    alarm: Condvar,
+    workers: Workers,
+    spool: Spool,
+}
+
+struct State {
+    parts: Option<Parts>,
+    ending: Option<Ending>,
+    /// When the thread in `run` will next wake by itself.
+    alarm_at: Time,
+}
+
+impl Driver {
+    pub fn new(scratch: &Path) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self(Arc::new(Shared {
+            state: OnceLock::new(),
+            alarm: Condvar::new(),
+            workers: Workers::new(cores.max(EAGER_WORKERS_MIN)),
+            spool: Spool::new(scratch.join("spool")),
+        }))
+    }
+
+    /// Keeps the core's time on this thread until its last action. Later inputs are dropped.
+    pub fn run(&self, parts: Parts) -> (Ending, Parts) {
+        let state = State { parts: Some(parts), ending: None, alarm_at: Time::ZERO };
+        let mut state = self.0.state.get_or_init(|| Mutex::new(state)).lock();
+        loop {
+            let tasks = self.advance(&mut state, [Input::Tick]);
+            // Fairly, so that a core which always has more to do can't keep other threads' inputs out.
+            MutexGuard::unlocked_fair(&mut state, || self.submit(tasks));
+            loop {
+                if let Some(ending) = state.ending.take() {
+                    let parts = state.parts.take().expect("the core ends once");
+                    drop(state);
+                    self.0.spool.close();
+                    return (ending, parts);
+                }
+                let (now, due) = (offshoot_os::now(), state.parts.as_ref().map_or(Time::MAX, Parts::due));
+                if due <= now {
+                    break;
+                }
+                let sleep = (due - now).min(SLEEP_MAX);
+                state.alarm_at = now + sleep;
+                self.0.alarm.wait_for(&mut state, sleep);
+                state.alarm_at = Time::ZERO;
+            }
+        }
+    }
+
+    pub fn hand_in(&self, inputs: impl IntoIterator<Item = Input>) {
+        let tasks = self.advance(&mut self.0.state.wait().lock(), inputs);
+        self.submit(tasks);
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.0.state.wait().lock().parts.is_none()
+    }
+
+    /// Root only. The answer never comes if the run ends first.
+    pub fn ask(&self, request: Request) -> oneshot::Receiver<Reply> {
+        let (sender, reply) = oneshot::channel();
+        let mut state = self.0.state.wait().lock();
+        let id = state.parts.as_mut().and_then(|parts| parts.root.as_mut()).map(|root| root.expect_reply(sender));
+        drop(state);
+        self.hand_in(id.map(|id| Input::Request { id, request }));
+        reply
+    }
+
+    fn submit(&self, tasks: impl IntoIterator<Item = Task>) {
+        tasks.into_iter().for_each(|task| self.0.workers.submit(task));
+    }
+
+    /// A task whose worker hands in its result, and goes on with the first task that follows from it.
+    fn task<I>(&self, work: impl FnOnce(&Spool) -> I + Send + 'static) -> Task
+    where
+        I: IntoIterator<Item = Input>,
+    {
+        let driver = self.clone();
+        Task::new(move || {
+            let inputs = work(&driver.0.spool);
+            let mut tasks = driver.advance(&mut driver.0.state.wait().lock(), inputs).into_iter();
+            let next = tasks.next();
+            driver.submit(tasks);
+            next
+        })
+    }
+
+    /// Gives the tasks that the caller must start once it has unlocked.
+    fn advance(&self, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Vec<Task> {
+        let mut tasks = Vec::new();
+        let State { parts: Some(parts), ending: ending @ None, alarm_at } = state else { return tasks };
+        let now = offshoot_os::now();
+        inputs.into_iter().for_each(|input| parts.core.handle(now, input));
+        while ending.is_none()
+            && let Some(action) = parts.core.poll_action()
+        {
+            *ending = self.carry_out(parts, action, &mut tasks);
+        }
+        if ending.is_some() || parts.due() < *alarm_at {
+            *alarm_at = Time::ZERO;
+            self.0.alarm.notify_one();
+        }
+        tasks
+    }
+
+    fn carry_out(&self, parts: &mut Parts, action: Action, tasks: &mut Vec<Task>) -> Option<Ending> {
+        match action {
+            Action::Send { to, message } => network::send(&parts.network, to, &message),
+            Action::Forget(engine) => parts.network.forget(engine),
+            Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
+            Action::Command { id, order } => commands::carry_out(&parts.runner, id, order),
+            Action::LeaseUntil(time) => parts.runner.extend_lease(time),
+            Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
+            Action::ReadPage { page } => {
+                tasks.push(self.task(move |spool| [Input::PageRead { page, pieces: spool.read(page) }]));
+            }
+            Action::DropPage { page } => tasks.extend(self.0.spool.forget(page).map(|file| {
+                Task::new(move || {
+                    _ = std::fs::remove_file(file);
+                    None
+                })
+            })),
+            Action::Finish(outcome) => return Some(Ending::Finish(outcome)),
+            Action::Exit { orphaned } => return Some(Ending::Exit { orphaned }),
+            Action::Order(order) => parts.root().order(order),
+            Action::Journal(order) => parts.root().journal(order),
+            Action::Event(event) => parts.root().event(event),
+            Action::Log { id, name, attempt, text } => parts.root().log(id, name, attempt, text),
+            Action::Reply { id, reply } => parts.root().reply(id, reply),
+        }
+        None
+    }
+}
+
+impl Parts {
+    fn due(&self) -> Time {
+        self.core.poll_timeout()
+    }
+
+    fn root(&mut self) -> &mut Ports {
+        self.root.as_mut().expect("only the root's core gives the root's actions")
+    }
+}
+
+fn write_page(spool: &Spool, page: u64, pieces: Vec<Piece>) -> impl Iterator<Item = Input> + use<> {
+    let written = Input::PageWritten { page, saved: spool.write(page, &pieces) };
+    [written].into_iter().chain(spool.has_run_short().then_some(Input::Leave))
+}

@@ -1,0 +1,25 @@
+//! One engine process: real threads, sockets and disks around the core, which makes every decision.
+//!
+//! `driver` holds the core and carries out its actions. [`Root`] adds what only a run's first engine has: the
+//! journal, events, logs, the orchestrator and the control endpoint. [`run_child`] is every other engine.
+
+mod child;
+mod commands;
+mod driver;
+mod network;
+mod process;
+mod root;
+mod spool;
+mod workers;
+
+pub use child::run_child;
+pub use root::control::{ask_root, is_live};
+pub use root::events::EventFile;
+pub use root::logs::{LogEntry, LogReader};
+pub use root::state::{last_outcome, remove_run, taken_name};
+pub use root::{Launch, Orchestrator, Root};
+
+/// Tells the user. A standard error that has gone away is no reason to stop.
+fn warn(message: impl std::fmt::Display) {
+    _ = std::io::Write::write_all(&mut std::io::stderr(), format!("offshoot: {message}\n").as_bytes());
+}

@@ -1,0 +1,96 @@
+//! Carries the core's messages over the link.
+
+use crate::driver::Driver;
+use bytes::Bytes;
+use offshoot_core::{EngineId, Input, Message, Peer, Settings};
+use offshoot_link::{Lane, Network, Options, Receiver, RunKeys};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+
+/// How long an ending engine waits for its last messages to be taken.
+pub const FLUSH_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// What every engine of a run shares. Holding it makes a process a member of the run.
+#[derive(Serialize, Deserialize)]
+pub struct Membership {
+    pub keys: RunKeys,
+    pub settings: Settings,
+    pub memory_bytes: u64,
+}
+
+/// What the root gives its orchestrator, for each new engine's ticket.
+#[derive(Serialize, Deserialize)]
+pub struct Bootstrap {
+    pub root: Peer,
+    pub membership: Membership,
+}
+
+impl Membership {
+    /// Listens on `listen`, if given. `root` is `None` on the root itself.
+    pub fn join(
+        &self,
+        runtime: &Handle,
+        driver: &Driver,
+        id: EngineId,
+        listen: Option<IpAddr>,
+        root: Option<Peer>,
+    ) -> io::Result<(Network, Peer)> {
+        let advertise = match (listen, root) {
+            (Some(listen), Some(root)) if listen.is_unspecified() => Some(address_towards(listen, root.address)?),
+            _ => None,
+        };
+        let options = Options {
+            listen: listen.map(|listen| (listen, 0).into()),
+            advertise,
+            silence: self.settings.lease / 4,
+            relay: root.map(link_peer),
+            memory_bytes: self.memory_bytes,
+            ..Options::default()
+        };
+        let network = Network::bind(runtime.clone(), &self.keys, id, options, Arc::new(driver.clone()))?;
+        let me = core_peer(network.local());
+        Ok((network, me))
+    }
+}
+
+/// This machine's address on the route to `other`. Connecting a UDP socket sends nothing.
+fn address_towards(any: IpAddr, other: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind((any, 0))?;
+    socket.connect(other)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+pub fn send(network: &Network, to: Peer, message: &Message) {
+    network.send(link_peer(to), if message.is_bulk() { Lane::Bulk } else { Lane::Control }, message.encode());
+}
+
+impl Receiver for Driver {
+    fn receive(&self, from: offshoot_link::Peer, messages: Vec<Bytes>) {
+        let input = |bytes| Some(Input::Message { from: core_peer(from), message: Message::decode(bytes)? });
+        match messages.into_iter().map(input).collect::<Option<Vec<_>>>() {
+            Some(inputs) => self.hand_in(inputs),
+            None => self.refused(from.id, "it sent a message that can't be read".into()),
+        }
+    }
+
+    fn refused(&self, peer: EngineId, why: String) {
+        crate::warn(format!("cannot talk to engine {peer}: {why}"));
+        self.unreachable(peer);
+    }
+
+    fn unreachable(&self, peer: EngineId) {
+        self.hand_in([Input::Unreachable(peer)]);
+    }
+}
+
+fn link_peer(Peer { id, address }: Peer) -> offshoot_link::Peer {
+    offshoot_link::Peer { id, address }
+}
+
+fn core_peer(offshoot_link::Peer { id, address }: offshoot_link::Peer) -> Peer {
+    Peer { id, address }
+}

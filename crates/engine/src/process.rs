@@ -1,0 +1,48 @@
+//! What an engine needs once for its whole process.
+
+use offshoot_os::StopSignals;
+use std::io;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// Sockets and pipes need little: hot connections and treatments get threads of their own.
+const RUNTIME_WORKERS: usize = 2;
+
+pub struct Process {
+    handle: Handle,
+    runtime: Option<Runtime>,
+    signals: Option<StopSignals>,
+}
+
+impl Process {
+    /// Call it before any thread starts. From then on a stop signal waits for [`Self::on_stop_signal`].
+    pub fn start() -> io::Result<Self> {
+        offshoot_os::tune_allocator();
+        offshoot_os::raise_open_file_limit()?;
+        let runtime =
+            Builder::new_multi_thread().worker_threads(RUNTIME_WORKERS).thread_name("runtime").enable_all().build()?;
+        let signals = runtime.block_on(async { StopSignals::listen() })?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), signals: Some(signals) })
+    }
+
+    pub fn runtime(&self) -> &Handle {
+        &self.handle
+    }
+
+    /// Reacts to each SIGTERM and Ctrl-C.
+    pub fn on_stop_signal(&mut self, react: impl Fn() + Send + 'static) {
+        let mut signals = self.signals.take().expect("signals have one reader");
+        self.handle.spawn(async move {
+            loop {
+                signals.next().await;
+                react();
+            }
+        });
+    }
+}
+
+impl Drop for Process {
+    /// Doesn't wait for the runtime's threads, since one may be waiting for a core that never came.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}

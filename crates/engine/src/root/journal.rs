@@ -1,0 +1,98 @@
+//! Carries out the core's journal orders in order, on a thread of its own.
+
+use bytes::Bytes;
+use offshoot_core::{Input, JournalOrder};
+use offshoot_storage::Store;
+use offshoot_treatment::Fault;
+use std::sync::mpsc::Receiver;
+
+/// Commits that share one sync. More would only delay the first of them.
+const GROUP_COMMITS_MAX: usize = 4096;
+const GROUP_RECORD_BYTES_MAX: usize = 1 << 20;
+
+/// Commits that follow one another, as one.
+#[derive(Default)]
+struct Group {
+    ids: Vec<u64>,
+    record: Vec<u8>,
+    acks: Vec<Bytes>,
+}
+
+/// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
+pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
+    let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
+    while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
+        let mut group = Group::default();
+        health = match order {
+            JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
+            JournalOrder::Compact { record } => health.and_then(|()| store.compact(&record)),
+            commit @ JournalOrder::Commit { .. } => {
+                next = group.gather([commit].into_iter().chain(queue.try_iter()));
+                let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
+                health.and_then(|()| store.commit(&group.record, &acks))
+            }
+        };
+        if !group.ids.is_empty() {
+            answer(group.ids.into_iter().map(|id| Input::Journalled { id, result: health.clone() }).collect());
+        } else if let Err(fault) = &health {
+            answer(vec![Input::Fault(fault.clone())]);
+        }
+    }
+}
+
+impl Group {
+    /// Takes commits until it is full, and gives back any other order that it meets.
+    fn gather(&mut self, orders: impl Iterator<Item = JournalOrder>) -> Option<JournalOrder> {
+        for order in orders {
+            let JournalOrder::Commit { id, record, acks } = order else { return Some(order) };
+            self.ids.push(id);
+            self.record.extend(record);
+            self.acks.extend(acks);
+            if self.ids.len() == GROUP_COMMITS_MAX || self.record.len() >= GROUP_RECORD_BYTES_MAX {
+                break;
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Arc;
+
+    fn commit(id: u64, record: &str) -> JournalOrder {
+        JournalOrder::Commit { id, record: record.into(), acks: Vec::new() }
+    }
+
+    /// Gives each commit's id and whether it was saved, in the groups that they were answered in.
+    fn answers(store: &Store, orders: Vec<JournalOrder>) -> Vec<Vec<(u64, bool)>> {
+        let ((sender, queue), answers) = (std::sync::mpsc::channel(), std::cell::RefCell::new(Vec::new()));
+        orders.into_iter().for_each(move |order| sender.send(order).unwrap());
+        let result =
+            |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
+        write(store, queue, |inputs| answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect()));
+        answers.into_inner()
+    }
+
+    #[test]
+    fn only_commits_that_follow_one_another_are_merged() {
+        let state = tempfile::tempdir().unwrap();
+        let store = Store::create(state.path(), b"", state.path(), Arc::new(drop)).unwrap();
+        let orders = vec![commit(1, "a"), commit(2, "b"), JournalOrder::Append { record: "c".into() }, commit(3, "d")];
+        assert_eq!(answers(&store, orders), [vec![(1, true), (2, true)], vec![(3, true)]]);
+        drop(store);
+        assert_eq!(Store::open(state.path(), Arc::new(drop)).unwrap().1.records, [&b"ab"[..], b"c", b"d"]);
+    }
+
+    #[test]
+    fn nothing_is_saved_after_a_failure() {
+        let state = tempfile::tempdir().unwrap();
+        let store = Store::create(state.path(), b"", state.path(), Arc::new(drop)).unwrap();
+        let wrong = JournalOrder::Commit { id: 1, record: "a".into(), acks: vec!["not a sink's state".into()] };
+        let orders = vec![wrong, JournalOrder::Append { record: "b".into() }, commit(2, "c")];
+        assert_eq!(answers(&store, orders), [vec![(1, false)], vec![], vec![(2, false)]]);
+        drop(store);
+        assert!(Store::open(state.path(), Arc::new(drop)).unwrap().1.records.is_empty());
+    }
+}

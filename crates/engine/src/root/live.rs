@@ -1,0 +1,185 @@
+//! Puts a root together, and takes it apart in the order that leaves nothing behind.
+
+use super::control::Control;
+use super::events::EventFile;
+use super::logs::{LogWriter, Printed};
+use super::{Launch, Orchestrator, Ports, Root, journal, state};
+use crate::commands;
+use crate::driver::{Driver, Ending, Parts};
+use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
+use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run, Setup, Status};
+use offshoot_link::RunKeys;
+use offshoot_orchestrator::{Client, Local, LocalOptions};
+use offshoot_treatment::Fault;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use tokio::runtime::Handle;
+
+/// Each incarnation of the root numbers its engines within a range of its own.
+const ENGINES_PER_INCARNATION_MAX: EngineId = 1_000_000_000;
+
+/// What runs beside the root's core.
+pub struct Live {
+    driver: Driver,
+    local: Option<Local>,
+    control: Control,
+    writers: Writers,
+}
+
+/// The threads that write the run's record.
+struct Writers {
+    journal: JoinHandle<()>,
+    log: JoinHandle<Result<(), Fault>>,
+    events: JoinHandle<()>,
+}
+
+impl Live {
+    pub fn start(root: &mut Root, launch: Launch, scratch: &Path) -> Result<(Self, Parts), String> {
+        let Launch { name, program, arguments, registry, base, settings, memory_bytes, seed, listen, .. } = launch;
+        let (runtime, incarnation) = (root.process.runtime(), root.store.incarnation());
+        let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
+        let folder = scratch.join(format!("root-{incarnation}"));
+        offshoot_os::create_private_dir(&folder).map_err(cannot(&format!("make `{}`", scratch.display())))?;
+        root.store.set_spool_quota(settings.limits.spool_bytes);
+
+        let driver = Driver::new(&folder);
+        let runner = commands::runner(runtime, &driver, &folder).map_err(cannot("find this program's file"))?;
+        let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
+        let (network, me) = membership
+            .join(runtime, &driver, id, Some(listen), None)
+            .map_err(cannot(&format!("listen on {listen}")))?;
+        let (client, local) =
+            connect(runtime, &driver, launch.orchestrator, name, &Bootstrap { root: me, membership }, scratch)
+                .map_err(cannot("use the orchestrator"))?;
+
+        let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
+        let forecast =
+            if settings.single { Vec::new() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
+        let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
+        let run = Run { program, arguments, records: std::mem::take(&mut root.records), forecast, seed };
+        let core = Engine::root(setup, run, offshoot_os::now())?;
+
+        let (writers, journal, log) =
+            Writers::start(root, &driver, launch.events).map_err(cannot("write in the state folder"))?;
+        let asked = driver.clone();
+        let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
+        let control = control.map_err(cannot("open the control endpoint"))?;
+        state::forget_outcome(&root.state);
+        let ports = Ports::new(client, root.events.clone(), journal, log);
+        Ok((Self { driver, local, control, writers }, Parts { core, network, runner, root: Some(ports) }))
+    }
+
+    pub fn run(self, root: &mut Root, parts: Parts, remove_scratch: impl FnOnce()) -> Outcome {
+        let Self { driver, local, control, writers } = self;
+        let (signalled, store) = (driver.clone(), root.store());
+        root.process.on_stop_signal(move || {
+            if signalled.has_ended() {
+                // All that can still take long is a reader of stdout, and this gives up on it.
+                let store = store.clone();
+                tokio::task::spawn_blocking(move || store.finish(false));
+            } else {
+                drop(signalled.ask(Request::Cancel));
+            }
+        });
+
+        let (ending, Parts { network, runner, root: ports, .. }) = driver.run(parts);
+        let (Ending::Finish(mut outcome), Some(ports)) = (ending, ports) else { unreachable!("this is the root") };
+        let client = ports.into_client();
+        let engines = async {
+            network.flush(FLUSH_WAIT_MAX).await;
+            drop(network);
+            client.close().await;
+        };
+        root.process.runtime().block_on(async { tokio::join!(runner.shutdown(true), engines, control.close()) });
+        drop(local);
+
+        join(writers.journal);
+        let logged = join(writers.log);
+        let finished = root.store.finish(outcome.status == Status::Succeeded);
+        if let (Status::Succeeded, Err(fault)) = (outcome.status, finished.and(logged)) {
+            let Outcome { status, message, .. } = fault.into();
+            outcome = Outcome { status, message, ..outcome };
+        }
+        remove_scratch();
+        if let Err(error) = state::save_outcome(&root.state, outcome.clone()) {
+            crate::warn(format!("cannot record how the run ended: {error}"));
+        }
+        root.events.close(outcome.clone());
+        join(writers.events);
+        outcome
+    }
+}
+
+impl Writers {
+    fn start(
+        root: &Root,
+        driver: &Driver,
+        copy: Option<EventFile>,
+    ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
+        let log_writer = LogWriter::open(&root.state)?;
+        let files = [EventFile::open(&Root::events_path(&root.state), true)?].into_iter().chain(copy).collect();
+        let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
+        let (store, events) = (root.store(), root.events.clone());
+
+        let journal = spawn("journal", driver, move |driver| {
+            journal::write(&store, order_queue, |inputs| driver.hand_in(inputs));
+        })?;
+        let log = spawn("log", driver, move |driver| {
+            let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
+            let result = log_writer.run(printed_queue, io::stderr(), saved).map_err(|error| write_fault("log", &error));
+            result.inspect_err(|fault| driver.hand_in([Input::Fault(fault.clone())]))
+        })?;
+        let events = spawn("events", driver, move |driver| {
+            events.write_to(files, |error| match driver.has_ended() {
+                true => crate::warn(format!("cannot write the run's last events: {error}")),
+                false => driver.hand_in([Input::Fault(write_fault("events", &error))]),
+            });
+        })?;
+        Ok((Self { journal, log, events }, orders, printed))
+    }
+}
+
+/// Neither the client nor a local orchestrator does anything before the first order.
+fn connect(
+    runtime: &Handle,
+    driver: &Driver,
+    orchestrator: Orchestrator,
+    name: String,
+    bootstrap: &Bootstrap,
+    scratch: &Path,
+) -> io::Result<(Client, Option<Local>)> {
+    let (url, token, local) = match orchestrator {
+        Orchestrator::Remote { url, token } => (url, token, None),
+        Orchestrator::Local(options) => {
+            let local = Local::start(runtime, LocalOptions { scratch: Some(scratch.into()), ..options })?;
+            (local.url().into(), local.token().into(), Some(local))
+        }
+    };
+    let (driver, bootstrap) = (driver.clone(), postcard::to_stdvec(bootstrap).map_err(io::Error::other)?);
+    let on_notice = Arc::new(move |notice| driver.hand_in([Input::Notice(notice)]));
+    Ok((Client::connect(runtime, &url, &token, name, bootstrap, on_notice)?, local))
+}
+
+fn spawn<T: Send + 'static>(
+    name: &str,
+    driver: &Driver,
+    work: impl FnOnce(Driver) -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    let driver = driver.clone();
+    std::thread::Builder::new().name(name.into()).spawn(move || work(driver))
+}
+
+fn join<T>(thread: JoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn cannot(action: &str) -> impl Fn(io::Error) -> String {
+    move |error| format!("cannot {action}: {error}")
+}
+
+fn write_fault(what: &str, error: &io::Error) -> Fault {
+    let message = format!("cannot write the run's {what}: {error}");
+    if offshoot_os::is_disk_full(error) { Fault::OverLimit(message) } else { Fault::Failed(message) }
+}

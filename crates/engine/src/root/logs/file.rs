@@ -1,0 +1,104 @@
+//! The run's log: one file, to which every command's output is added in the order of its arrival.
+//!
+//! After [`MAGIC`] come records: a checksum, the attempt, the lengths of the name and the text (each a little-endian
+//! `u32`), the name and the text. The log ends at the first record that is incomplete or damaged.
+
+use bytes::{Buf, BufMut};
+use crc_fast::{CrcAlgorithm, checksum};
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::Path;
+
+pub const FILE_NAME: &str = "commands.log";
+pub const MAGIC: &[u8] = b"offshoot log 1\n";
+const HEADER_BYTES: usize = 16;
+/// Longer text is split over several records, and a longer name is cut.
+const PART_BYTES_MAX: usize = 1 << 20;
+
+/// Something that one attempt at a command printed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Entry<'a> {
+    pub name: &'a str,
+    /// From 1, over all of the run's incarnations.
+    pub attempt: u32,
+    pub text: &'a [u8],
+}
+
+impl Entry<'_> {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let name = &self.name[..self.name.floor_char_boundary(PART_BYTES_MAX)];
+        // An attempt that prints nothing still counts.
+        for text in self.text.chunks(PART_BYTES_MAX).chain(self.text.is_empty().then_some(self.text)) {
+            let start = out.len();
+            [0, self.attempt, name.len() as u32, text.len() as u32].into_iter().for_each(|word| out.put_u32_le(word));
+            out.put_slice(name.as_bytes());
+            out.put_slice(text);
+            let sum = record_checksum(&out[start..]);
+            out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
+        }
+    }
+}
+
+fn record_checksum(record: &[u8]) -> u32 {
+    checksum(CrcAlgorithm::Crc32Iscsi, &record[4..]) as u32
+}
+
+/// Reads records from any place in a log that may still grow.
+pub struct Records {
+    file: BufReader<File>,
+    /// Where the file will be read next.
+    position: u64,
+    record: Vec<u8>,
+}
+
+impl Records {
+    /// Where the first record is.
+    pub const START: u64 = MAGIC.len() as u64;
+
+    pub fn open(state: &Path) -> io::Result<Self> {
+        let mut file = BufReader::new(File::open(state.join(FILE_NAME))?);
+        let mut magic = Vec::new();
+        let position = file.by_ref().take(Self::START).read_to_end(&mut magic)? as u64;
+        if !MAGIC.starts_with(&magic) {
+            return Err(io::Error::other("the log is damaged, or was written by another version of offshoot"));
+        }
+        Ok(Self { file, position, record: Vec::new() })
+    }
+
+    /// The record at `offset`, and the offset of the next.
+    pub fn at(&mut self, offset: u64) -> io::Result<Option<(Entry<'_>, u64)>> {
+        self.file.seek_relative(offset as i64 - self.position as i64)?;
+        self.position = offset;
+        self.record.clear();
+        if !self.read_more(HEADER_BYTES)? {
+            return Ok(None);
+        }
+        let mut header = &self.record[..];
+        let [sum, attempt, name_bytes, text_bytes] = std::array::from_fn(|_| header.get_u32_le());
+        let (name_bytes, text_bytes) = (name_bytes as usize, text_bytes as usize);
+        if name_bytes.max(text_bytes) > PART_BYTES_MAX
+            || !self.read_more(name_bytes + text_bytes)?
+            || record_checksum(&self.record) != sum
+        {
+            return Ok(None);
+        }
+        let (name, text) = self.record[HEADER_BYTES..].split_at(name_bytes);
+        Ok(str::from_utf8(name).ok().map(|name| (Entry { name, attempt, text }, self.position)))
+    }
+
+    /// A resumed run writes over a torn last record, which may have been read ahead.
+    pub fn forget_buffer(&mut self) -> io::Result<()> {
+        self.file.seek(SeekFrom::Start(self.position)).map(drop)
+    }
+
+    fn read_more(&mut self, length: usize) -> io::Result<bool> {
+        let read = self.file.by_ref().take(length as u64).read_to_end(&mut self.record)?;
+        self.position += read as u64;
+        Ok(read == length)
+    }
+}
+
+/// Stands for a name in tables that must stay small however long the names are.
+pub fn name_key(name: &str) -> [u8; 12] {
+    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer than a key")
+}

@@ -1,0 +1,70 @@
+//! What commands print: saved in the state folder by attempt, and echoed as it arrives.
+
+mod echo;
+mod file;
+mod reader;
+mod writer;
+
+pub use file::{Entry as LogEntry, FILE_NAME};
+pub use reader::LogReader;
+pub use writer::{LogWriter, Printed};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::path::Path;
+
+    /// One incarnation's logging. Gives what it echoed.
+    fn log(state: &Path, entries: &[(&str, u32, &'static str)]) -> String {
+        let (sender, queue) = std::sync::mpsc::channel();
+        for (id, &(name, attempt, text)) in (0..).zip(entries) {
+            sender.send(Printed { id, name: name.into(), attempt, text: text.into() }).unwrap();
+        }
+        drop(sender);
+        let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
+        LogWriter::open(state).unwrap().run(queue, &mut echo, |ids| saved.borrow_mut().extend(ids)).unwrap();
+        assert_eq!(saved.into_inner(), (0..entries.len() as u64).collect::<Vec<_>>());
+        String::from_utf8(echo).unwrap()
+    }
+
+    fn read(reader: &mut LogReader) -> Vec<String> {
+        let mut seen = Vec::new();
+        let show = |entry: LogEntry| format!("{} {} {}", entry.name, entry.attempt, entry.text.escape_ascii());
+        let visit = |entry: LogEntry| {
+            seen.push(show(entry));
+            Ok(())
+        };
+        reader.read_new(visit).unwrap();
+        seen
+    }
+
+    #[test]
+    fn the_echo_keeps_interleaved_lines_whole() {
+        let state = tempfile::tempdir().unwrap();
+        let echo = log(state.path(), &[("a", 1, "one\ntw"), ("b", 2, "x\n"), ("a", 1, "o\nend")]);
+        assert_eq!(echo, "[a] one\n[b, attempt 2] x\n[a] two\n[a] end\n");
+    }
+
+    #[test]
+    fn a_prefix_selects_at_name_boundaries_and_commands_are_grouped() {
+        let state = tempfile::tempdir().unwrap();
+        let entries = [("test[1]/sh", 1, "a"), ("tests", 1, "b"), ("test/sh", 1, "c"), ("test[1]/sh", 1, "d")];
+        log(state.path(), &entries);
+        let select = |prefix| read(&mut LogReader::open(state.path(), prefix).unwrap());
+        assert_eq!(select("test"), ["test[1]/sh 1 a", "test[1]/sh 1 d", "test/sh 1 c"]);
+        assert_eq!(select("tests"), ["tests 1 b"]);
+        assert_eq!(select("").len(), 4);
+    }
+
+    #[test]
+    fn a_resumed_run_counts_on_after_a_torn_record_while_a_reader_follows() {
+        let state = tempfile::tempdir().unwrap();
+        log(state.path(), &[("a", 1, "x"), ("a", 2, "y"), ("b", 1, "torn")]);
+        let file = std::fs::File::options().write(true).open(state.path().join(FILE_NAME)).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 2).unwrap();
+        let mut reader = LogReader::open(state.path(), "").unwrap();
+        assert_eq!(read(&mut reader), ["a 1 x", "a 2 y"]);
+        log(state.path(), &[("a", 1, "z"), ("b", 1, "w")]);
+        assert_eq!(read(&mut reader), ["a 3 z", "b 1 w"]);
+    }
+}

@@ -1,0 +1,61 @@
+//! Reads the run's log by command and attempt.
+
+use super::file::{Entry, Records, name_key};
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+
+/// Records that are put in order together, at about 50 bytes of memory each. A command whose output spans more than
+/// this many is shown in several sections.
+const WINDOW_RECORDS_MAX: usize = 500_000;
+
+pub struct LogReader {
+    records: Records,
+    /// The first record that hasn't been looked at.
+    next: u64,
+    prefix: String,
+}
+
+impl LogReader {
+    /// Reads the commands that are named `prefix` or lie within it. An empty one gives all.
+    pub fn open(state: &Path, prefix: &str) -> io::Result<Self> {
+        Ok(Self { records: Records::open(state)?, next: Records::START, prefix: prefix.trim_end_matches('/').into() })
+    }
+
+    /// Visits what has been logged since the last call: the commands in the order in which they first printed, and
+    /// each one's attempts in turn.
+    pub fn read_new(&mut self, mut visit: impl FnMut(Entry<'_>) -> io::Result<()>) -> io::Result<()> {
+        self.records.forget_buffer()?;
+        loop {
+            let window = self.next_window()?;
+            for &(_, _, offset) in &window {
+                if let Some((entry, _)) = self.records.at(offset)? {
+                    visit(entry)?;
+                }
+            }
+            if window.len() < WINDOW_RECORDS_MAX {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Each record's command, attempt and offset, in that order.
+    fn next_window(&mut self) -> io::Result<Vec<(u32, u32, u64)>> {
+        let (mut window, mut commands) = (Vec::new(), HashMap::new());
+        while window.len() < WINDOW_RECORDS_MAX
+            && let Some((entry, next)) = self.records.at(self.next)?
+        {
+            if is_within(entry.name, &self.prefix) {
+                let seen = commands.len() as u32;
+                window.push((*commands.entry(name_key(entry.name)).or_insert(seen), entry.attempt, self.next));
+            }
+            self.next = next;
+        }
+        window.sort_unstable();
+        Ok(window)
+    }
+}
+
+fn is_within(name: &str, prefix: &str) -> bool {
+    prefix.is_empty() || name.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
+}

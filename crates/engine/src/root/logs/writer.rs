@@ -1,0 +1,80 @@
+//! Adds to the run's log, on a thread of its own.
+
+use super::echo::Echo;
+use super::file::{Entry, FILE_NAME, MAGIC, Records, name_key};
+use bytes::Bytes;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+/// Entries that are written with one call.
+const BATCH_ENTRIES_MAX: usize = 32;
+/// How long the echo holds back the start of a line when nothing else is printed.
+const QUIET_MAX: Duration = Duration::from_millis(250);
+
+/// Each command has one of these under way at most, which bounds their queue.
+pub struct Printed {
+    pub id: u64,
+    pub name: String,
+    /// From 1, in this incarnation.
+    pub attempt: u32,
+    pub text: Bytes,
+}
+
+pub struct LogWriter {
+    file: File,
+    /// For each command, the last attempt that earlier incarnations logged.
+    earlier_attempts: HashMap<[u8; 12], u32>,
+}
+
+impl LogWriter {
+    /// Carries on after the last whole record. The caller must hold the state folder's lock.
+    pub fn open(state: &Path) -> io::Result<Self> {
+        let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(FILE_NAME))?;
+        if file.metadata()?.len() < Records::START {
+            file.set_len(0)?;
+            file.write_all(MAGIC)?;
+        }
+        let (mut records, mut end, mut earlier_attempts) = (Records::open(state)?, Records::START, HashMap::new());
+        while let Some((entry, next)) = records.at(end)? {
+            let last: &mut u32 = earlier_attempts.entry(name_key(entry.name)).or_default();
+            *last = entry.attempt.max(*last);
+            end = next;
+        }
+        file.set_len(end)?;
+        Ok(Self { file, earlier_attempts })
+    }
+
+    /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch.
+    pub fn run(mut self, queue: Receiver<Printed>, echo: impl Write, saved: impl Fn(Vec<u64>)) -> io::Result<()> {
+        let (mut echo, mut encoded, mut wrote) = (Echo::new(echo), Vec::new(), false);
+        loop {
+            let first = match queue.recv_timeout(if echo.is_holding() { QUIET_MAX } else { Duration::MAX }) {
+                Ok(first) => first,
+                Err(error) => {
+                    echo.release();
+                    if error == RecvTimeoutError::Disconnected {
+                        return if wrote { self.file.sync_data() } else { Ok(()) };
+                    }
+                    continue;
+                }
+            };
+            let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX).collect();
+            let entries: Vec<_> = batch.iter().map(|printed| self.entry(printed)).collect();
+            encoded.clear();
+            entries.iter().for_each(|entry| entry.encode(&mut encoded));
+            self.file.write_all(&encoded)?;
+            wrote = true;
+            echo.show(&entries);
+            saved(batch.iter().map(|printed| printed.id).collect());
+        }
+    }
+
+    fn entry<'a>(&self, printed: &'a Printed) -> Entry<'a> {
+        let earlier = self.earlier_attempts.get(&name_key(&printed.name)).unwrap_or(&0);
+        Entry { name: &printed.name, attempt: earlier.saturating_add(printed.attempt), text: &printed.text }
+    }
+}

@@ -1,0 +1,59 @@
+//! Where the actions go that only the root has. None of these waits.
+
+use super::events::Events;
+use super::logs::Printed;
+use bytes::Bytes;
+use offshoot_core::{Event, JournalOrder, Reply};
+use offshoot_fleet::Order;
+use offshoot_orchestrator::Client;
+use std::collections::HashMap;
+use std::sync::mpsc::Sender;
+use tokio::sync::oneshot;
+
+/// A queue whose thread has stopped has already reported why, so sending to it can fail unheard.
+pub struct Ports {
+    client: Client,
+    events: Events,
+    journal: Sender<JournalOrder>,
+    log: Sender<Printed>,
+    askers: HashMap<u64, oneshot::Sender<Reply>>,
+    requests: u64,
+}
+
+impl Ports {
+    pub fn new(client: Client, events: Events, journal: Sender<JournalOrder>, log: Sender<Printed>) -> Self {
+        Self { client, events, journal, log, askers: HashMap::new(), requests: 0 }
+    }
+
+    pub fn order(&self, order: Order) {
+        self.client.order(order);
+    }
+
+    pub fn journal(&self, order: JournalOrder) {
+        _ = self.journal.send(order);
+    }
+
+    pub fn event(&self, event: Event) {
+        self.events.add(event.into());
+    }
+
+    pub fn log(&self, id: u64, name: String, attempt: u32, text: Bytes) {
+        _ = self.log.send(Printed { id, name, attempt, text });
+    }
+
+    /// Gives the id for a request.
+    pub fn expect_reply(&mut self, asker: oneshot::Sender<Reply>) -> u64 {
+        self.requests += 1;
+        self.askers.insert(self.requests, asker);
+        self.requests
+    }
+
+    pub fn reply(&mut self, id: u64, reply: Reply) {
+        _ = self.askers.remove(&id).map(|asker| asker.send(reply));
+    }
+
+    /// Closes the queues, so that their threads finish.
+    pub fn into_client(self) -> Client {
+        self.client
+    }
+}

@@ -1,0 +1,181 @@
+//! Stream data on disk, one page a file. Any number of threads may use it at once.
+//!
+//! The file of a dropped page is written over by a later one, which costs the system no new blocks or cache pages.
+//! Only a few are kept for that, so disk use stays near the pages that are live.
+
+mod page;
+
+use offshoot_graph::Piece;
+use page::Seal;
+use parking_lot::{Mutex, RwLock};
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+/// A window's worth of dropped pages, which is how they are usually dropped.
+const SPARE_BYTES_MAX: u64 = 32 << 20;
+const SPARE_FILES_MAX: usize = 64;
+/// With less free than this, the engine is short of disk.
+const FREE_BYTES_MIN: u64 = 256 << 20;
+
+pub struct Spool {
+    folder: PathBuf,
+    state: Mutex<State>,
+    /// Shared by the writes that are under way.
+    closed: RwLock<bool>,
+}
+
+#[derive(Default)]
+struct State {
+    pages: HashMap<u64, (u64, Seal)>,
+    spares: Vec<Slot>,
+    files_made: u64,
+    room: Room,
+}
+
+/// A file, and how much it holds.
+struct Slot {
+    number: u64,
+    bytes: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Room {
+    #[default]
+    Unknown,
+    Enough,
+    Short,
+}
+
+impl Spool {
+    /// The folder is made when the first page is written.
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, state: Mutex::default(), closed: RwLock::new(false) }
+    }
+
+    /// Whether the page was saved.
+    pub fn write(&self, page: u64, pieces: &[Piece]) -> bool {
+        let closed = self.closed.read();
+        if *closed {
+            return false;
+        }
+        let slot = self.take_slot();
+        let written = self.write_to(&slot, pieces).or_else(|_| {
+            // The spare files may be what fills the disk.
+            let spares = std::mem::take(&mut self.state.lock().spares);
+            spares.iter().for_each(|spare| _ = fs::remove_file(self.path(spare.number)));
+            offshoot_os::create_private_dir(&self.folder)?;
+            self.write_to(&slot, pieces)
+        });
+        match written {
+            Ok(seal) => _ = self.state.lock().pages.insert(page, (slot.number, seal)),
+            Err(_) => _ = fs::remove_file(self.path(slot.number)),
+        }
+        written.is_ok()
+    }
+
+    /// `None` if the page is missing or damaged.
+    pub fn read(&self, page: u64) -> Option<Vec<Piece>> {
+        let (number, seal) = *self.state.lock().pages.get(&page)?;
+        page::read(&mut File::open(self.path(number)).ok()?, seal)
+    }
+
+    /// Forgets a page without touching the disk. The caller removes the file that this gives.
+    pub fn forget(&self, page: u64) -> Option<PathBuf> {
+        let mut state = self.state.lock();
+        let (number, Seal { bytes, .. }) = state.pages.remove(&page)?;
+        let spare_bytes: u64 = state.spares.iter().map(|spare| spare.bytes).sum();
+        if state.spares.len() == SPARE_FILES_MAX || spare_bytes + bytes > SPARE_BYTES_MAX {
+            return Some(self.path(number));
+        }
+        state.spares.push(Slot { number, bytes });
+        None
+    }
+
+    /// True once, when a disk that had room runs short. One that was short from the start doesn't count, or engines
+    /// that share it would pass their work on for ever.
+    pub fn has_run_short(&self) -> bool {
+        let Ok(free) = offshoot_os::free_disk_bytes(&self.folder) else { return false };
+        let mut state = self.state.lock();
+        let before = state.room;
+        if before != Room::Short {
+            let needed = if before == Room::Unknown { 2 * FREE_BYTES_MIN } else { FREE_BYTES_MIN };
+            state.room = if free < needed { Room::Short } else { Room::Enough };
+        }
+        (before, state.room) == (Room::Enough, Room::Short)
+    }
+
+    /// Waits for the writes under way and refuses more, so that the folder can be removed for good.
+    pub fn close(&self) {
+        *self.closed.write() = true;
+    }
+
+    fn take_slot(&self) -> Slot {
+        let mut state = self.state.lock();
+        state.spares.pop().unwrap_or_else(|| {
+            state.files_made += 1;
+            Slot { number: state.files_made, bytes: 0 }
+        })
+    }
+
+    fn write_to(&self, slot: &Slot, pieces: &[Piece]) -> io::Result<Seal> {
+        let mut file = File::options().write(true).create(true).truncate(false).open(self.path(slot.number))?;
+        let seal = page::write(&mut file, pieces)?;
+        if seal.bytes < slot.bytes {
+            file.set_len(seal.bytes)?;
+        }
+        Ok(seal)
+    }
+
+    fn path(&self, number: u64) -> PathBuf {
+        self.folder.join(number.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn random_page(random: &mut fastrand::Rng) -> Vec<Piece> {
+        let piece = |random: &mut fastrand::Rng| match random.u8(..6) {
+            0 => Piece::FileEnd,
+            1 => Piece::FileStart(vec![random.u8(..); 20].into()),
+            2 => Piece::Data(vec![random.u8(..); random.usize(1..400_000)].into()),
+            _ => Piece::Data(vec![random.u8(..); random.usize(1..300)].into()),
+        };
+        (0..random.usize(1..12)).map(|_| piece(random)).collect()
+    }
+
+    #[test]
+    fn it_agrees_with_a_map_and_gives_its_disk_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let spool = Spool::new(folder.path().join("spool"));
+        let (mut random, mut model) = (fastrand::Rng::with_seed(1), Vec::new());
+        let drop_page = |page| spool.forget(page).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+        for page in 0..300 {
+            model.push((page, random_page(&mut random)));
+            assert!(spool.write(page, &model.last().unwrap().1));
+            if random.bool() {
+                let (page, pieces) = model.swap_remove(random.usize(..model.len()));
+                assert_eq!(spool.read(page), Some(pieces));
+                drop_page(page);
+                assert_eq!(spool.read(page), None);
+            }
+        }
+        for (page, pieces) in model {
+            assert_eq!(spool.read(page), Some(pieces));
+            drop_page(page);
+        }
+        let sizes = fs::read_dir(&spool.folder).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
+        assert!(sizes.sum::<u64>() <= SPARE_BYTES_MAX);
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_written_is_not_saved() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let spool = Spool::new(file.path().join("spool"));
+        assert!(!spool.write(1, &[Piece::FileEnd]));
+        assert_eq!(spool.read(1), None);
+    }
+}

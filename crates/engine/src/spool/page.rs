@@ -1,0 +1,112 @@
+//! One page in one file: a table with each piece's kind and length, and then the pieces' bytes.
+//!
+//! A page never outlives its process, so what is needed to check it stays in memory, as a [`Seal`].
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
+use offshoot_graph::Piece;
+use std::io::{self, IoSlice, Read, Write};
+
+const ENTRY_BYTES: usize = 9;
+/// Pieces that are read back share allocations of about this size, so that one which lingers pins little.
+const ALLOCATION_BYTES: u64 = 256 << 10;
+
+const DATA: u8 = 0;
+const FILE_START: u8 = 1;
+const FILE_END: u8 = 2;
+
+#[derive(Clone, Copy)]
+pub struct Seal {
+    pub bytes: u64,
+    pieces: usize,
+    checksum: u64,
+}
+
+fn parts(piece: &Piece) -> (u8, &[u8]) {
+    match piece {
+        Piece::Data(bytes) => (DATA, bytes),
+        Piece::FileStart(bytes) => (FILE_START, bytes),
+        Piece::FileEnd => (FILE_END, &[]),
+    }
+}
+
+pub fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
+    let mut table = Vec::with_capacity(pieces.len() * ENTRY_BYTES);
+    for (kind, bytes) in pieces.iter().map(parts) {
+        table.put_u8(kind);
+        table.put_u64_le(bytes.len() as u64);
+    }
+    let contents = [&table[..]].into_iter().chain(pieces.iter().map(|piece| parts(piece).1));
+    let mut slices: Vec<_> = contents.filter(|bytes| !bytes.is_empty()).map(IoSlice::new).collect();
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    slices.iter().for_each(|slice| digest.update(slice));
+    let bytes = slices.iter().map(|slice| slice.len() as u64).sum();
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match file.write_vectored(rest)? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    Ok(Seal { bytes, pieces: pieces.len(), checksum: digest.finalize() })
+}
+
+/// `None` if the page can't be read, or isn't what was written.
+pub fn read(file: &mut impl Read, seal: Seal) -> Option<Vec<Piece>> {
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    let mut left = seal.bytes;
+    let mut next = |length: u64| {
+        // A damaged table must not cause a huge allocation.
+        left = left.checked_sub(length)?;
+        let mut bytes = Vec::with_capacity(length as usize);
+        let read = file.by_ref().take(length).read_to_end(&mut bytes).ok()?;
+        digest.update(&bytes);
+        (read as u64 == length).then(|| Bytes::from(bytes))
+    };
+    let mut table = next((seal.pieces * ENTRY_BYTES) as u64)?;
+    let entries: Vec<_> = (0..seal.pieces).map(|_| (table.get_u8(), table.get_u64_le())).collect();
+    let mut pieces = Vec::with_capacity(entries.len());
+    let mut shared = Bytes::new();
+    for (index, &(kind, length)) in entries.iter().enumerate() {
+        if shared.is_empty() && length > 0 {
+            let totals = entries[index..].iter().scan(0u64, |total, entry| {
+                *total = total.saturating_add(entry.1);
+                Some(*total)
+            });
+            shared = next(totals.take_while(|&total| total <= ALLOCATION_BYTES).last().unwrap_or(length))?;
+        }
+        let bytes = shared.split_to(length as usize);
+        pieces.push(match kind {
+            DATA => Piece::Data(bytes),
+            FILE_START => Piece::FileStart(bytes),
+            _ => Piece::FileEnd,
+        });
+    }
+    (digest.finalize() == seal.checksum).then_some(pieces)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_damaged_byte_and_every_truncation_is_noticed() {
+        let pieces = [Piece::FileStart("head".into()), Piece::Data("body".into()), Piece::FileEnd];
+        let mut file = Vec::new();
+        let seal = write(&mut file, &pieces).unwrap();
+        assert_eq!(read(&mut &file[..], seal).unwrap(), pieces);
+        for place in 0..file.len() {
+            assert_eq!(read(&mut &file[..place], seal), None);
+            for bit in 0..8 {
+                let mut damaged = file.clone();
+                damaged[place] ^= 1 << bit;
+                assert_eq!(read(&mut &damaged[..], seal), None);
+            }
+        }
+    }
+
+    #[test]
+    fn a_full_disk_is_an_error() {
+        assert!(write(&mut &mut [0; 12][..], &[Piece::Data("too long".into())]).is_err());
+    }
+}
