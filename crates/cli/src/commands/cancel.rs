@@ -1,0 +1,36 @@
+//! `offshoot cancel`: stops a live run.
+
+use crate::error::{Error, Result};
+use crate::state::StateArg;
+use offshoot_core::Request;
+use std::time::{Duration, Instant};
+
+/// How long the run is given to end its engines and commands.
+const END_WAIT_MAX: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(10);
+
+/// Stop a run, and wait until it has ended. It can be resumed later
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  offshoot cancel state")]
+pub struct Args {
+    #[command(flatten)]
+    state: StateArg,
+}
+
+pub fn run(args: Args) -> Result {
+    let state = args.state.existing()?;
+    let unreachable = Error::failed_to("reach the run");
+    if !offshoot_engine::is_live(state).map_err(&unreachable)? {
+        say!("the run is not running, so there is nothing to cancel");
+        return Ok(());
+    }
+    offshoot_engine::ask_root(state, Request::Cancel).map_err(&unreachable)?;
+    let asked = Instant::now();
+    while offshoot_engine::is_live(state).map_err(&unreachable)? {
+        if asked.elapsed() > END_WAIT_MAX {
+            return Err(Error::failed(format!("the run was cancelled, but has not ended after {END_WAIT_MAX:?}")));
+        }
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}

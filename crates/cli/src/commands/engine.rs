@@ -1,0 +1,18 @@
+//! `offshoot engine`: what an orchestrator starts.
+
+use crate::Treatments;
+use crate::error::{Error, Result};
+use offshoot_orchestrator::Ticket;
+
+/// Serve a run as one of its engines. An orchestrator starts this, with the engine's ticket on standard input
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(treatments: Treatments<'_>) -> Result {
+    let ticket = Ticket::receive().map_err(Error::invalid)?;
+    match offshoot_engine::run_child(&ticket, treatments.detached()) {
+        Ok(None) => Ok(()),
+        Ok(Some(reason)) => Err(Error::failed(format!("engine {} stopped: {reason}", ticket.engine))),
+        Err(error) => Err(Error::failed(format!("engine {} cannot start: {error}", ticket.engine))),
+    }
+}

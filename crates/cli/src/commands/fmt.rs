@@ -1,0 +1,47 @@
+//! `offshoot fmt`: lays programs out in the standard way.
+
+use crate::error::{Error, Result};
+use offshoot_lang::limits::SOURCE_BYTES_MAX;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+/// Lay programs out in the standard way. Only white space changes
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  offshoot fmt --check *.flow")]
+pub struct Args {
+    /// The .flow files
+    #[arg(required = true)]
+    programs: Vec<PathBuf>,
+    /// Change nothing, and exit with 1 if a file would change
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run(args: Args) -> Result {
+    let mut untidy = Vec::new();
+    for path in &args.programs {
+        let name = path.to_string_lossy();
+        let source = read(path).map_err(|error| Error::invalid(format!("cannot read `{name}`: {error}")))?;
+        match offshoot_lang::format_named(&name, &source)? {
+            tidy if tidy == source => {}
+            _ if args.check => untidy.push(name),
+            tidy => replace(path, &tidy).map_err(Error::failed_to(&format!("write `{name}`")))?,
+        }
+    }
+    if untidy.is_empty() { Ok(()) } else { Err(Error::failed(format!("not formatted: {}", untidy.join(", ")))) }
+}
+
+fn read(path: &Path) -> io::Result<String> {
+    io::read_to_string(File::open(path)?.take(SOURCE_BYTES_MAX as u64 + 1))
+}
+
+/// A full disk or a crash leaves the old text whole.
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    let mut fresh = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    fresh.write_all(text.as_bytes())?;
+    fresh.as_file().set_permissions(fs::metadata(&path)?.permissions())?;
+    fresh.as_file().sync_data()?;
+    Ok(fresh.persist(&path).map(drop)?)
+}

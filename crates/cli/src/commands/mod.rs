@@ -1,0 +1,60 @@
+//! One module for each command.
+
+mod cancel;
+mod check;
+mod completions;
+mod drain;
+mod engine;
+mod fmt;
+mod graph;
+mod hand_off;
+mod logs;
+mod new;
+mod resume;
+mod run;
+mod status;
+
+use crate::Treatments;
+use crate::error::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Run(run::Args),
+    Resume(resume::Args),
+    Status(status::Args),
+    Logs(logs::Args),
+    Cancel(cancel::Args),
+    HandOff(hand_off::Args),
+    Drain(drain::Args),
+    Check(check::Args),
+    Graph(graph::Args),
+    Fmt(fmt::Args),
+    New(new::Args),
+    Completions(completions::Args),
+    #[command(hide = true)]
+    Engine(engine::Args),
+    /// Watch over an engine's commands. Only an engine starts this
+    #[command(hide = true)]
+    Guard,
+}
+
+impl Command {
+    pub fn run(self, treatments: Treatments<'_>) -> Result {
+        match self {
+            Self::Run(args) => run::run(args, treatments),
+            Self::Resume(args) => resume::run(args, treatments),
+            Self::Status(args) => status::run(args),
+            Self::Logs(args) => logs::run(args),
+            Self::Cancel(args) => cancel::run(args),
+            Self::HandOff(args) => hand_off::run(args),
+            Self::Drain(args) => drain::run(args),
+            Self::Check(args) => check::run(args, treatments),
+            Self::Graph(args) => graph::run(args, treatments),
+            Self::Fmt(args) => fmt::run(args),
+            Self::New(args) => new::run(args),
+            Self::Completions(args) => completions::run(args),
+            Self::Engine(_) => engine::run(treatments),
+            Self::Guard => offshoot_commands::guard_main(),
+        }
+    }
+}

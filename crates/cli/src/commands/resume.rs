@@ -1,0 +1,52 @@
+//! `offshoot resume`: this process becomes the next root of a run.
+
+use crate::Treatments;
+use crate::error::{Error, Result};
+use crate::launch::{Plan, conclude, reject};
+use crate::options::GivenOptions;
+use crate::record::Record;
+use crate::state::StateArg;
+use offshoot_core::{Outcome, Status};
+use offshoot_engine::{EventFile, Root};
+use std::path::Path;
+
+const EXAMPLES: &str = "The run keeps its program, parameters and options. An option that is given again replaces \
+the stored one.
+
+Examples:
+  offshoot resume state
+  offshoot resume state --deadline 1h --single=false";
+
+/// Carry on after the root engine died, or the run failed or was cancelled
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    state: StateArg,
+    #[command(flatten)]
+    options: GivenOptions,
+}
+
+pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
+    let (state, events) = (&args.state.state, args.options.parse()?.events);
+    if let Some(outcome) = offshoot_engine::last_outcome(state).filter(|outcome| outcome.status == Status::Succeeded) {
+        say!("the run has already succeeded");
+        let finish = |path: &Path| EventFile::open(path, true)?.finish(outcome);
+        return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
+    }
+    let outcome = resume(state, args.options, treatments).map_err(|error| reject(events.as_deref(), true, error))?;
+    conclude(outcome, state)
+}
+
+fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Result<Outcome> {
+    let (root, record) = Root::open(state).map_err(Error::invalid)?;
+    let record = Record::decode(&record)?;
+    let program = record.sources.compile(&treatments.detached())?;
+    let mut merged = record.latest_options(state)?;
+    let changed = merged.override_with(given);
+    let options = merged.parse()?;
+    if changed {
+        record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
+    }
+    Plan { arguments: record.bind_arguments(&program)?, record, program, options }.run(root, state, treatments, true)
+}

@@ -1,0 +1,79 @@
+//! `offshoot run`: this process becomes the root engine of a new run.
+
+use crate::error::{Error, Result};
+use crate::launch::{Plan, conclude, reject};
+use crate::options::{GivenOptions, Options};
+use crate::program::Sources;
+use crate::record::Record;
+use crate::{Treatments, shell_word};
+use offshoot_core::{Outcome, Status};
+use offshoot_engine::Root;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Where a run keeps its record if it isn't told.
+const RUNS_FOLDER: &str = ".offshoot/runs";
+
+const EXAMPLES: &str = "Examples:
+  offshoot run examples/hello.flow
+  offshoot run encode.flow source=in out=dist --state state --events events.jsonl
+  offshoot run encode.flow source=in out=dist --delay 0.5..20 --refuse 0.1";
+
+/// Run a program
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// A .flow file with a treatment called `main`
+    program: String,
+    /// The parameters of `main`
+    #[arg(value_name = "NAME=VALUE")]
+    arguments: Vec<String>,
+    /// Where the run keeps its record [default: a folder in .offshoot/runs, removed on success]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    #[command(flatten)]
+    options: GivenOptions,
+}
+
+pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
+    let options = args.options.parse()?;
+    let (events, is_temporary) = (options.events.clone(), args.state.is_none());
+    let id = format!("{:012x}", fastrand::u64(..1 << 48));
+    let state = args.state.clone().unwrap_or_else(|| Path::new(RUNS_FOLDER).join(&id));
+    let outcome = plan(args, options, id, treatments).and_then(|plan| start(plan, &state, is_temporary, treatments));
+    let outcome = outcome.map_err(|error| reject(events.as_deref(), false, error))?;
+    if is_temporary && outcome.status == Status::Succeeded {
+        offshoot_engine::remove_run(&state);
+        _ = fs::remove_dir(&state);
+    }
+    conclude(outcome, &state)
+}
+
+fn plan(args: Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Plan> {
+    let (sources, program) = Sources::read(&args.program, &treatments.detached())?;
+    let working_directory = std::env::current_dir()
+        .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
+    let record = Record { id, sources, arguments: args.arguments, options: args.options, working_directory };
+    Ok(Plan { arguments: record.bind_arguments(&program)?, record, program, options })
+}
+
+/// After an error the state folder is as it was.
+fn start(plan: Plan, state: &Path, is_temporary: bool, treatments: Treatments<'_>) -> Result<Outcome> {
+    if let Some(name) = offshoot_engine::taken_name(state) {
+        return Err(Error::invalid(format!(
+            "`{}` already holds `{name}`, and a run needs that name. Choose another state folder, or carry on a run \
+             that is there with: offshoot resume {}",
+            state.display(),
+            shell_word(state)
+        )));
+    }
+    let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
+    let root = Root::create(state, &plan.record.encode()?, &plan.record.working_directory).map_err(Error::invalid)?;
+    if is_temporary {
+        say!("this run's state is in {}", state.display());
+    }
+    plan.run(root, state, treatments, false).inspect_err(|_| {
+        offshoot_engine::remove_run(state);
+        state.ancestors().take(new_folders).for_each(|folder| _ = fs::remove_dir(folder));
+    })
+}

@@ -1,0 +1,68 @@
+//! A status for programs to read.
+
+use super::{Phase, Report};
+use offshoot_core::{EngineReport, Part, Wait};
+use offshoot_storage::OutputStatus;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+pub fn render(report: &Report) -> String {
+    #[derive(Serialize)]
+    struct Whole<'a> {
+        #[serde(flatten)]
+        run: Value,
+        outputs: Vec<Output<'a>>,
+    }
+    let mut run = match &report.phase {
+        Phase::Ended(outcome) => json!(outcome),
+        Phase::Silent(reason) => json!({ "message": reason }),
+        Phase::Running(_) | Phase::Interrupted => json!({}),
+    };
+    let engines = if let Phase::Running(engines) = &report.phase { &engines[..] } else { &[] };
+    run["status"] = report.phase.name().into();
+    run["engines"] = engines.iter().map(engine).collect();
+    let whole = Whole { run, outputs: report.outputs.iter().map(Output::from).collect() };
+    serde_json::to_string(&whole).expect("a status is plain data") + "\n"
+}
+
+/// Not a `Value`, since a run may have very many.
+#[derive(Serialize)]
+struct Output<'a> {
+    path: &'a str,
+    acknowledged_bytes: u64,
+    complete: bool,
+    staging: Option<std::borrow::Cow<'a, str>>,
+}
+
+impl<'a> From<&'a OutputStatus> for Output<'a> {
+    fn from(OutputStatus { path, acknowledged_bytes, complete, staging }: &'a OutputStatus) -> Self {
+        let staging = staging.as_ref().map(|staging| staging.to_string_lossy());
+        Self { path, acknowledged_bytes: *acknowledged_bytes, complete: *complete, staging }
+    }
+}
+
+fn engine(report: &EngineReport) -> Value {
+    let mut engine = json!(report);
+    engine["parts"] = report.parts.iter().map(part).collect();
+    engine
+}
+
+fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
+    let mut part = json!({ "name": name, "bytes_in": bytes_in, "bytes_out": bytes_out });
+    part["waits_for"] = match wait {
+        Wait::Nothing => Value::Null,
+        Wait::Engine(reason) => {
+            part["reason"] = json!(reason);
+            "engine".into()
+        }
+        Wait::Delegate(engine) => {
+            part["runs_on"] = json!(engine);
+            Value::Null
+        }
+        Wait::Input => "input".into(),
+        Wait::Reader => "reader".into(),
+        Wait::Credit => "credit".into(),
+        Wait::Disk => "disk".into(),
+    };
+    part
+}

@@ -1,0 +1,60 @@
+//! `offshoot status`: what a run has saved, and what it is doing.
+
+mod json;
+mod text;
+
+use crate::error::{Error, Result, status_name};
+use crate::state::StateArg;
+use offshoot_core::{EngineReport, Outcome, Reply, Request};
+use offshoot_storage::OutputStatus;
+
+/// Show what is saved, what runs where, and what each part waits for
+#[derive(clap::Args)]
+#[command(after_help = "It also works on a run that has ended or died.\n\nExample:\n  offshoot status state --json")]
+pub struct Args {
+    #[command(flatten)]
+    state: StateArg,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+struct Report {
+    phase: Phase,
+    outputs: Vec<OutputStatus>,
+}
+
+enum Phase {
+    Running(Vec<EngineReport>),
+    /// The root lives but didn't answer, for this reason.
+    Silent(String),
+    Ended(Outcome),
+    /// The root died.
+    Interrupted,
+}
+
+impl Phase {
+    fn name(&self) -> String {
+        match self {
+            Self::Running(_) | Self::Silent(_) => "running".into(),
+            Self::Ended(outcome) => status_name(outcome.status),
+            Self::Interrupted => "interrupted".into(),
+        }
+    }
+}
+
+pub fn run(args: Args) -> Result {
+    let state = &args.state.state;
+    // A root records its outcome before it stops being live, so these are read in the opposite order.
+    let answer = offshoot_engine::ask_root(state, Request::Status);
+    let is_live = offshoot_engine::is_live(state).unwrap_or(false);
+    let phase = match (answer, offshoot_engine::last_outcome(state)) {
+        (Ok(Some(Reply::Status(engines))), _) => Phase::Running(engines),
+        (_, Some(outcome)) => Phase::Ended(outcome),
+        (Err(error), None) => Phase::Silent(error.to_string()),
+        _ if is_live => Phase::Silent("it is ending".into()),
+        _ => Phase::Interrupted,
+    };
+    let report = Report { phase, outputs: offshoot_storage::outputs(state).map_err(Error::invalid)? };
+    crate::print(if args.json { json::render(&report) } else { text::render(&report, state) })
+}

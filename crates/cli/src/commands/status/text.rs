@@ -1,0 +1,122 @@
+//! A status for people to read.
+
+use super::{Phase, Report};
+use offshoot_core::{EngineId, EngineReport, Part, Status, Wait};
+use offshoot_storage::OutputStatus;
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+
+pub fn render(report: &Report, state: &Path) -> String {
+    let name = report.phase.name();
+    let resume = format!("To carry on: offshoot resume {}", crate::shell_word(state));
+    let mut lines = match &report.phase {
+        Phase::Running(_) | Phase::Ended(offshoot_core::Outcome { status: Status::Succeeded, .. }) => vec![name],
+        Phase::Silent(reason) => vec![format!("{name}, but {reason}")],
+        Phase::Ended(outcome) => vec![format!("{name}: {}", outcome.message), resume],
+        Phase::Interrupted => vec![format!("{name}: the root engine died"), resume],
+    };
+    lines.push(if report.outputs.is_empty() { "\nOutputs: none" } else { "\nOutputs:" }.into());
+    lines.extend(report.outputs.iter().map(output));
+    if let Phase::Running(engines) = &report.phase {
+        lines.push("\nEngines:".into());
+        tree(engines, &mut lines);
+    }
+    lines.join("\n") + "\n"
+}
+
+fn output(OutputStatus { path, acknowledged_bytes, complete, staging }: &OutputStatus) -> String {
+    let progress = if *complete { "complete" } else { "unfinished" };
+    let staging = staging.as_ref().map(|staging| format!(", staged in {}", staging.display())).unwrap_or_default();
+    format!("  {path}: {acknowledged_bytes} bytes acknowledged, {progress}{staging}")
+}
+
+/// Each engine under its parent. Those with no known parent come first, at the margin.
+fn tree(engines: &[EngineReport], lines: &mut Vec<String>) {
+    let known: HashSet<_> = engines.iter().map(|report| report.engine).collect();
+    let mut children: HashMap<Option<EngineId>, Vec<&EngineReport>> = HashMap::new();
+    for report in engines.iter().rev() {
+        children.entry(report.parent.filter(|parent| known.contains(parent))).or_default().push(report);
+    }
+    let mut below = |parent, level| children.remove(&parent).into_iter().flatten().map(move |child| (child, level));
+    let mut stack: Vec<_> = below(None, 1).collect();
+    while let Some((report, level)) = stack.pop() {
+        let indent = "  ".repeat(level);
+        lines.push(format!("{indent}{}", engine(report)));
+        lines.extend(report.parts.iter().map(|one| format!("{indent}  - {}", part(one))));
+        stack.extend(below(Some(report.engine), level + 1));
+    }
+}
+
+fn engine(report: &EngineReport) -> String {
+    let doing = match report {
+        EngineReport { answered: false, .. } => "not answering".into(),
+        EngineReport { parent: None, parts, .. } if parts.is_empty() => "idle".into(),
+        _ => format!("{} in memory, {} spooled", size(report.buffered_bytes), size(report.spooled_bytes)),
+    };
+    format!("engine {} (pid {}): {doing}", report.engine, report.pid)
+}
+
+fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> String {
+    let doing = match wait {
+        Wait::Nothing => "working".into(),
+        Wait::Engine(reason) if reason.is_empty() => "waits for an engine".into(),
+        Wait::Engine(reason) => format!("waits for an engine: {reason}"),
+        Wait::Delegate(engine) => format!("runs on engine {engine}"),
+        Wait::Input => "waits for an input".into(),
+        Wait::Reader => "waits for a reader".into(),
+        Wait::Credit => "waits for credit".into(),
+        Wait::Disk => "waits for the disk".into(),
+    };
+    let name = if name.is_empty() { "main" } else { name };
+    match (bytes_in, bytes_out) {
+        (0, 0) => format!("{name}: {doing}"),
+        _ => format!("{name}: {doing} ({} in, {} out)", size(*bytes_in), size(*bytes_out)),
+    }
+}
+
+fn size(bytes: u64) -> String {
+    const UNITS: [&str; 7] = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+    match bytes.max(1).ilog2() / 10 {
+        0 => format!("{bytes} B"),
+        power => format!("{:.1} {}", bytes as f64 / (1u64 << (10 * power)) as f64, UNITS[power as usize]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn engines_are_shown_under_their_parents() {
+        let engine = |engine, parent, wait: Option<Wait>| EngineReport {
+            engine,
+            parent,
+            depth: 0,
+            pid: 70 + engine as u32,
+            answered: engine != 2,
+            buffered_bytes: 1536,
+            spooled_bytes: 0,
+            parts: wait.into_iter().map(|wait| Part { name: "a".into(), wait, bytes_in: 0, bytes_out: 0 }).collect(),
+        };
+        let engines = [
+            engine(0, None, Some(Wait::Delegate(1))),
+            engine(1, Some(0), Some(Wait::Credit)),
+            engine(2, Some(0), None),
+            engine(3, Some(1), Some(Wait::Engine("refused".into()))),
+            engine(4, None, None),
+        ];
+        let mut lines = Vec::new();
+        tree(&engines, &mut lines);
+        let expected = [
+            "  engine 0 (pid 70): 1.5 KiB in memory, 0 B spooled",
+            "    - a: runs on engine 1",
+            "    engine 1 (pid 71): 1.5 KiB in memory, 0 B spooled",
+            "      - a: waits for credit",
+            "      engine 3 (pid 73): 1.5 KiB in memory, 0 B spooled",
+            "        - a: waits for an engine: refused",
+            "    engine 2 (pid 72): not answering",
+            "  engine 4 (pid 74): idle",
+        ];
+        assert_eq!(lines, expected);
+    }
+}

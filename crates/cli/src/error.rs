@@ -1,0 +1,73 @@
+//! Why a command didn't succeed, and the exit code that says so.
+
+use offshoot_core::{Outcome, Status};
+use std::fmt::Display;
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+pub type Result<T = ()> = std::result::Result<T, Error>;
+
+#[derive(Debug)]
+pub struct Error {
+    pub status: Status,
+    /// Exactly as it is printed, without colour.
+    pub text: String,
+    /// The same for a terminal, if it differs.
+    pub coloured: Option<String>,
+}
+
+impl Error {
+    /// The program or the command line is wrong, and nothing ran.
+    pub fn invalid(message: impl Display) -> Self {
+        Self { status: Status::Invalid, text: format!("error: {message}"), coloured: None }
+    }
+
+    pub fn failed(message: impl Display) -> Self {
+        Self { status: Status::Failed, ..Self::invalid(message) }
+    }
+
+    pub fn failed_to(action: &str) -> impl Fn(std::io::Error) -> Self {
+        move |error| Self::failed(format!("cannot {action}: {error}"))
+    }
+
+    /// What the `run_finished` event says of a run that never began.
+    pub fn outcome(&self) -> Outcome {
+        Outcome::new(self.status, self.text.strip_prefix("error: ").unwrap_or(&self.text).trim_end())
+    }
+
+    pub fn report(self) -> ExitCode {
+        let colour = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none_or(|no| no.is_empty());
+        crate::print_error(&self.coloured.filter(|_| colour).unwrap_or(self.text));
+        exit_code(self.status).into()
+    }
+}
+
+impl From<clap::Error> for Error {
+    fn from(error: clap::Error) -> Self {
+        let text = error.render();
+        Self { status: Status::Invalid, text: text.to_string(), coloured: Some(text.ansi().to_string()) }
+    }
+}
+
+impl From<offshoot_lang::Diagnostics> for Error {
+    fn from(diagnostics: offshoot_lang::Diagnostics) -> Self {
+        Self { status: Status::Invalid, text: diagnostics.render(false), coloured: Some(diagnostics.render(true)) }
+    }
+}
+
+fn exit_code(status: Status) -> u8 {
+    match status {
+        Status::Succeeded => 0,
+        Status::Failed => 1,
+        Status::Invalid => 2,
+        Status::NoEngine => 3,
+        Status::Diverged => 4,
+        Status::OverLimit => 5,
+        Status::Cancelled => 130,
+    }
+}
+
+/// As events spell it.
+pub fn status_name(status: Status) -> String {
+    serde_json::json!(status).as_str().unwrap_or_default().into()
+}

@@ -1,0 +1,132 @@
+//! What `run` and `resume` share: from options to a running root, and from its outcome to the user.
+
+use crate::error::{Error, Result, status_name};
+use crate::options::Options;
+use crate::record::Record;
+use crate::{Treatments, shell_word};
+use offshoot_core::{Outcome, Status};
+use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, Root};
+use offshoot_graph::{Program, Value};
+use offshoot_orchestrator::LocalOptions;
+use std::path::{Path, PathBuf};
+
+const TOKEN_VARIABLE: &str = "OFFSHOOT_TOKEN";
+/// How much of a failed step's log is shown again.
+const TAIL_LINES_MAX: usize = 20;
+const TAIL_BYTES_MAX: usize = 8 << 10;
+
+/// A checked program, with its options.
+pub struct Plan {
+    pub record: Record,
+    pub program: Program,
+    pub arguments: Vec<Value>,
+    pub options: Options,
+}
+
+impl Plan {
+    /// An error means that nothing ran.
+    pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>, resumed: bool) -> Result<Outcome> {
+        let Self { record, program, arguments, options } = self;
+        let copy = options.events.as_deref().filter(|path| !is_same_file(path, &Root::events_path(state)));
+        let open = |path: &Path| {
+            let wrong = |error| Error::invalid(format!("cannot write events to `{}`: {error}", path.display()));
+            EventFile::open(path, resumed).map_err(wrong)
+        };
+        let launch = Launch {
+            orchestrator: orchestrator(&options)?,
+            events: copy.map(open).transpose()?,
+            name: record.sources.main,
+            program,
+            arguments,
+            registry: treatments.on(root.store()),
+            base: record.working_directory,
+            settings: options.settings(),
+            memory_bytes: options.memory,
+            seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),
+            listen: options.listen,
+            scratch: options.local.scratch.map(|scratch| scratch.join(format!("offshoot-{}", record.id))),
+        };
+        root.run(launch).map_err(Error::invalid)
+    }
+}
+
+/// Neither file need exist yet.
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    let folder = |path: &Path| path.parent()?.canonicalize().ok();
+    one.file_name() == other.file_name() && folder(one) == folder(other)
+}
+
+fn orchestrator(options: &Options) -> Result<Orchestrator> {
+    if options.orchestrator == "local" {
+        return Ok(Orchestrator::Local(options.local.clone()));
+    }
+    if (LocalOptions { scratch: None, seed: None, ..options.local.clone() }) != LocalOptions::default() {
+        say!("the options for local engines don't apply to {}", options.orchestrator);
+    }
+    let token = match &options.token_file {
+        Some(path) => std::fs::read_to_string(path)
+            .map_err(|error| Error::invalid(format!("cannot read the token in `{}`: {error}", path.display())))?,
+        None => std::env::var(TOKEN_VARIABLE).unwrap_or_default(),
+    };
+    match token.trim_start_matches('\u{feff}').trim() {
+        "" => Err(Error::invalid(format!("--orchestrator needs a token: set {TOKEN_VARIABLE} or give --token-file"))),
+        token => Ok(Orchestrator::Remote { url: options.orchestrator.clone(), token: token.into() }),
+    }
+}
+
+/// Ends the events of a run that never began, unless a live run is writing them.
+pub fn reject(events: Option<&Path>, append: bool, error: Error) -> Error {
+    _ = events.map(|path| EventFile::open(path, append)?.finish(error.outcome()));
+    error
+}
+
+/// The same for a command line that can't be parsed, in which `--events` may still be made out.
+pub fn reject_command_line(error: Error) -> Error {
+    let words: Vec<_> = std::env::args_os().skip(1).take_while(|word| word != "--").collect();
+    let events = words.iter().enumerate().rev().find_map(|(index, word)| match word.to_str()?.split_once('=') {
+        Some(("--events", path)) => Some(PathBuf::from(path)),
+        None if word == "--events" => {
+            words.get(index + 1).filter(|path| !path.as_encoded_bytes().starts_with(b"-")).map(PathBuf::from)
+        }
+        _ => None,
+    });
+    match words.first().and_then(|command| command.to_str()) {
+        Some(command @ ("run" | "resume")) => reject(events.as_deref(), command == "resume", error),
+        _ => error,
+    }
+}
+
+/// Ends a failure with the step's last log lines and the way to carry on.
+pub fn conclude(outcome: Outcome, state: &Path) -> Result {
+    let Outcome { status, message, subgraph, .. } = outcome;
+    let mut text = match status {
+        Status::Succeeded => return Ok(()),
+        Status::Cancelled => "offshoot: the run was cancelled\n".to_owned(),
+        _ => format!("error: {message}\n"),
+    };
+    if let Some(name) = subgraph
+        && let Some(tail) = log_tail(state, &name)
+    {
+        text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
+    }
+    text += &format!("The run ended as `{}`. To carry on: offshoot resume {}", status_name(status), shell_word(state));
+    Err(Error { status, text, coloured: None })
+}
+
+/// From the last attempt at the command of exactly this name.
+fn log_tail(state: &Path, name: &str) -> Option<String> {
+    let (mut tail, mut attempt) = (Vec::new(), 0);
+    let read = LogReader::open(state, name).ok()?.read_new(|entry| {
+        if entry.name == name && entry.attempt >= attempt {
+            if std::mem::replace(&mut attempt, entry.attempt) != attempt {
+                tail.clear();
+            }
+            tail.extend_from_slice(entry.text);
+            tail.drain(..tail.len().saturating_sub(TAIL_BYTES_MAX));
+        }
+        Ok(())
+    });
+    let text = read.ok().map(|()| String::from_utf8_lossy(&tail))?;
+    let lines = text.lines().skip(text.lines().count().saturating_sub(TAIL_LINES_MAX));
+    Some(lines.map(|line| format!("  {line}\n")).collect()).filter(|tail: &String| !tail.is_empty())
+}

@@ -1,0 +1,96 @@
+//! The `offshoot` command. A program that calls [`main_with`] is the same command with treatments of its own.
+
+/// Tells the user, on standard error. One that has gone away is no reason to stop.
+macro_rules! say {
+    ($($words:tt)*) => { $crate::print_error(&format!("offshoot: {}", format_args!($($words)*))) };
+}
+
+mod commands;
+mod error;
+mod launch;
+mod options;
+mod program;
+mod record;
+mod state;
+
+pub use offshoot_graph as graph;
+pub use offshoot_treatment::{self as treatment, Registry};
+
+use clap::Parser;
+use error::{Error, Result};
+use offshoot_storage::Store;
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+const EXAMPLES: &str = "Examples:
+  offshoot new hello && offshoot run hello.flow
+  offshoot run build.flow source=src out=dist --state state
+  offshoot status state
+  offshoot resume state
+
+Exit codes: 0 succeeded, 1 failed, 2 invalid, 3 no_engine, 4 diverged, 5 over_limit, 130 cancelled";
+
+/// Runs a dataflow program on a tree of engines that come and go
+#[derive(Parser)]
+#[command(name = "offshoot", version, after_help = EXAMPLES, args_override_self = true)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+/// The treatments that this binary knows.
+#[derive(Clone, Copy)]
+struct Treatments<'a> {
+    extra: &'a dyn Fn(&mut Registry),
+}
+
+impl Treatments<'_> {
+    fn on(self, store: Arc<Store>) -> Registry {
+        let mut registry = Registry::default();
+        offshoot_builtins::register(&mut registry);
+        offshoot_storage::register(&mut registry, store);
+        (self.extra)(&mut registry);
+        registry
+    }
+
+    /// For checking programs, and for engines other than the root.
+    fn detached(self) -> Registry {
+        self.on(Store::detached())
+    }
+}
+
+/// Runs the command line, with whatever treatments `extra` adds. Return its result from `main` at once: the program
+/// is also started again as each engine and guard.
+pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
+    let result = match Cli::try_parse() {
+        Ok(cli) => cli.command.run(Treatments { extra: &extra }),
+        Err(request) if !request.use_stderr() => {
+            return request.print().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+        }
+        Err(error) => Err(launch::reject_command_line(error.into())),
+    };
+    result.map_or_else(Error::report, |()| ExitCode::SUCCESS)
+}
+
+/// Prints a command's result. A reader that stops early is no error.
+fn print(text: impl AsRef<[u8]>) -> Result {
+    let mut out = io::stdout().lock();
+    match out.write_all(text.as_ref()).and_then(|()| out.flush()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(Error::failed_to("print")(error)),
+        _ => Ok(()),
+    }
+}
+
+fn print_error(text: &str) {
+    _ = io::stderr().write_all(format!("{}\n", text.trim_end()).as_bytes());
+}
+
+/// A path as one word of a command that the user can paste.
+fn shell_word(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    let text = if text.starts_with('-') { format!("./{text}") } else { text.into() };
+    let is_plain = text.chars().all(|letter| letter.is_alphanumeric() || "/._-+:,@".contains(letter));
+    if is_plain { text } else { format!("'{}'", text.replace('\'', r"'\''")) }
+}

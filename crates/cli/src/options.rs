@@ -1,0 +1,182 @@
+//! The options of `run` and `resume`.
+
+use crate::error::{Error, Result};
+use clap::parser::ValueSource;
+use clap::{ArgAction, ArgMatches, Command, CommandFactory, Parser, ValueHint};
+use offshoot_core::{Limits, Settings};
+use offshoot_fleet::Policy;
+use offshoot_lang::{parse_duration, parse_size};
+use offshoot_orchestrator::LocalOptions;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A shorter lease would expire on any busy machine.
+const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_hours(24);
+const EXTRA_MAX: f64 = 4.0;
+
+#[derive(Debug, Parser)]
+#[command(no_binary_name = true, about = None, long_about = None)]
+pub struct Options {
+    /// Run everything on one engine: ignore every `on`
+    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    pub single: bool,
+    /// Write a JSON Lines copy of the run's events
+    #[arg(long, value_name = "FILE")]
+    pub events: Option<PathBuf>,
+
+    /// The most memory for each engine, without its commands. At least 64MiB
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_memory, help_heading = "Limits")]
+    pub memory: u64,
+    /// The most stream data that each engine keeps on disk
+    #[arg(long, value_name = "SIZE", default_value = "50GiB", value_parser = parse_size, help_heading = "Limits")]
+    pub spool: u64,
+    /// How long an engine that is cut off may carry on
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_lease, help_heading = "Limits")]
+    pub lease: Duration,
+    /// The longest wait for an engine
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration, help_heading = "Limits")]
+    pub deadline: Duration,
+    /// The most engines that one subgraph may lose before the run fails
+    #[arg(long, value_name = "N", default_value_t = 5, help_heading = "Limits")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub attempts: u32,
+
+    /// A running orchestrator to use, or `local`. Its token is read from OFFSHOOT_TOKEN or --token-file
+    #[arg(long, value_name = "URL", default_value = "local", help_heading = "Engines")]
+    pub orchestrator: String,
+    /// A file that holds the orchestrator's token
+    #[arg(long, value_name = "FILE", help_heading = "Engines")]
+    pub token_file: Option<PathBuf>,
+    /// This machine's address, at which other engines reach the root
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1", value_parser = parse_listen, help_heading = "Engines")]
+    pub listen: IpAddr,
+    /// Ask for an engine only when a subgraph waits for it
+    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    #[arg(help_heading = "Engines")]
+    pub no_ask_ahead: bool,
+    /// When engines are slow to start, ask for this share more and release the last to come
+    #[arg(long, value_name = "SHARE", default_value_t = Policy::default().extra, help_heading = "Engines")]
+    #[arg(value_parser = parse_extra)]
+    pub extra: f64,
+    /// When engines are slow to start, keep up to this many of each kind idle to replace lost ones
+    #[arg(long, value_name = "N", default_value_t = Policy::default().spares, help_heading = "Engines")]
+    pub spares: u32,
+    /// Send data along the tree of engines, instead of straight from producer to consumer
+    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    #[arg(help_heading = "Engines")]
+    pub relay: bool,
+
+    #[command(flatten, next_help_heading = "Local engines")]
+    pub local: LocalOptions,
+}
+
+impl Options {
+    pub fn settings(&self) -> Settings {
+        let Self { single, lease, attempts, deadline, extra, spares, .. } = *self;
+        let policy = Policy { deadline, ask_ahead: !self.no_ask_ahead, extra, spares };
+        let limits = Limits::new(self.memory, self.spool.max(1));
+        Settings { single, lease, attempts, direct: !self.relay, policy, limits }
+    }
+}
+
+fn parse_memory(text: &str) -> std::result::Result<u64, String> {
+    match parse_size(text)? {
+        bytes if bytes < Limits::MEMORY_MIN => Err(format!("an engine needs at least {}MiB", Limits::MEMORY_MIN >> 20)),
+        bytes => Ok(bytes),
+    }
+}
+
+fn parse_lease(text: &str) -> std::result::Result<Duration, String> {
+    Some(parse_duration(text)?).filter(|lease| LEASES.contains(lease)).ok_or("a lease lasts from 100ms to 24h".into())
+}
+
+fn parse_extra(text: &str) -> std::result::Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.0..=EXTRA_MAX).contains(share));
+    share.ok_or(format!("expected a number from 0 to {EXTRA_MAX}"))
+}
+
+fn parse_listen(text: &str) -> std::result::Result<IpAddr, &'static str> {
+    let address = text.parse().ok().filter(|address: &IpAddr| !address.is_unspecified());
+    address.ok_or("expected one of this machine's IP addresses that other engines can dial")
+}
+
+/// The options that the user gave, as text by their long names, with paths made absolute. This is what a run stores,
+/// so that `resume` can tell an option that is given again from a default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GivenOptions(BTreeMap<String, Vec<String>>);
+
+impl GivenOptions {
+    /// Says whether anything changed.
+    pub fn override_with(&mut self, newer: Self) -> bool {
+        let before = self.0.clone();
+        self.0.extend(newer.0);
+        self.0 != before
+    }
+
+    pub fn parse(&self) -> Result<Options> {
+        let words =
+            self.0.iter().flat_map(|(name, values)| values.iter().map(move |value| format!("--{name}={value}")));
+        Options::try_parse_from(words).map_err(Error::from)
+    }
+}
+
+impl clap::Args for GivenOptions {
+    fn augment_args(command: Command) -> Command {
+        Options::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Options::augment_args_for_update(command)
+    }
+}
+
+impl clap::FromArgMatches for GivenOptions {
+    fn from_arg_matches(matches: &ArgMatches) -> std::result::Result<Self, clap::Error> {
+        let mut given = Self::default();
+        given.update_from_arg_matches(matches).map(|()| given)
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> std::result::Result<(), clap::Error> {
+        for option in Options::command().get_arguments() {
+            let (id, Some(name)) = (option.get_id().as_str(), option.get_long()) else { continue };
+            if matches.value_source(id).is_none_or(|source| source == ValueSource::DefaultValue) {
+                continue;
+            }
+            let text = |value: &std::ffi::OsStr| {
+                let is_path = option.get_value_hint() == ValueHint::AnyPath;
+                let value = if is_path { std::path::absolute(value)?.into() } else { value.to_owned() };
+                let wrong = |_| clap::Error::raw(clap::error::ErrorKind::InvalidUtf8, format!("--{name} isn't UTF-8"));
+                value.into_string().map_err(wrong)
+            };
+            let values = matches.get_raw(id).into_iter().flatten().map(text);
+            self.0.insert(name.into(), values.collect::<std::result::Result<_, _>>()?);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn given(line: &str) -> GivenOptions {
+        clap::FromArgMatches::from_arg_matches(&Options::command().get_matches_from(line.split(' '))).unwrap()
+    }
+
+    #[test]
+    fn only_what_is_given_again_replaces_what_was_stored() {
+        let mut options = given("--single --relay --memory 64MiB --delay 1..2 --quota a=1 --quota b=2 --events e");
+        options.override_with(given("--single=false --lease 2s --delay 0"));
+        let options = options.parse().unwrap();
+        assert_eq!((options.single, options.relay, options.memory), (false, true, 64 << 20));
+        assert_eq!((options.lease.as_secs(), options.local.delay, options.local.quotas.len()), (2, 0.0..0.0, 2));
+        assert_eq!(options.events, Some(std::env::current_dir().unwrap().join("e")));
+    }
+}

@@ -1,0 +1,40 @@
+//! A program's source files, from the disk or from a run's record.
+
+use crate::error::{Error, Result};
+use offshoot_graph::Program;
+use offshoot_lang::limits::SOURCE_BYTES_MAX;
+use offshoot_treatment::Registry;
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sources {
+    pub main: String,
+    /// By the names that the compiler asks for.
+    files: BTreeMap<String, String>,
+}
+
+impl Sources {
+    /// Compiles the program at `path`, and keeps every file that it used.
+    pub fn read(path: &str, registry: &Registry) -> Result<(Self, Program)> {
+        let files = RefCell::new(BTreeMap::new());
+        let load = |name: &str| {
+            let mut bytes = Vec::new();
+            File::open(name)?.take(SOURCE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
+            // A file that isn't UTF-8 doesn't compile, so nothing is lost.
+            files.borrow_mut().insert(name.to_owned(), String::from_utf8_lossy(&bytes).into_owned());
+            Ok(bytes)
+        };
+        let program = offshoot_lang::compile(path, &load, registry)?;
+        Ok((Self { main: path.into(), files: files.into_inner() }, program))
+    }
+
+    pub fn compile(&self, registry: &Registry) -> Result<Program> {
+        let load =
+            |name: &str| self.files.get(name).map(|text| text.clone().into()).ok_or(io::ErrorKind::NotFound.into());
+        offshoot_lang::compile(&self.main, &load, registry).map_err(Error::from)
+    }
+}

@@ -1,0 +1,82 @@
+//! What a run stores so that it can be resumed, whatever has become of its program's files.
+
+use crate::error::{Error, Result};
+use crate::options::GivenOptions;
+use crate::program::Sources;
+use offshoot_graph::{Program, Value};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+const VERSION: u32 = 1;
+/// The options as the last `resume` that changed them left them. It is named for its run, like the scratch folder.
+const OPTIONS_FILE_STEM: &str = "options";
+
+/// It opens the journal, and never changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// Random, in hex.
+    pub id: String,
+    pub sources: Sources,
+    /// Each is `NAME=VALUE`.
+    pub arguments: Vec<String>,
+    pub options: GivenOptions,
+    pub working_directory: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    content: T,
+}
+
+impl Record {
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        encode(self).map_err(|error| Error::invalid(format!("cannot record the working directory: {error}")))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode(bytes)
+    }
+
+    pub fn bind_arguments(&self, program: &Program) -> Result<Vec<Value>> {
+        offshoot_lang::bind_arguments(program, &self.arguments).map_err(Error::invalid)
+    }
+
+    /// The options that the run last had.
+    pub fn latest_options(&self, state: &Path) -> Result<GivenOptions> {
+        match fs::read(self.options_path(state)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.options.clone()),
+            read => decode(&read.map_err(Error::failed_to("read the run's options"))?),
+        }
+    }
+
+    pub fn save_options(&self, state: &Path, options: &GivenOptions) -> io::Result<()> {
+        let path = self.options_path(state);
+        let fresh = path.with_extension("new");
+        let mut file = offshoot_os::private_file_options().write(true).create(true).truncate(true).open(&fresh)?;
+        file.write_all(&encode(options)?)?;
+        file.sync_data()?;
+        fs::rename(fresh, path)
+    }
+
+    fn options_path(&self, state: &Path) -> PathBuf {
+        state.join(format!("{OPTIONS_FILE_STEM}-{}.json", self.id))
+    }
+}
+
+fn encode(content: &impl Serialize) -> serde_json::Result<Vec<u8>> {
+    serde_json::to_vec(&Versioned { version: VERSION, content })
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let damaged = |error| Error::invalid(format!("the run's record is damaged: {error}"));
+    match serde_json::from_slice::<Versioned<serde_json::Value>>(bytes).map_err(damaged)? {
+        Versioned { version: VERSION, content } => serde_json::from_value(content).map_err(damaged),
+        Versioned { version, .. } => {
+            Err(Error::invalid(format!("the run's record has version {version}, and this offshoot reads {VERSION}")))
+        }
+    }
+}
