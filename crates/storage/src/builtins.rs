@@ -17,7 +17,7 @@ const SOURCES: &[(&str, Starter, &str)] = &[
     ),
     (
         "read_files(glob: String, exclude: List<String> = []) -> Stream<File>",
-        |_, _| crate::error::fail("`read_files` isn't built yet"),
+        sources::tree::start,
         "The files that match `glob` and none of `exclude`, sorted by path. Paths are relative to the glob's fixed \
          leading folders.",
     ),

@@ -11,6 +11,7 @@ use std::path::Path;
 const READ: u64 = 0;
 const READ_AND_WRITTEN: u64 = 1;
 const WRITTEN_TWICE: u64 = 2;
+const FOLDER: u64 = 3;
 
 /// Says whether a glob covers a path, which is given relative to the glob's base.
 pub type Covers = Box<dyn Fn(&[u8]) -> bool + Send>;
@@ -38,7 +39,6 @@ impl Claims {
         read_and_written(path)
     }
 
-    #[expect(dead_code)]
     pub fn read_glob(&mut self, base: &Path, glob: u64, covers: Covers) {
         let globs = self.globs.entry(key(base)).or_default();
         if globs.iter().all(|(known, _)| *known != glob) {
@@ -51,6 +51,15 @@ impl Claims {
         if self.is_globbed(path) {
             return read_and_written(path);
         }
+        self.take(path, owner)
+    }
+
+    /// Any number of sinks may need one folder, but it can't be a file too.
+    pub fn write_folder(&mut self, path: &Path) -> Result<()> {
+        self.take(path, FOLDER)
+    }
+
+    fn take(&mut self, path: &Path, owner: u64) -> Result<()> {
         let key = key(path);
         match self.owners.get(key) {
             None => self.owners.insert(key, owner),

@@ -42,12 +42,18 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
         sink.lock().publish(root, state, &mut syncs)?;
     }
     syncs.run()?;
-    for (sink, state) in batch {
-        let settles = state.complete && state.kind != Kind::Stdout;
-        let entry = if settles { Entry::Settled } else { Entry::Published };
+    let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;
+    for (_, state) in &batch {
+        let entry = if settles(state) { Entry::Settled } else { Entry::Published };
         root.journal.append(&entry(state.clone()))?;
+    }
+    // Without its manifest, nothing but the journal could say whether all of a tree was published.
+    if batch.iter().any(|(_, state)| state.complete && state.kind == Kind::Tree) {
+        root.journal.sync()?;
+    }
+    for (sink, state) in batch {
         sink.lock().tidy(&state);
-        if settles {
+        if settles(&state) {
             root.sinks.lock().settle(&state);
         }
         if let Some(path) = state.shown_path() {

@@ -46,10 +46,12 @@ impl Folder {
         let _ = self.lock.unlock();
     }
 
-    /// Whether `path` is one of the names above.
+    pub fn own_paths(&self) -> [PathBuf; 5] {
+        [JOURNAL, NEXT_JOURNAL, LEDGER, DATA, LOCK].map(|name| self.path.join(name))
+    }
+
     pub fn owns(&self, path: &Path) -> bool {
-        let is_own = |name: &Path| [JOURNAL, NEXT_JOURNAL, LEDGER, DATA, LOCK].iter().any(|own| name.starts_with(own));
-        path.strip_prefix(&self.path).is_ok_and(is_own)
+        path.starts_with(&self.path) && self.own_paths().iter().any(|own| path.starts_with(own))
     }
 
     /// Counts more data against the quota.

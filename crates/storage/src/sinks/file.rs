@@ -96,7 +96,7 @@ impl Destination for WholeFile {
         let (path, id) = (&self.path, self.id);
         let published = self.staged.visit(root, |staged| {
             if !to.complete {
-                staged.protect(root, to.received.len.max(staged.protected()));
+                staged.protect(root, to.received.len);
             } else if is_published(root, path, id, to.received)? {
                 fs::remove_file(&staged.path).cant("remove", &staged.path)?;
             } else if staged.len()? == to.received.len && staged.holds(to.received)? {

@@ -3,11 +3,14 @@
 
 mod append;
 mod file;
+mod layout;
+mod manifest;
 mod printer;
 mod sink;
 mod state;
 mod stdout;
 pub mod stored;
+mod tree;
 mod writer;
 
 use crate::error::Result;
@@ -58,7 +61,7 @@ fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Destination>> {
         Kind::File => Box::new(file::WholeFile::new(root, state)?),
         Kind::Append => Box::new(append::GrowingFile::new(root, state)?),
         Kind::Stdout => Box::new(stdout::Stdout::new(root, state)?),
-        Kind::Tree => return crate::error::fail("`write_files` isn't built yet"),
+        Kind::Tree => Box::new(tree::Tree::new(root, state)?),
         Kind::Stored => Box::new(stored::Stored::new(root, state)),
     })
 }

@@ -18,11 +18,16 @@ impl Identities {
             Entry::Source { key, identity } => self.files.insert(*key, *identity),
             Entry::Listed { key, first, identities } => {
                 let listing = self.listings.entry(*key).or_default();
-                let known = listing.len().saturating_sub(*first as usize);
-                listing.extend(identities.iter().skip(known));
+                if let Some(known) = listing.len().checked_sub(*first as usize) {
+                    listing.extend(identities.iter().skip(known));
+                }
             }
             _ => {}
         }
+    }
+
+    pub fn listed(&self, glob: u64, index: u64) -> Option<u32> {
+        self.listings.get(&glob)?.get(index as usize).copied()
     }
 
     /// Whether the source is as it was. The journal has it before any record that depends on what is read.

@@ -1,10 +1,13 @@
 //! Sources. One that is started again gives the same bytes, or fails and says what has changed.
 
 pub mod file;
+pub mod files;
 mod identities;
 mod intake;
+pub mod pattern;
 pub mod stdin;
 pub mod stored;
+pub mod tree;
 
 pub use identities::Identities;
 pub use intake::Intake;

@@ -10,6 +10,7 @@ use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
 use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, write_at};
 use std::fs::{self, File, TryLockError};
+use std::io::Seek;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -79,7 +80,7 @@ impl Staged {
         self.file = LockedFile::open(&self.path, create)?;
         let Some(file) = &self.file else { return Ok(false) };
         if self.left != Some(self.look()?) {
-            self.known = Checkpoints::default();
+            (self.known, self.protected) = (Checkpoints::default(), 0);
             match Label::read(root, &self.path) {
                 Ok(Some(label)) => self.protected = label.acknowledged.min(file.identity(&self.path)?.size),
                 _ => self.protect(root, 0),
@@ -128,7 +129,6 @@ impl Staged {
     }
 
     /// Takes the first bytes as given, even if they are gone, because nothing will read them again.
-    #[expect(dead_code)]
     pub fn assume(&mut self, prefix: Prefix) -> Result<()> {
         if self.len()? < prefix.len {
             self.file()?.set_len(prefix.len).cant("write", &self.path)?;
@@ -142,9 +142,9 @@ impl Staged {
     }
 
     pub fn protect(&mut self, root: &Root, acknowledged: u64) {
-        self.protected = acknowledged;
+        self.protected = self.protected.max(acknowledged);
         if let Some(file) = &self.file {
-            Label { owner: self.owner, acknowledged }.attach(root, &file.0);
+            Label { owner: self.owner, acknowledged: self.protected }.attach(root, &file.0);
         }
     }
 
@@ -190,7 +190,8 @@ impl Staged {
         self.truncate(0)?;
         self.is_changed = true;
         let mut source = File::open(published).cant("read", published)?;
-        let len = std::io::copy(&mut source, &mut self.file()?).cant("write", &self.path)?;
+        let mut copy = self.file()?;
+        let len = copy.rewind().and_then(|()| std::io::copy(&mut source, &mut copy)).cant("write", &self.path)?;
         self.protect(root, len);
         Ok(())
     }

@@ -1,0 +1,56 @@
+//! The list of files that a `write_files` has staged, kept on disk so that it may be of any length.
+//!
+//! Each record is its length (4 bytes, little-endian) and then a header and a body's prefix.
+
+use crate::encoding::{decode, encode};
+use crate::error::{Context, Result};
+use crate::prefix::Prefix;
+use crate::staging::Staged;
+use bytes::Bytes;
+use offshoot_graph::FileHeader;
+use std::io::{BufReader, Read, Seek, SeekFrom};
+
+pub struct Record {
+    pub header: FileHeader,
+    pub body: Prefix,
+}
+
+/// A place between records.
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    pub log: Prefix,
+    pub files: u64,
+}
+
+pub fn encode_record(header: &Bytes, body: Prefix) -> Vec<u8> {
+    let fields = encode(&(header, body));
+    [&(fields.len() as u32).to_le_bytes(), &fields[..]].concat()
+}
+
+/// Gives `visit` each record from `place` up to the offset `end`, with its index, and moves `place` past each one for
+/// which it returns true. Returns whether that was all of them. The caller has checked the manifest that far.
+pub fn visit(
+    manifest: &Staged,
+    place: &mut Place,
+    end: u64,
+    mut visit: impl FnMut(u64, Record) -> Result<bool>,
+) -> Result<bool> {
+    let mut reader = BufReader::new(manifest.file()?);
+    reader.seek(SeekFrom::Start(place.log.len)).cant("read", &manifest.path)?;
+    let (mut length, mut fields) = ([0; 4], Vec::new());
+    while place.log.len < end {
+        reader.read_exact(&mut length).cant("read", &manifest.path)?;
+        fields.clear();
+        reader
+            .by_ref()
+            .take(u32::from_le_bytes(length).into())
+            .read_to_end(&mut fields)
+            .cant("read", &manifest.path)?;
+        let (header, body): (Bytes, Prefix) = decode(&fields)?;
+        if !visit(place.files, Record { header: FileHeader::decode(&header), body })? {
+            return Ok(false);
+        }
+        *place = Place { log: place.log.then(&length).then(&fields), files: place.files + 1 };
+    }
+    Ok(true)
+}

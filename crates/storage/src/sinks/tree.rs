@@ -1,0 +1,274 @@
+//! `write_files`: stages numbered bodies and a manifest in a hidden folder, and renames each body when it is
+//! acknowledged. The manifest's lock covers the folder.
+
+use super::file::has_content;
+use super::layout::{LastFolder, Layout};
+use super::manifest::{self, Place, Record};
+use super::{Destination, SinkState, not_staged};
+use crate::error::{Context, Result, diverged, fail};
+use crate::prefix::Prefix;
+use crate::root::Root;
+use crate::staging::{Occupant, Staged, occupant};
+use crate::syncs::Syncs;
+use bytes::Bytes;
+use offshoot_filetree::{check_link, check_relative};
+use offshoot_graph::{FileHeader, FileKind, Piece};
+use offshoot_os::set_file_mode;
+use offshoot_treatment::Fault;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Linux's own limit.
+const LINK_TARGET_BYTES_MAX: u64 = 4095;
+/// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
+const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
+const REMEMBERED_BODIES_MAX: usize = 64;
+
+pub struct Tree {
+    layout: Layout,
+    manifest: Staged,
+    /// The bodies of the records before this are known to be staged, or are acknowledged.
+    verified: Place,
+    /// The body of the record at `verified` is known to be wrong.
+    is_next_wrong: bool,
+    bodies: BTreeMap<u64, Staged>,
+    /// The kind and the final name of the file that is being staged.
+    current: (FileKind, PathBuf),
+}
+
+fn place_of(state: &SinkState) -> Place {
+    Place { log: state.log, files: state.boundaries / 2 }
+}
+
+impl Tree {
+    pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
+        let dir = root.make_folder(&root.locate(&state.path))?;
+        if !dir.is_dir() {
+            return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
+        }
+        let staging = dir.join(format!("{}{:016x}", root.staging_tag(), state.id));
+        let manifest = Staged::new(staging.join("manifest"), state.id);
+        let layout = Layout { sink: state.id, dir, staging };
+        let current = (FileKind::File, PathBuf::new());
+        Ok(Self {
+            layout,
+            manifest,
+            verified: Place::default(),
+            is_next_wrong: false,
+            bodies: BTreeMap::new(),
+            current,
+        })
+    }
+
+    fn body(&mut self, index: u64) -> &mut Staged {
+        self.bodies.entry(index).or_insert_with(|| Staged::new(self.layout.body(index), self.layout.owner(index)))
+    }
+
+    /// Whether everything that leads from `acknowledged` to `to` is staged. It leaves the manifest open.
+    fn holds(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
+        fs::create_dir_all(&self.layout.staging).cant("write in", &self.layout.dir)?;
+        self.manifest.open(root, true)?;
+        self.manifest.assume(acknowledged.log)?;
+        if self.verified.log.len < acknowledged.log.len || !self.manifest.holds(self.verified.log)? {
+            (self.verified, self.is_next_wrong) = (place_of(acknowledged), false);
+        }
+        if !self.manifest.holds(to.log)? || self.is_next_wrong && self.verified.log.len < to.log.len {
+            return Ok(false);
+        }
+        let is_staged = |index, record: Record| {
+            Ok(record.header.kind == FileKind::Folder || has_content(&self.layout.body(index), record.body) == Ok(true))
+        };
+        if !manifest::visit(&self.manifest, &mut self.verified, to.log.len, is_staged)? {
+            self.is_next_wrong = true;
+            return Ok(false);
+        }
+        let Some((header, body)) = to.open_file.as_ref().filter(|(_, body)| body.len > 0) else { return Ok(true) };
+        self.holds_open_file(root, place_of(to).files, header, *body)
+    }
+
+    fn holds_open_file(&mut self, root: &Root, index: u64, header: &Bytes, prefix: Prefix) -> Result<bool> {
+        let (path, owner) = (self.layout.place(&FileHeader::decode(header).path), self.layout.owner(index));
+        let body = self.body(index);
+        if !body.path.exists() && matches!(occupant(root, &path, owner)?, Occupant::Ours(file) if file.is_file()) {
+            body.restore(root, &path)?;
+            body.close();
+        }
+        Ok(body.visit(root, |body| body.holds(prefix))? == Some(true))
+    }
+
+    /// Opens a file's body, and drops what follows `len`.
+    fn open_file(&mut self, root: &Root, index: u64, header: &Bytes, len: u64) -> Result<()> {
+        let header = FileHeader::decode(header);
+        check_relative(&header.path).map_err(Fault::Failed)?;
+        self.current = (header.kind, self.layout.place(&header.path));
+        if header.kind != FileKind::Folder {
+            let body = self.body(index);
+            body.open(root, true)?;
+            body.truncate(len)?;
+            // Some file systems have no modes to set.
+            let _ = set_file_mode(&body.path, header.mode | 0o600);
+        }
+        Ok(())
+    }
+
+    fn write_body(&mut self, index: u64, body: &mut Prefix, data: &[u8]) -> Result<()> {
+        let path = self.current.1.clone();
+        match self.current.0 {
+            FileKind::Folder => return fail(format!("the folder `{}` can't have a body", path.display())),
+            FileKind::Symlink if body.len + data.len() as u64 > LINK_TARGET_BYTES_MAX => {
+                return fail(format!(
+                    "the target of the link `{}` is over {LINK_TARGET_BYTES_MAX} bytes",
+                    path.display()
+                ));
+            }
+            _ => self.body(index).write(body.len, data, &path)?,
+        }
+        *body = body.then(data);
+        Ok(())
+    }
+
+    fn close_file(&mut self, index: u64, header: &Bytes, body: Prefix, log: &mut Prefix) -> Result<()> {
+        if let Some(mut staged) = self.bodies.remove(&index) {
+            staged.close();
+            if self.current.0 == FileKind::Symlink {
+                let target = fs::read(&staged.path).cant("read", &staged.path)?;
+                check_link(&FileHeader::decode(header).path, &target).map_err(Fault::Failed)?;
+            } else if staged.protected() > body.len {
+                return diverged(self.current.1.display());
+            } else if body.len >= REMEMBERED_BODY_BYTES_MIN {
+                self.bodies.insert(index, staged);
+            }
+        }
+        while self.bodies.len() > REMEMBERED_BODIES_MAX {
+            self.bodies.pop_first();
+        }
+        let record = manifest::encode_record(header, body);
+        self.manifest.write(log.len, &record, &self.current.1)?;
+        *log = log.then(&record);
+        (self.verified, self.is_next_wrong) = (Place { log: *log, files: index + 1 }, false);
+        Ok(())
+    }
+
+    fn check(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let is_staged = self.holds(root, from, to)?;
+        if to.complete && self.manifest.protected() > to.log.len {
+            return diverged(self.layout.dir.display());
+        }
+        let mut last_folder = LastFolder::default();
+        let check = |index, record: Record| {
+            self.layout.check(root, index, &record, &mut last_folder)?;
+            if record.header.kind == FileKind::Folder {
+                return Ok(true);
+            }
+            let body = self.layout.body(index);
+            syncs.content(&body);
+            Ok(body.metadata().is_ok_and(|file| file.len() == record.body.len))
+        };
+        if !is_staged || !manifest::visit(&self.manifest, &mut place_of(from), to.log.len, check)? {
+            return not_staged(to, &self.layout.staging);
+        }
+        if to.open_file.as_ref().is_some_and(|(_, body)| body.len > 0) {
+            syncs.content(&self.layout.body(place_of(to).files));
+        }
+        syncs.content(&self.manifest.path);
+        syncs.name(&self.manifest.path);
+        syncs.name(&self.layout.staging);
+        Ok(())
+    }
+}
+
+impl Destination for Tree {
+    fn staging(&self) -> &Path {
+        &self.layout.staging
+    }
+
+    fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
+        self.pause();
+        if !self.holds(root, acknowledged, to)? {
+            return Ok(false);
+        }
+        self.manifest.truncate(to.log.len)?;
+        (self.verified, self.is_next_wrong) = (place_of(to), false);
+        self.bodies.split_off(&(self.verified.files + 1));
+        if let Some((header, body)) = &to.open_file {
+            self.open_file(root, self.verified.files, header, body.len)?;
+        }
+        Ok(true)
+    }
+
+    fn stage(&mut self, root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
+        let index = place_of(state).files;
+        match (piece, &mut state.open_file) {
+            (Piece::FileStart(header), None) => {
+                self.open_file(root, index, header, 0)?;
+                state.open_file = Some((header.clone(), Prefix::default()));
+            }
+            (Piece::Data(data), Some((_, body))) => self.write_body(index, body, data)?,
+            (Piece::FileEnd, Some((header, body))) => {
+                self.close_file(index, header, *body, &mut state.log)?;
+                state.open_file = None;
+            }
+            _ => return fail("the pieces of a file stream are out of order"),
+        }
+        Ok(())
+    }
+
+    fn remember(&mut self, state: &SinkState, was_saved: bool) {
+        match (&state.open_file, self.bodies.get_mut(&place_of(state).files)) {
+            (Some((_, prefix)), Some(body)) => body.remember(*prefix, was_saved),
+            _ => self.manifest.remember(state.log, true),
+        }
+    }
+
+    fn pause(&mut self) {
+        self.bodies.values_mut().for_each(Staged::close);
+        self.manifest.close();
+    }
+
+    fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let was_open = self.manifest.file().is_ok();
+        let outcome = self.check(root, from, to, syncs);
+        if !was_open {
+            self.pause();
+        }
+        outcome
+    }
+
+    fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let mut last_folder = LastFolder::default();
+        let published = self.manifest.visit(root, |manifest| {
+            manifest.assume(from.log)?;
+            if !manifest.holds(to.log)? {
+                return Ok(false);
+            }
+            manifest.protect(root, to.log.len);
+            let publish =
+                |index, record| self.layout.publish(root, index, &record, &mut last_folder, syncs).map(|()| true);
+            manifest::visit(manifest, &mut place_of(from), to.log.len, publish)
+        })?;
+        if published != Some(true) {
+            return not_staged(to, &self.layout.staging);
+        }
+        let index = place_of(to).files;
+        self.bodies = self.bodies.split_off(&index);
+        if let Some((_, prefix)) = to.open_file.as_ref().filter(|(_, body)| body.len > 0) {
+            self.body(index).visit(root, |body| {
+                body.protect(root, prefix.len);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
+        if to.complete {
+            self.pause();
+            let _ = fs::remove_dir_all(&self.layout.staging);
+        }
+    }
+
+    fn discard(&mut self, _root: &Root) {
+        self.pause();
+    }
+}

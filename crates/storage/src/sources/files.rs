@@ -1,0 +1,102 @@
+//! Turns a sorted listing into a `Stream<File>`, wherever the files are.
+
+use super::identities::changed;
+use crate::encoding::{decode_state, encode};
+use crate::error::Result;
+use bytes::Bytes;
+use offshoot_graph::{FileHeader, Piece};
+use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use serde::{Deserialize, Serialize};
+
+/// What a file's two pieces count for against a step's room, so that a step over tiny files is short too.
+const FILE_COST_BYTES: usize = 1024;
+
+pub struct Match {
+    pub header: FileHeader,
+    pub identity: u64,
+    pub len: u64,
+}
+
+pub trait Listing: Send {
+    /// Moves to the next file.
+    fn next(&mut self) -> Result<Option<Match>>;
+
+    /// Some bytes of that file, from an offset below its length.
+    fn read(&mut self, offset: u64, room: usize) -> Result<Bytes>;
+
+    /// Called before anything that has been listed is emitted.
+    fn record(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Position {
+    /// How many files have ended, and the path of the last.
+    pub files: u64,
+    pub after: Option<Bytes>,
+    /// The path, identity and offset of a file that has started.
+    open: Option<(Bytes, u64, u64)>,
+}
+
+/// `list` starts a listing that goes on from a position.
+pub fn start<L: Listing + 'static>(
+    start: &Start,
+    list: impl FnOnce(&Position) -> Result<L>,
+) -> Result<Box<dyn Treatment>> {
+    let position: Position = decode_state(start.state)?.unwrap_or_default();
+    let (mut listing, mut len) = (list(&position)?, 0);
+    if let Some((path, identity, _)) = &position.open {
+        match listing.next()? {
+            Some(file) if file.header.path == path && file.identity == *identity => len = file.len,
+            _ => return changed(String::from_utf8_lossy(path)),
+        }
+    }
+    Ok(Box::new(Files { listing, position, len, is_done: false }))
+}
+
+struct Files<L> {
+    listing: L,
+    position: Position,
+    /// Of the open file.
+    len: u64,
+    is_done: bool,
+}
+
+impl<L: Listing> Treatment for Files<L> {
+    fn wants(&self) -> Want {
+        if self.is_done { Want::Nothing } else { Want::Room }
+    }
+
+    fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
+        let mut room = out.room().min(super::READ_BYTES_MAX);
+        while room > 0 && !self.is_done {
+            match &mut self.position.open {
+                None => {
+                    let file = self.listing.next()?;
+                    self.is_done = file.is_none();
+                    if let Some(Match { header, identity, len }) = file {
+                        out.piece(header.to_piece());
+                        (self.position.open, self.len) = (Some((header.path, identity, 0)), len);
+                        room = room.saturating_sub(FILE_COST_BYTES);
+                    }
+                }
+                Some((_, _, offset)) if *offset < self.len => {
+                    let data = self.listing.read(*offset, room)?;
+                    *offset += data.len() as u64;
+                    room = room.saturating_sub(data.len());
+                    out.data(data);
+                }
+                Some((path, ..)) => {
+                    self.position = Position { files: self.position.files + 1, after: Some(path.clone()), open: None };
+                    out.piece(Piece::FileEnd);
+                }
+            }
+        }
+        self.listing.record()
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(encode(&self.position))
+    }
+}

@@ -1,0 +1,11 @@
+//! Sources, sinks and the journal on a local disk.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+mod journal;
+mod model;
+mod old_state;
+mod sinks;
+mod sources;
+mod stdio;
+mod trees;

@@ -1,0 +1,76 @@
+//! A state folder that knows less than its run has acknowledged.
+
+use crate::harness::*;
+use offshoot_graph::Piece;
+use std::fs;
+use tempfile::{TempDir, tempdir};
+
+const KINDS: [&str; 3] = ["write", "append", "write_files"];
+
+/// The first two pieces are the same for every `rest`.
+fn stream(kind: &str, rest: &[u8]) -> Vec<Piece> {
+    match kind {
+        "write_files" => [&file("it", b"ab")[..2], &data(rest), &[Piece::FileEnd]].concat(),
+        _ => [data(b"a"), data(b"b"), data(rest)].concat(),
+    }
+}
+
+/// Leaves a backup from when "ab" was acknowledged, and gives that state. The run itself went on to "abcd".
+fn run_ahead_of_backup(kind: &str, completes: bool) -> (TempDir, Vec<u8>) {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    copy_folder(&base.path().join("state"), &base.path().join("first"));
+    let (mut sink, pieces) = (engine.start(kind, 1, &["out"], None).unwrap(), stream(kind, b"cd"));
+    sink.feed(&pieces[..2]).unwrap();
+    let state = sink.state();
+    engine.commit(&state).unwrap();
+    copy_folder(&base.path().join("state"), &base.path().join("backup"));
+    sink.feed(if completes { &pieces[2..] } else { &pieces[2..3] }).unwrap();
+    engine.commit(&if completes { sink.end().unwrap() } else { sink.state() }).unwrap();
+    engine.store.finish(completes).unwrap();
+    (base, state)
+}
+
+#[test]
+fn a_restored_folder_accepts_the_same_bytes_and_no_others() {
+    let cases = KINDS.into_iter().flat_map(|kind| [true, false].map(|completes| (kind, completes)));
+    for ((kind, completes), backup) in cases.flat_map(|case| [(case, "first"), (case, "backup")]) {
+        println!("{kind} from {backup}, complete: {completes}");
+        let (base, state) = run_ahead_of_backup(kind, completes);
+        let replay = |rest: &[u8]| {
+            copy_folder(&base.path().join(backup), &base.path().join("state"));
+            let (engine, _) = Engine::resume(base.path());
+            let (state, skipped) = if backup == "first" { (None, 0) } else { (Some(&state[..]), 2) };
+            let mut sink = engine.start(kind, 1, &["out"], state)?;
+            sink.feed(&stream(kind, rest)[skipped..])?;
+            engine.commit(&sink.end()?)
+        };
+        let content = || fs::read(base.path().join(if kind == "write_files" { "out/it" } else { "out" })).ok();
+        let before = content();
+        for rest in [&b"cX"[..], b"c", b""].into_iter().chain((completes && kind != "append").then_some(&b"cde"[..])) {
+            assert_fails(replay(rest), "Diverged");
+            assert_eq!(content(), before);
+        }
+        replay(b"cd").unwrap();
+        assert_eq!(content().unwrap(), b"abcd");
+    }
+}
+
+#[test]
+fn a_second_root_with_a_copy_cannot_spoil_the_first_roots_output() {
+    for kind in ["write", "write_files"] {
+        let base = tempdir().unwrap();
+        let first = Engine::create(base.path());
+        copy_folder(&base.path().join("state"), &base.path().join("copy"));
+        let (second, _) = Engine::resume_at(&base.path().join("copy")).unwrap();
+        let mut sink = first.start(kind, 1, &["out"], None).unwrap();
+        sink.feed(&stream(kind, b"11")).unwrap();
+        assert_fails(second.start(kind, 1, &["out"], None), "another root");
+        let overtaken = sink.end().unwrap();
+        let other = second.stage(kind, 1, "out", &stream(kind, b"22")).unwrap();
+        assert_fails(first.commit(&overtaken), "changed or removed");
+        second.commit(&other).unwrap();
+        assert_fails(first.save(kind, 1, "out", &stream(kind, b"11")), "Diverged");
+        assert_eq!(fs::read(base.path().join(if kind == "write" { "out" } else { "out/it" })).unwrap(), b"ab22");
+    }
+}

@@ -1,0 +1,179 @@
+//! `write`, `append` and `_store`.
+
+use crate::harness::*;
+use offshoot_storage::{OutputEvent, outputs};
+use offshoot_treatment::Fault;
+use std::fs;
+use tempfile::tempdir;
+
+#[test]
+fn a_file_appears_whole_when_it_is_acknowledged() {
+    let base = tempdir().unwrap();
+    let (engine, out) = (Engine::create(base.path()), base.path().join("new/folder/é out"));
+    let mut sink = engine.start("write", 1, &["new/folder/é out"], None).unwrap();
+    engine.commit(&sink.put(b"hello ").unwrap()).unwrap();
+    let status = outputs(&base.path().join("state")).unwrap().remove(0);
+    assert_eq!(fs::read(status.staging.unwrap()).unwrap(), b"hello ");
+    sink.put(b"world").unwrap();
+    let complete = sink.end().unwrap();
+    assert!(!out.exists());
+    engine.commit(&complete).unwrap();
+    engine.commit(&complete).unwrap();
+    assert_eq!(files_below(&base.path().join("new")), std::slice::from_ref(&out));
+    assert_eq!(fs::read(&out).unwrap(), b"hello world");
+    let acknowledged =
+        |bytes, complete| OutputEvent::Acknowledged { path: "new/folder/é out".into(), bytes, complete };
+    let mut events = engine.events.lock().unwrap().clone();
+    assert_eq!(events[0], OutputEvent::Progress { path: "new/folder/é out".into(), bytes: 6 });
+    events.retain(|event| !matches!(event, OutputEvent::Progress { .. }));
+    assert_eq!(events, [acknowledged(6, false), acknowledged(11, true)]);
+
+    drop((sink, engine));
+    fs::remove_dir_all(base.path().join("new")).unwrap();
+    let (engine, _) = Engine::resume(base.path());
+    assert_eq!(engine.start("write", 1, &["new/folder/é out"], Some(&complete)).unwrap().drain(), Ok(count(11)));
+    assert!(!base.path().join("new").exists());
+}
+
+#[test]
+fn an_empty_stream_replaces_a_file_from_before_the_run() {
+    for kind in ["write", "append"] {
+        let base = tempdir().unwrap();
+        fs::write(base.path().join("out"), "old").unwrap();
+        offshoot_os::set_file_mode(&base.path().join("out"), 0o600).unwrap();
+        Engine::create(base.path()).save(kind, 1, "out", &[]).unwrap();
+        let metadata = base.path().join("out").metadata().unwrap();
+        assert_eq!((metadata.len(), offshoot_os::file_mode(&metadata)), (0, 0o600));
+        Engine::create_at(&base.path().join("second"), base.path()).save(kind, 1, "out", &data(b"new")).unwrap();
+        assert_eq!(fs::read(base.path().join("out")).unwrap(), b"new");
+    }
+}
+
+#[test]
+fn a_replay_from_below_what_is_acknowledged_is_only_compared() {
+    for (kind, completes) in [("write", false), ("append", false), ("write", true), ("append", true)] {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let mut sink = engine.start(kind, 1, &["out"], None).unwrap();
+        engine.commit(&sink.put(b"abcd").unwrap()).unwrap();
+        if completes {
+            sink.put(b"ef").unwrap();
+            engine.commit(&sink.end().unwrap()).unwrap();
+        }
+        assert_fails(engine.stage(kind, 1, "out", &data(b"abXdef")), "Diverged");
+        assert_fails(engine.stage(kind, 1, "out", &data(b"abc")), "Diverged");
+        engine.save(kind, 1, "out", &[data(b"a"), data(b"bcdef")].concat()).unwrap();
+        assert_eq!(fs::read(base.path().join("out")).unwrap(), b"abcdef");
+    }
+}
+
+#[test]
+fn a_removed_staging_file_is_stale_until_it_holds_acknowledged_bytes() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let remove = || fs::remove_file(outputs(&base.path().join("state")).unwrap()[0].staging.as_ref().unwrap()).unwrap();
+    let mut sink = engine.start("write", 1, &["out"], None).unwrap();
+    let state = sink.put(b"abc").unwrap();
+    remove();
+    assert_fails(engine.commit(&state), "changed or removed");
+    assert_eq!(engine.start("write", 1, &["out"], Some(&state)).err(), Some(Fault::StaleState));
+    let mut sink = engine.start("write", 1, &["out"], None).unwrap();
+    engine.commit(&sink.put(b"abc").unwrap()).unwrap();
+    remove();
+    assert_fails(engine.start("write", 1, &["out"], Some(&state)), "changed or removed");
+}
+
+#[test]
+fn a_path_is_written_once_whatever_its_spelling() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let first = engine.stage("write", 1, "dir/out", &data(b"first")).unwrap();
+    offshoot_os::symlink("dir".as_ref(), &base.path().join("link")).unwrap();
+    for spelling in ["./dir//out", "dir/../dir/out", "link/out"] {
+        assert_fails(engine.stage("append", 2, spelling, &[]), "twice");
+    }
+    assert_fails(engine.commit(&first), "twice");
+    assert!(!base.path().join("dir/out").exists());
+
+    engine.save("write", 3, "dir/other", &data(b"kept")).unwrap();
+    assert_fails(engine.save("write_files", 4, "link", &file("other", b"second")), "twice");
+    drop(engine);
+    assert_fails(Engine::resume(base.path()).0.save("write", 5, "dir/other", &data(b"second")), "twice");
+    assert_eq!(fs::read(base.path().join("dir/other")).unwrap(), b"kept");
+}
+
+#[test]
+fn a_path_that_is_read_is_not_written_whichever_starts_first() {
+    let base = tempdir().unwrap();
+    fs::create_dir(base.path().join("in")).unwrap();
+    ["a", "b", "in/c.txt"].iter().for_each(|name| fs::write(base.path().join(name), "input").unwrap());
+    let engine = Engine::create(base.path());
+    engine.read("read", &["a"]).unwrap();
+    assert_fails(engine.stage("write", 1, "./a", &[]), "reads and writes");
+    let mut sink = engine.start("append", 2, &["b"], None).unwrap();
+    assert_fails(engine.read("read", &["b"]), "reads and writes");
+    assert_fails(sink.put(b"output"), "reads and writes");
+    engine.read("read_files", &["in/*.txt"]).unwrap();
+    assert_fails(engine.save("write_files", 3, "in", &file("c.txt", b"output")), "reads and writes");
+    assert_fails(engine.stage("write", 4, "in/new.txt", &[]), "reads and writes");
+    engine.save("write", 5, "in/new.tar", &[]).unwrap();
+    ["a", "b", "in/c.txt"].iter().for_each(|name| assert_eq!(fs::read(base.path().join(name)).unwrap(), b"input"));
+}
+
+#[test]
+fn what_is_not_a_file_is_not_replaced() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    assert!(std::process::Command::new("mkfifo").arg(base.path().join("pipe")).status().unwrap().success());
+    assert_fails(engine.stage("write", 1, "pipe", &[]), "a device or a pipe");
+    assert_fails(engine.read("read", &["pipe"]), "stdin()");
+    assert_fails(engine.stage("write", 2, "state", &[]), "it is a folder");
+    assert_fails(engine.stage("write", 3, "folder/", &[]), "isn't the name of a file");
+    assert_fails(engine.stage("write", 4, "state/journal", &[]), "its own record");
+    assert_fails(Engine::detached().stage("write", 5, "out", &[]), "only by the root");
+}
+
+#[test]
+fn one_output_that_cannot_be_published_holds_back_the_whole_commit() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let acks: Vec<_> =
+        (0..400).map(|index| engine.stage("write", index, &format!("out/{index}"), &data(b"x")).unwrap()).collect();
+    let acks: Vec<_> = acks.iter().map(|ack| &ack[..]).collect();
+    fs::create_dir(base.path().join("out/200")).unwrap();
+    assert_fails(engine.store.commit(b"", &acks), "it is a folder");
+    assert!((0..400).all(|index| !base.path().join(format!("out/{index}")).is_file()));
+    fs::remove_dir(base.path().join("out/200")).unwrap();
+    engine.store.commit(b"", &acks).unwrap();
+    assert!((0..400).all(|index| base.path().join(format!("out/{index}")).is_file()));
+}
+
+#[test]
+fn only_success_removes_what_is_staged_and_stored() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    engine.stage("write", 1, "out/abandoned", &data(b"x")).unwrap();
+    engine.stage("write_files", 2, "out", &file("abandoned too", b"x")).unwrap();
+    engine.save("_store", 3, "key", &data(b"stored")).unwrap();
+    engine.store.finish(false).unwrap();
+    drop(engine);
+    let (engine, _) = Engine::resume(base.path());
+    assert_eq!(engine.read("_stored", &["key"]), Ok(data(b"stored")));
+    assert_eq!(files_below(&base.path().join("out")).len(), 3);
+    fs::write(&files_below(&base.path().join("state/data"))[0], [1; 23]).unwrap();
+    assert_fails(engine.read("_stored", &["key"]), "damaged");
+    engine.store.finish(true).unwrap();
+    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 0);
+    assert!(!base.path().join("state/data").exists());
+}
+
+#[test]
+fn only_what_is_unacknowledged_counts_against_the_quota() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    engine.store.set_spool_quota(10 << 20);
+    let (mut sink, block) = (engine.start("append", 1, &["out"], None).unwrap(), random(1, 5 << 20));
+    (0..4).for_each(|_| engine.commit(&sink.put(&block).unwrap()).unwrap());
+    assert_fails(sink.put(&block.repeat(3)), "OverLimit");
+    assert!(fs::read(base.path().join("out")).unwrap() == block.repeat(4));
+}

@@ -1,0 +1,102 @@
+//! `stdin` and `stdout`, over real pipes.
+
+use crate::harness::*;
+use offshoot_storage::OutputEvent;
+use offshoot_treatment::Input;
+use std::io::{self, Cursor, Read, Write};
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+use tempfile::tempdir;
+
+fn resume_with_input(base: &Path, input: &[u8]) -> Engine {
+    let (engine, _) = Engine::resume(base);
+    engine.store.set_stdio(Box::new(Cursor::new(input.to_vec())), Box::new(io::sink()));
+    engine
+}
+
+#[test]
+fn stdin_flows_at_once_and_resumes_only_with_the_same_input() {
+    let base = tempdir().unwrap();
+    let (engine, (reader, mut writer)) = (Engine::create(base.path()), io::pipe().unwrap());
+    engine.store.set_stdio(Box::new(reader), Box::new(io::sink()));
+    let mut source = engine.start("stdin", 1, &[], None).unwrap();
+    assert_eq!(source.step(Input::Room, 1 << 20), Ok(Vec::new()));
+    writer.write_all(b"abc").unwrap();
+    let first = std::iter::repeat_with(|| source.step(Input::Room, 1 << 20).unwrap()).find(|pieces| !pieces.is_empty());
+    assert_eq!(first, Some(data(b"abc")));
+    engine.store.finish(false).unwrap();
+    assert_fails(source.drain(), "has ended");
+    let state = source.state();
+    drop((source, engine));
+
+    assert_fails(resume_with_input(base.path(), b"").read("stdin", &[]), "ends after 0 bytes");
+    assert_fails(resume_with_input(base.path(), b"abXdef").read("stdin", &[]), "differs at byte 2");
+    assert_eq!(
+        resume_with_input(base.path(), b"abcdef").start("stdin", 1, &[], Some(&state)).unwrap().drain(),
+        Ok(data(b"def"))
+    );
+    assert_eq!(resume_with_input(base.path(), b"no longer needed").read("stdin", &[]), Ok(data(b"abcdef")));
+}
+
+#[test]
+fn stdin_keeps_to_the_quota() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    engine.store.set_stdio(Box::new(io::repeat(1)), Box::new(io::sink()));
+    engine.store.set_spool_quota(12 << 20);
+    assert_fails(engine.read("stdin", &[]), "OverLimit");
+}
+
+#[test]
+fn a_stalled_reader_holds_up_the_sink_and_nothing_else() {
+    let base = tempdir().unwrap();
+    let (engine, (mut reader, writer)) = (Engine::create(base.path()), io::pipe().unwrap());
+    engine.store.set_stdio(Box::new(io::empty()), Box::new(writer));
+    engine.store.set_spool_quota(20 << 20);
+    let (content, (progress, steps)) = (random(1, 40 << 20), mpsc::channel());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut sink = engine.start("stdout", 1, &[], None).unwrap();
+            for block in content.chunks(1 << 20) {
+                engine.commit(&sink.put(block).unwrap()).unwrap();
+                progress.send(()).unwrap();
+            }
+            engine.commit(&sink.end().unwrap()).unwrap();
+            engine.store.finish(true).unwrap();
+        });
+        assert_eq!(steps.iter().take(8).count(), 8);
+        assert!(std::iter::from_fn(|| steps.recv_timeout(Duration::from_millis(300)).ok()).count() <= 1);
+        engine.save("write", 2, "other", &data(b"x")).unwrap();
+        let mut printed = Vec::new();
+        reader.read_to_end(&mut printed).unwrap();
+        assert!(printed == content);
+    });
+}
+
+#[test]
+fn a_closed_stdout_fails_and_resume_says_where_it_continues() {
+    let base = tempdir().unwrap();
+    let (engine, (mut reader, writer)) = (Engine::create(base.path()), io::pipe().unwrap());
+    engine.store.set_stdio(Box::new(io::empty()), Box::new(writer));
+    let mut sink = engine.start("stdout", 1, &[], None).unwrap();
+    assert_fails(engine.start("stdout", 2, &[], None), "twice");
+    let state = sink.put(b"abc").unwrap();
+    let acknowledged = sink.put(b"def").unwrap();
+    sink.put(b"retracted").unwrap();
+    engine.commit(&state).unwrap();
+    reader.read_exact(&mut [0; 3]).unwrap();
+    drop(reader);
+    engine.commit(&acknowledged).unwrap();
+    assert_fails(engine.store.finish(true), "closed by its reader, after offset 3");
+    drop((sink, engine));
+
+    let ((engine, _), (mut reader, writer)) = (Engine::resume(base.path()), io::pipe().unwrap());
+    engine.store.set_stdio(Box::new(io::empty()), Box::new(writer));
+    assert_eq!(engine.events.lock().unwrap()[0], OutputEvent::Notice("stdout continues from offset 3".into()));
+    let mut sink = engine.start("stdout", 1, &[], Some(&acknowledged)).unwrap();
+    sink.put(b"ghi").unwrap();
+    engine.commit(&sink.end().unwrap()).unwrap();
+    engine.store.finish(true).unwrap();
+    assert_eq!(io::read_to_string(&mut reader).unwrap(), "defghi");
+}

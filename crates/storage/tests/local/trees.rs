@@ -1,0 +1,60 @@
+//! `write_files`.
+
+use crate::harness::*;
+use offshoot_graph::FileKind::{File, Folder, Symlink};
+use std::fs;
+use tempfile::tempdir;
+
+#[test]
+fn a_tree_is_read_back_as_it_was_written() {
+    let base = tempdir().unwrap();
+    let tree = [
+        entry(b"bin/run", File, 0o755, b"#!/bin/sh"),
+        entry(b"bin/up", Symlink, 0o777, b"../caf\xe9"),
+        entry(b"caf\xe9", File, 0o400, &random(1, 3 << 20)),
+        entry(b"empty/folder", Folder, 0o750, b""),
+        entry(b"nothing", File, 0o666, b""),
+    ]
+    .concat();
+    for state in ["first", "over the first"] {
+        Engine::create_at(&base.path().join(state), base.path()).save("write_files", 1, "out", &tree).unwrap();
+    }
+    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 4);
+    assert!(Engine::create(base.path()).read("read_files", &["out/**"]).unwrap() == joined(tree));
+}
+
+#[test]
+fn nothing_is_written_outside_the_folder_or_twice() {
+    let refused = [
+        (file("../escaped", b"x"), "`..`"),
+        (entry(b"link", Symlink, 0o777, b"../outside"), "outside its folder"),
+        (file("old link/escaped", b"x"), "a file or a link"),
+        ([entry(b"link", Symlink, 0o777, b"old link"), file("link/escaped", b"x")].concat(), "twice"),
+        ([file("a/b", b"x"), file("a", b"x")].concat(), "twice"),
+        ([file("a", b"1"), file("a", b"2")].concat(), "twice"),
+        (entry(b"folder", Folder, 0o755, b"body"), "can't have a body"),
+    ];
+    for (pieces, words) in refused {
+        let base = tempdir().unwrap();
+        ["out", "outside"].iter().for_each(|name| fs::create_dir(base.path().join(name)).unwrap());
+        offshoot_os::symlink("../outside".as_ref(), &base.path().join("out/old link")).unwrap();
+        assert_fails(
+            Engine::create(base.path()).save("write_files", 1, "out", &[file("fine", b"x"), pieces].concat()),
+            words,
+        );
+        assert!(files_below(&base.path().join("outside")).is_empty());
+        assert!(["escaped", "out/fine", "out/a"].iter().all(|name| !base.path().join(name).exists()));
+    }
+}
+
+#[test]
+fn a_retry_may_give_the_same_names_in_another_order() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    engine.stage("write_files", 1, "out", &[file("a", b"1"), file("b", b"1"), file("c", b"1")].concat()).unwrap();
+    engine.save("write_files", 1, "out", &[file("b", b"2"), file("a", b"2")].concat()).unwrap();
+    assert_eq!(
+        files_below(&base.path().join("out")).iter().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>(),
+        [b"2"; 2]
+    );
+}
