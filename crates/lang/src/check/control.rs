@@ -84,7 +84,7 @@ impl Checker<'_> {
     fn lend_name(&self, draft: &mut Draft) {
         let alone = draft.nodes.len() == 1;
         let nameless = draft.nodes.iter_mut().find(|node| match node.op {
-            Op::Each { .. } => true,
+            Op::Each { .. } => node.label == "each",
             Op::Scope { body, .. } => alone && node.label == BLOCK_LABEL && self.builder.owner(body) == Owner::Other,
             _ => false,
         });

@@ -8,7 +8,7 @@ use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Owner, Ports, Symbol, walk};
 use crate::syntax::ast;
-use offshoot_graph::{Expr, Function, Node, Op, Place};
+use offshoot_graph::{Expr, Function, Node, Op, Place, Value};
 
 /// Each one nests the pairs that a matrix is made of one level deeper.
 const MATRIX_LISTS_MAX: usize = 16;
@@ -87,6 +87,18 @@ impl Checker<'_> {
             Some(true) => self.helper("_narrow", Vec::new(), leaf.split().1, Ty::Byte),
             _ => leaf,
         })
+    }
+
+    /// `strings | bytes()`, which is short for `strings | each(text => bytes(text))`.
+    pub fn bytes_of_each(&mut self, strings: Symbol, place: Option<(Place, Span)>) -> Operand {
+        let text = self.builder.symbol(None);
+        let (draft, like) = self.drafting(|checker| {
+            let bytes = checker.helper("bytes", vec![Expr::Var(text)], Vec::new(), Ty::Byte);
+            checker.export(bytes)
+        });
+        let body = self.builder.add(draft, &Ports { args: vec![text], inputs: Vec::new() }, Owner::Other);
+        let op = Op::Each { body, width: Expr::Const(Value::Int(1)) };
+        self.emit_at(node("bytes", op, Vec::new(), vec![strings]), like, place)
     }
 
     /// `matrix(a: xs, b: ys)` is a stream of `{ a, b }` for every combination. The last list changes fastest.

@@ -11,6 +11,7 @@ mod declarations;
 mod drafts;
 mod each;
 mod expressions;
+mod inference;
 mod lambdas;
 mod names;
 mod operand;

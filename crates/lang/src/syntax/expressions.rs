@@ -4,7 +4,7 @@ use super::ast::{Argument, Call, Expr, ExprKind, Name, Operator};
 use super::lexer::{Kind, Token};
 use super::parser::Parser;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::limits::TYPE_PARTS_MAX;
+use crate::limits::TYPE_NESTING_MAX;
 use crate::units::{parse_duration, parse_whole};
 use offshoot_graph::{BinaryOp, Value};
 
@@ -211,12 +211,12 @@ impl Parser<'_> {
                 || ["<", ">", "{", "}", ":", ","].iter().any(|text| token.is(text))
         };
         let mut open = 0;
-        let mut tokens = (1..TYPE_PARTS_MAX * 4).map(|at| self.ahead(at)).take_while(in_type);
-        let close = tokens.position(|token| {
-            open += i32::from(token.is("<")) - i32::from(token.is(">"));
-            open == 0
+        let close = (1..).map(|at| self.ahead(at)).take_while(in_type).position(|token| {
+            open = open + usize::from(token.is("<")) - usize::from(token.is(">"));
+            open == 0 || open > TYPE_NESTING_MAX
         });
-        next.span.start == self.peek().span.end && close.is_some_and(|at| self.ahead(at + 2).is("("))
+        let adjacent = next.span.start == self.peek().span.end;
+        adjacent && open == 0 && close.is_some_and(|at| self.ahead(at + 2).is("("))
     }
 
     fn call(&mut self) -> Option<Call> {

@@ -11,6 +11,8 @@
 //!
 //! [`check`] lists what can stand in place of `compile`. `UPDATE_EXPECT=1 cargo test` rewrites what is expected.
 
+mod examples;
+mod hostile;
 mod listing;
 mod rules;
 
@@ -122,15 +124,4 @@ fn cases_give_what_is_expected() {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n\n"));
-}
-
-#[test]
-fn programs_compile_however_they_were_saved() {
-    let programs = files_in("../../programs", "flow");
-    assert!(!programs.is_empty());
-    for (path, source) in programs {
-        let program = build(&source).unwrap_or_else(|errors| panic!("{}: {errors}", path.display()));
-        assert_eq!(build(&format!("\u{feff}{}", source.replace('\n', "\r\n"))).unwrap(), program);
-        assert_eq!(format(&source).unwrap(), source);
-    }
 }
