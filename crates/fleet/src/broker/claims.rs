@@ -1,0 +1,266 @@
+//! Wants, from when they are made until their engines end, and how much the run needs each.
+//!
+//! Any program can finish with one item of each `each` at a time, and one engine in each pool. The claims that such a
+//! run would make are *essential*. All others give way to them, so a run never deadlocks on a capacity that could
+//! have served it.
+
+use crate::{EngineId, Want};
+use offshoot_graph::Needs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// In the order that the wants were made.
+pub(super) type ClaimId = u64;
+
+/// From the most needed to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// The earliest item at its place in the program, and so are all its ancestors. Or it is pinned.
+    Essential,
+    /// It would be essential but for an optional ancestor, which holds work that can't finish without it.
+    Propping,
+    Later,
+    Optional,
+}
+
+/// The least is served first, and given back last.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Urgency {
+    pub standing: Standing,
+    items: Vec<u64>,
+    pub claim: ClaimId,
+}
+
+pub(super) struct Claim {
+    pub want: Want,
+    pub standing: Standing,
+    /// Where its deadline is counted from.
+    pub since: Duration,
+    pub engine: Option<EngineId>,
+    pub pinned: bool,
+}
+
+/// The claims that wait for one kind of engine.
+#[derive(Default)]
+pub(super) struct Queue {
+    pub order: BTreeSet<Urgency>,
+    /// The essential ones, by `since`.
+    pub essential: BTreeSet<(Duration, ClaimId)>,
+    /// The others that aren't optional, by `since`.
+    pub required: BTreeSet<(Duration, ClaimId)>,
+}
+
+/// A parent, and a subgraph's name without its item numbers.
+type Place = (EngineId, String);
+
+#[derive(Default)]
+pub(super) struct Claims {
+    all: BTreeMap<ClaimId, Claim>,
+    next: ClaimId,
+    by_want: BTreeMap<u64, ClaimId>,
+    by_engine: BTreeMap<EngineId, ClaimId>,
+    by_parent: BTreeSet<(EngineId, ClaimId)>,
+    /// The claims that aren't optional, in item order.
+    places: BTreeMap<Place, BTreeSet<(Vec<u64>, ClaimId)>>,
+    /// None is empty.
+    queues: BTreeMap<Needs, Queue>,
+    /// Whether optional wants that nest are left out of the queues.
+    parked: bool,
+}
+
+impl Claim {
+    pub fn urgency(&self, claim: ClaimId) -> Urgency {
+        Urgency { standing: self.standing, items: self.want.items.clone(), claim }
+    }
+
+    /// Whether it belongs to a later item of an `each` that `other` is in too.
+    pub fn is_after(&self, other: &Claim) -> bool {
+        let (mine, theirs) = (&self.want, &other.want);
+        let Some(level) = mine.items.iter().zip(&theirs.items).position(|(a, b)| a != b) else { return false };
+        let same_each = mine.subgraph.split('[').take(level + 1).eq(theirs.subgraph.split('[').take(level + 1));
+        same_each && mine.items[level] > theirs.items[level]
+    }
+}
+
+fn place(want: &Want) -> Place {
+    (want.parent, want.subgraph.split('[').map(|part| part.split_once(']').map_or(part, |(_, rest)| rest)).collect())
+}
+
+impl std::ops::Index<ClaimId> for Claims {
+    type Output = Claim;
+
+    fn index(&self, id: ClaimId) -> &Claim {
+        &self.all[&id]
+    }
+}
+
+impl Claims {
+    pub fn add(&mut self, now: Duration, want: Want) {
+        let id = self.next;
+        self.next += 1;
+        let mut overtaken = None;
+        if !want.optional {
+            let line = self.places.entry(place(&want)).or_default();
+            overtaken = line.first().map(|(_, first)| *first);
+            line.insert((want.items.clone(), id));
+        }
+        self.by_want.insert(want.id, id);
+        self.by_parent.insert((want.parent, id));
+        let mut claim = Claim { want, standing: Standing::Optional, since: now, engine: None, pinned: false };
+        claim.standing = self.standing(id, &claim);
+        self.all.insert(id, claim);
+        self.list(id);
+        self.review(now, overtaken);
+    }
+
+    pub fn remove(&mut self, now: Duration, id: ClaimId) -> Option<Claim> {
+        self.unlist(id);
+        let claim = self.all.remove(&id)?;
+        match claim.engine {
+            Some(engine) => self.by_engine.remove(&engine),
+            None => self.by_want.remove(&claim.want.id),
+        };
+        self.by_parent.remove(&(claim.want.parent, id));
+        let place = place(&claim.want);
+        if let Some(line) = self.places.get_mut(&place) {
+            line.remove(&(claim.want.items.clone(), id));
+            match line.first() {
+                Some(&(_, first)) => self.review(now, Some(first)),
+                None => _ = self.places.remove(&place),
+            }
+        }
+        Some(claim)
+    }
+
+    /// Gives the engine to the most urgent claim of its kind, and names that want.
+    pub fn bind(&mut self, needs: &Needs, engine: EngineId) -> Option<u64> {
+        let id = self.queues.get(needs)?.order.first()?.claim;
+        self.edit(id, |claim| claim.engine = Some(engine));
+        self.by_engine.insert(engine, id);
+        let want = self[id].want.id;
+        self.by_want.remove(&want);
+        Some(want)
+    }
+
+    pub fn pin(&mut self, now: Duration, engine: EngineId) {
+        for id in self.lineage(engine).collect::<Vec<_>>() {
+            self.edit(id, |claim| claim.pinned = true);
+            self.review(now, Some(id));
+        }
+    }
+
+    pub fn restart_clock(&mut self, now: Duration, id: ClaimId) {
+        self.edit(id, |claim| claim.since = now);
+    }
+
+    pub fn set_parked(&mut self, parked: bool) {
+        let ids: Vec<_> = self.by_want.values().copied().filter(|&id| self[id].want.optional).collect();
+        ids.iter().for_each(|&id| self.unlist(id));
+        self.parked = parked;
+        ids.iter().for_each(|&id| self.list(id));
+    }
+
+    pub fn is_parked(&self, want: &Want) -> bool {
+        self.parked && want.optional && want.nests
+    }
+
+    pub fn of_want(&self, want: u64) -> Option<ClaimId> {
+        self.by_want.get(&want).copied()
+    }
+
+    pub fn of_engine(&self, engine: EngineId) -> Option<ClaimId> {
+        self.by_engine.get(&engine).copied()
+    }
+
+    /// The engine's own claim, and then its ancestors'.
+    pub fn lineage(&self, engine: EngineId) -> impl Iterator<Item = ClaimId> {
+        // Parents have their engines before their children do. The bound holds even if a caller says otherwise.
+        std::iter::successors(self.of_engine(engine), |&id| self.of_engine(self[id].want.parent)).take(self.all.len())
+    }
+
+    pub fn children(&self, parent: EngineId) -> impl Iterator<Item = ClaimId> {
+        self.by_parent.range((parent, 0)..=(parent, ClaimId::MAX)).map(|(_, id)| *id)
+    }
+
+    /// Whether the engine has no child yet, and waits for one that it can't do without.
+    pub fn is_stuck(&self, engine: EngineId) -> bool {
+        let mut children = self.children(engine).map(|id| &self[id]);
+        children.all(|child| child.engine.is_none()) && self.children(engine).any(|id| !self[id].want.optional)
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Claim> {
+        self.by_want.values().map(|&id| &self[id])
+    }
+
+    pub fn working(&self) -> impl Iterator<Item = (EngineId, ClaimId, &Claim)> {
+        self.by_engine.iter().map(|(&engine, &id)| (engine, id, &self[id]))
+    }
+
+    pub fn queue(&self, needs: &Needs) -> &Queue {
+        static EMPTY: Queue = Queue { order: BTreeSet::new(), essential: BTreeSet::new(), required: BTreeSet::new() };
+        self.queues.get(needs).unwrap_or(&EMPTY)
+    }
+
+    pub fn queued_kinds(&self) -> impl Iterator<Item = &Needs> {
+        self.queues.keys()
+    }
+
+    fn standing(&self, id: ClaimId, claim: &Claim) -> Standing {
+        let first =
+            || self.places.get(&place(&claim.want)).and_then(BTreeSet::first).is_some_and(|first| first.1 == id);
+        match self.of_engine(claim.want.parent).map_or(Standing::Essential, |parent| self[parent].standing) {
+            _ if claim.pinned => Standing::Essential,
+            _ if claim.want.optional => Standing::Optional,
+            _ if !first() => Standing::Later,
+            Standing::Optional => Standing::Propping,
+            inherited => inherited,
+        }
+    }
+
+    /// Brings a claim's standing up to date, and its descendants'.
+    fn review(&mut self, now: Duration, id: Option<ClaimId>) {
+        let mut stale = Vec::from_iter(id);
+        while let Some(id) = stale.pop() {
+            let standing = self.standing(id, &self[id]);
+            if standing != self[id].standing {
+                self.edit(id, |claim| {
+                    // Until now it was waiting for an earlier item.
+                    claim.since = if standing < claim.standing { now } else { claim.since };
+                    claim.standing = standing;
+                });
+                stale.extend(self[id].engine.into_iter().flat_map(|engine| self.children(engine)));
+            }
+        }
+    }
+
+    fn edit(&mut self, id: ClaimId, change: impl FnOnce(&mut Claim)) {
+        self.unlist(id);
+        self.all.get_mut(&id).map(change);
+        self.list(id);
+    }
+
+    fn list(&mut self, id: ClaimId) {
+        let Some(claim) = self.all.get(&id).filter(|claim| claim.engine.is_none() && !self.is_parked(&claim.want))
+        else {
+            return;
+        };
+        let queue = self.queues.entry(claim.want.needs.clone()).or_default();
+        queue.order.insert(claim.urgency(id));
+        match claim.standing {
+            Standing::Essential => _ = queue.essential.insert((claim.since, id)),
+            Standing::Propping | Standing::Later => _ = queue.required.insert((claim.since, id)),
+            Standing::Optional => {}
+        }
+    }
+
+    fn unlist(&mut self, id: ClaimId) {
+        let Some(claim) = self.all.get(&id) else { return };
+        let Some(queue) = self.queues.get_mut(&claim.want.needs) else { return };
+        queue.order.remove(&claim.urgency(id));
+        queue.essential.remove(&(claim.since, id));
+        queue.required.remove(&(claim.since, id));
+        if queue.order.is_empty() {
+            self.queues.remove(&claim.want.needs);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! When a wait for an engine has gone on too long, and what to tell the user.
+
+use super::Broker;
+use super::claims::ClaimId;
+use super::stock::Stage;
+use crate::{Decision, EngineId, Want, is_among};
+use offshoot_graph::Needs;
+use std::time::Duration;
+
+impl Broker {
+    /// The engine is freeing its place, or working towards that.
+    pub(super) fn excuse_waits_for(&mut self, engine: EngineId) {
+        let Some(record) = self.stock.get(engine) else { return };
+        let rival =
+            |needs: &&Needs| self.shortage(needs).is_some_and(|shortage| is_among(&record.needs, &shortage.among));
+        for needs in self.claims.queued_kinds().filter(rival).collect::<Vec<_>>() {
+            self.stock.kind(needs).excused_at = self.now;
+        }
+    }
+
+    /// Ends one want that is past hope, if there is any.
+    pub(super) fn fail_one(&mut self) -> bool {
+        let Some((due, id)) = self.claims.queued_kinds().filter_map(|needs| self.first_due(needs)).min() else {
+            return false;
+        };
+        if self.now < due {
+            self.wake(due);
+            return false;
+        }
+        let want = &self.claims[id].want;
+        let hopeless = self.is_hopeless(&want.needs);
+        if !hopeless && self.waits_for_earlier_item(id) {
+            self.claims.restart_clock(self.now + Duration::from_millis(1), id);
+            return true;
+        }
+        let (name, why) = (if want.subgraph.is_empty() { "main" } else { &want.subgraph }, self.explain(want));
+        let message = if hopeless {
+            format!("`{name}` needs {}, which can't be had: {why}", want.needs)
+        } else {
+            format!("`{name}` needs {}, and none came within {:?}: {why}", want.needs, self.policy.deadline)
+        };
+        self.stock.decisions.push_back(Decision::NoEngine { want: want.id, message });
+        self.claims.remove(self.now, id);
+        true
+    }
+
+    fn is_hopeless(&self, needs: &Needs) -> bool {
+        self.stock.kinds.get(needs).is_some_and(|kind| kind.hopeless && kind.unused() == 0)
+    }
+
+    fn first_due(&self, needs: &Needs) -> Option<(Duration, ClaimId)> {
+        let (queue, kind) = (self.claims.queue(needs), self.stock.kinds.get(needs)?);
+        if self.is_hopeless(needs) {
+            return queue.essential.first().or(queue.required.first()).map(|(_, id)| (Duration::ZERO, *id));
+        }
+        let due = |from: Duration| {
+            move |&(since, id): &(Duration, ClaimId)| (since.max(from).saturating_add(self.policy.deadline), id)
+        };
+        // Later items wait their turn for as long as the earlier ones are served, or wait for capacity themselves.
+        let later = queue.required.first().filter(|_| !kind.is_short()).map(due(kind.served_at));
+        queue.essential.first().map(due(kind.excused_at)).into_iter().chain(later).min()
+    }
+
+    /// Whether a place that it could use is held by an earlier item, which will finish without it.
+    fn waits_for_earlier_item(&self, id: ClaimId) -> bool {
+        let claim = &self.claims[id];
+        self.shortage(&claim.want.needs).is_some_and(|shortage| {
+            self.claims
+                .working()
+                .any(|(.., holder)| claim.is_after(holder) && is_among(&holder.want.needs, &shortage.among))
+        })
+    }
+
+    pub(super) fn explain(&self, want: &Want) -> String {
+        if self.claims.is_parked(want) {
+            return "there has been no room for the engines below it".to_owned();
+        }
+        if let Some(shortage) = self.shortage(&want.needs) {
+            let rivals = self.stock.kinds.iter().filter(|(needs, _)| is_among(needs, &shortage.among));
+            let held: usize = rivals.map(|(_, kind)| kind.unused() + kind.count(&[Stage::Working])).sum();
+            return format!("{}; this run holds {held}", shortage.reason);
+        }
+        let kind = self.stock.kinds.get(&want.needs);
+        let starting = kind.is_some_and(|kind| kind.count(&[Stage::Starting]) > 0);
+        match kind.and_then(|kind| kind.trouble.as_ref()) {
+            Some(trouble) if starting => format!("an engine is starting; before that, {trouble}"),
+            Some(trouble) => trouble.clone(),
+            None if starting => "an engine is starting, and has yet to reach the root".to_owned(),
+            None => "the orchestrator has yet to answer".to_owned(),
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The one place where a run asks for engines.
+//!
+//! Requests aren't tied to wants. Each kind of engine has a demand, [`supply`] keeps that many idle or on their way,
+//! and whichever arrives goes to the most urgent want. When the orchestrator has no room, [`scarcity`] gives engines
+//! back in the order that [`claims`] defines. Calls only record what happened: `poll` works out what follows.
+
+mod claims;
+mod deadline;
+mod pace;
+mod scarcity;
+mod stock;
+mod supply;
+
+use crate::{Decision, EngineId, Notice, Policy, Want};
+use claims::Claims;
+use offshoot_graph::Needs;
+use scarcity::Scarcity;
+use std::time::Duration;
+use stock::{Stage, Stock};
+
+/// After any calls, take decisions from `poll` until there are none. Then call `tick` at `poll_timeout`.
+pub struct Broker {
+    policy: Policy,
+    rng: fastrand::Rng,
+    claims: Claims,
+    stock: Stock,
+    scarcity: Scarcity,
+    now: Duration,
+    /// Whether anything has happened since the last plan.
+    stale: bool,
+    /// When the last plan runs out.
+    wake_at: Option<Duration>,
+}
+
+impl Broker {
+    pub fn new(policy: Policy, root: EngineId, seed: u64) -> Self {
+        Self {
+            // That leaves a second request as long as the first had.
+            stock: Stock::new(root, policy.deadline / 2),
+            policy,
+            rng: fastrand::Rng::with_seed(seed),
+            claims: Claims::default(),
+            scarcity: Scarcity::default(),
+            now: Duration::ZERO,
+            stale: false,
+            wake_at: None,
+        }
+    }
+
+    /// Asks ahead for engines that the run is sure to need. Call it before the first of them is wanted.
+    pub fn forecast(&mut self, now: Duration, engines: Vec<(Needs, u32)>) {
+        self.tick(now);
+        for (needs, count) in engines {
+            self.foresee(&needs, count as usize);
+        }
+    }
+
+    /// Replaces any waiting want with the same id.
+    pub fn want(&mut self, now: Duration, want: Want) {
+        self.unwant(now, want.id);
+        let kind = self.stock.kind(&want.needs);
+        kind.foreseen = kind.foreseen.saturating_sub(1);
+        kind.wanted_at = self.now;
+        kind.hopeless &= want.optional;
+        self.claims.add(self.now, want);
+    }
+
+    /// Does nothing if the want is over.
+    pub fn unwant(&mut self, now: Duration, id: u64) {
+        self.tick(now);
+        if let Some(claim) = self.claims.of_want(id) {
+            self.claims.remove(self.now, claim);
+        }
+    }
+
+    /// A new engine has dialled the root. False if it is no longer wanted, and should be told to stop.
+    pub fn arrived(&mut self, now: Duration, engine: EngineId) -> bool {
+        self.tick(now);
+        self.accepted(engine);
+        let Some(record) = self.stock.get(engine) else { return false };
+        if record.stage < Stage::Idle {
+            let kind = self.stock.kind(&record.needs.clone());
+            kind.pace.arrived();
+            kind.served_at = self.now;
+            kind.trouble = None;
+            self.stock.advance(self.now, engine, Stage::Idle);
+        }
+        true
+    }
+
+    /// The engine has moved data, or its command has worked, since the last call. While that goes on it may yet free
+    /// its place, so a wait for that place doesn't count toward the deadline. Once a second is plenty.
+    pub fn progress(&mut self, now: Duration, engine: EngineId) {
+        self.now = self.now.max(now);
+        self.excuse_waits_for(engine);
+    }
+
+    /// The engine is about to start a `once` command, so neither it nor its ancestors are ever evicted.
+    pub fn pin(&mut self, engine: EngineId) {
+        self.stale = true;
+        self.claims.pin(self.now, engine);
+    }
+
+    /// The engine is no longer needed. Its own wants are dropped.
+    pub fn finished(&mut self, now: Duration, engine: EngineId) {
+        self.tick(now);
+        self.excuse_waits_for(engine);
+        self.retire(engine);
+    }
+
+    /// One engine and then all its descendants, or an idle one. Their own wants are dropped.
+    pub fn lost(&mut self, now: Duration, engines: &[EngineId]) {
+        self.tick(now);
+        let evicted = engines.first().is_some_and(|first| self.scarcity.evicted.contains(first));
+        for &engine in engines.iter().rev() {
+            let ended = self.retire(engine);
+            // The same subtree will be wanted again, and asking for all of it now costs one wait, not one a level.
+            ended.iter().filter(|_| !evicted).for_each(|needs| self.foresee(needs, 1));
+        }
+    }
+
+    pub fn notice(&mut self, now: Duration, notice: Notice) {
+        self.tick(now);
+        match notice {
+            Notice::Accepted { engine } => self.accepted(engine),
+            Notice::Queued { engine, reason, among } => self.queued(engine, reason, among),
+            Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
+            Notice::Exited { engine, reason } => match self.stock.get(engine).map(|record| record.stage) {
+                Some(Stage::Idle | Stage::Working) => {
+                    self.stock.advance(self.now, engine, Stage::Leaving);
+                    self.stock.decisions.push_back(Decision::Exited { engine, reason });
+                }
+                _ => {
+                    self.accepted(engine);
+                    self.failed(engine, format!("an engine ended before it reached the root: {reason}"), false);
+                }
+            },
+            Notice::Reclaim { among, up_to } => self.reclaim(among, up_to),
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+        self.stale = true;
+    }
+
+    pub fn poll(&mut self) -> Option<Decision> {
+        while self.stock.decisions.is_empty() && std::mem::take(&mut self.stale) {
+            self.plan();
+        }
+        self.stock.decisions.pop_front()
+    }
+
+    /// When to call `tick`, on the same clock as `now`.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        if self.stale { Some(self.now) } else { self.wake_at }
+    }
+
+    /// The run is over: drops every want and releases every engine.
+    pub fn release_all(&mut self, now: Duration) {
+        self.tick(now);
+        self.claims = Claims::default();
+        self.scarcity = Scarcity::default();
+        self.stock.release_all(self.now);
+    }
+
+    /// Every engine, used or not, from request to release. Time in the orchestrator's queue doesn't count.
+    pub fn engine_seconds(&self, now: Duration) -> f64 {
+        self.stock.engine_time(now).as_secs_f64()
+    }
+
+    /// Each want that has no engine yet, and why.
+    pub fn waiting(&self) -> impl Iterator<Item = (&Want, String)> {
+        self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want)))
+    }
+
+    /// A step that ends a want or gives up an engine starts the plan afresh, once the caller has acted on it.
+    fn plan(&mut self) {
+        self.wake_at = None;
+        self.stock.check_starts(self.now);
+        self.review_shortages();
+        self.stale = self.stale || self.bind_one() || self.fail_one();
+        if !self.stale {
+            self.relieve_shortages();
+        }
+        if self.stale {
+            return;
+        }
+        let mut kinds: Vec<_> = self.stock.kinds.keys().cloned().collect();
+        // An orchestrator that runs out of room part-way has then granted the requests that matter.
+        kinds.sort_by_cached_key(|needs| self.claims.queue(needs).order.first().cloned().ok_or(()));
+        kinds.iter().for_each(|needs| self.supply(needs));
+        self.stock.kinds.retain(|needs, kind| !kind.is_empty() || !self.claims.queue(needs).order.is_empty());
+        self.stock.next_check().into_iter().for_each(|at| self.wake(at));
+    }
+
+    fn bind_one(&mut self) -> bool {
+        let idle = |needs: &Needs| Some((needs.clone(), *self.stock.kinds.get(needs)?.at(Stage::Idle).first()?));
+        let Some((needs, engine)) = self.claims.queued_kinds().find_map(idle) else { return false };
+        let Some(want) = self.claims.bind(&needs, engine) else { return false };
+        self.stock.advance(self.now, engine, Stage::Working);
+        self.stock.decisions.push_back(Decision::Assign { want, engine });
+        true
+    }
+
+    fn wake(&mut self, at: Duration) {
+        self.wake_at = Some(self.wake_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    fn foresee(&mut self, needs: &Needs, count: usize) {
+        if self.policy.ask_ahead {
+            let kind = self.stock.kind(needs);
+            kind.foreseen += count;
+            kind.wanted_at = self.now;
+        }
+    }
+
+    /// Gives the kinds of the claims that end with the engine.
+    fn retire(&mut self, engine: EngineId) -> Vec<Needs> {
+        let waiting = self.claims.children(engine).filter(|&id| self.claims[id].engine.is_none());
+        let ending: Vec<_> = waiting.chain(self.claims.of_engine(engine)).collect();
+        self.stock.release(self.now, engine);
+        self.scarcity.evicted.remove(&engine);
+        ending.into_iter().filter_map(|id| Some(self.claims.remove(self.now, id)?.want.needs)).collect()
+    }
+
+    fn accepted(&mut self, engine: EngineId) {
+        let Some(record) = self.stock.get(engine).filter(|record| record.stage < Stage::Starting) else { return };
+        let kind = self.stock.kind(&record.needs.clone());
+        kind.pace.accepted();
+        kind.hopeless = false;
+        kind.relief_at = self.now + scarcity::SETTLE_TIME;
+        self.stock.advance(self.now, engine, Stage::Starting);
+    }
+
+    /// An engine that has arrived is judged by its lease, whatever the orchestrator has lost track of.
+    fn failed(&mut self, engine: EngineId, reason: String, permanent: bool) {
+        let Some(record) = self.stock.get(engine).filter(|record| record.stage < Stage::Idle) else { return };
+        let (needs, stage, since) = (record.needs.clone(), record.stage, record.since);
+        self.stock.release(self.now, engine);
+        let kind = self.stock.kind(&needs);
+        if stage < Stage::Starting {
+            kind.pace.refused(self.now, kind.open(), &mut self.rng);
+        } else {
+            kind.pace.crashed(self.now, since, &mut self.rng);
+        }
+        if kind.open() == 0 && kind.pace.retry_at() > self.now {
+            // Something other than capacity is the trouble now.
+            kind.shortage = None;
+        }
+        kind.trouble = Some(reason);
+        kind.hopeless = permanent;
+    }
+}

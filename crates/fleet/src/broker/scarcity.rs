@@ -1,0 +1,211 @@
+//! What a run does when the orchestrator has no room.
+//!
+//! Of the kinds that compete for the same places, only the most urgently wanted keeps requests in the queue. So a
+//! place that the run frees goes to the want that it was freed for, and what was given back can't take it again.
+
+use super::Broker;
+use super::claims::{Claim, ClaimId, Queue, Standing, Urgency};
+use super::stock::{Shortage, Stage};
+use crate::{Decision, EngineId, Priority, is_among};
+use offshoot_graph::Needs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A place that a finished engine is just leaving needs no help.
+pub(super) const SETTLE_TIME: Duration = Duration::from_millis(50);
+/// How long a want waits before an engine that may be working is evicted for it.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How soon to look again, when there was nothing to give back.
+const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+/// How long the place of an unused engine, and of an evicted one, may take to reach the want. Then another goes.
+const RELEASE_TIME: Duration = Duration::from_secs(1);
+const EVICTION_TIME: Duration = Duration::from_secs(7);
+/// How long after a sign of scarcity the run does without extras and spares.
+const CROWDED_TIME: Duration = Duration::from_secs(60);
+/// After an optional engine had to go for lack of children, no other such is asked for in this time. It doubles.
+const PARKED_TIME_MIN: Duration = Duration::from_secs(5);
+const PARKED_TIME_MAX: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub(super) struct Scarcity {
+    /// Until the caller reports them lost.
+    pub evicted: BTreeSet<EngineId>,
+    /// Until when the engines among each key are scarce.
+    crowded: BTreeMap<Needs, Duration>,
+    parked_until: Option<Duration>,
+    parked_time: Duration,
+}
+
+impl Broker {
+    pub(super) fn queued(&mut self, engine: EngineId, reason: String, among: Needs) {
+        let Some(record) = self.stock.get(engine).filter(|record| record.stage == Stage::Asked) else { return };
+        self.scarcity.crowded.insert(among.clone(), self.now + CROWDED_TIME);
+        let kind = self.stock.kind(&record.needs.clone());
+        kind.pace.queued();
+        if kind.shortage.replace(Shortage { reason, among }).is_none() {
+            kind.relief_at = self.now + SETTLE_TIME;
+        }
+        self.stock.advance(self.now, engine, Stage::Queued);
+    }
+
+    /// Gives way to another run.
+    pub(super) fn reclaim(&mut self, among: Needs, up_to: Priority) {
+        let mut gave = false;
+        while self.give_back_unused(&among, |queue| queue.order.len()) {
+            gave = true;
+        }
+        if !gave && up_to > Priority::Ahead {
+            let all = up_to == Priority::Essential;
+            let victim = self.victim(&among, |claim, _| all || claim.standing > Standing::Essential);
+            if !self.give_back_unused(&among, |queue| if all { 0 } else { queue.essential.len() }) {
+                victim.into_iter().for_each(|engine| self.evict(engine));
+            }
+        }
+        self.scarcity.crowded.insert(among, self.now + CROWDED_TIME);
+    }
+
+    pub(super) fn is_crowded(&self, needs: &Needs) -> bool {
+        self.scarcity.crowded.iter().any(|(among, until)| self.now < *until && is_among(needs, among))
+            || self.stock.kinds.get(needs).is_some_and(|kind| kind.is_short())
+    }
+
+    /// The shortage that this kind waits on, be it its own or that of a kind ahead of it.
+    pub(super) fn shortage(&self, needs: &Needs) -> Option<&Shortage> {
+        let kind = self.stock.kinds.get(needs)?;
+        kind.behind.as_ref().map_or(Some(kind), |ahead| self.stock.kinds.get(ahead))?.shortage.as_ref()
+    }
+
+    /// Works out which kinds are short, and which must wait behind which.
+    pub(super) fn review_shortages(&mut self) {
+        self.scarcity.crowded.retain(|_, until| self.now < *until);
+        match self.scarcity.parked_until {
+            Some(until) if self.now < until => self.wake(until),
+            Some(_) => self.unpark(),
+            None => {}
+        }
+        if !self.stock.kinds.values().any(|kind| kind.is_short()) {
+            return;
+        }
+        let mut kinds: Vec<_> =
+            self.stock.kinds.keys().map(|needs| (self.first_unserved(needs).ok_or(()), needs.clone())).collect();
+        kinds.sort();
+        let mut ahead: Vec<(Needs, Needs)> = Vec::new();
+        for (unserved, needs) in kinds {
+            let waiting = self.claims.queue(&needs).order.len();
+            let kind = self.stock.kind(&needs);
+            if kind.is_short() {
+                kind.served_at = self.now;
+                // What has a place is kept, but only real wants queue for one.
+                kind.foreseen = kind.foreseen.min(kind.unused().saturating_sub(waiting));
+            }
+            kind.behind = ahead.iter().find(|(_, among)| is_among(&needs, among)).map(|(first, _)| first.clone());
+            if unserved.is_err() || kind.behind.is_some() {
+                kind.shortage = None;
+            }
+            ahead.extend(kind.shortage.as_ref().map(|shortage| (needs, shortage.among.clone())));
+        }
+    }
+
+    pub(super) fn relieve_shortages(&mut self) {
+        let short = self.stock.kinds.iter().filter(|(_, kind)| kind.is_short());
+        for needs in short.map(|(needs, _)| needs.clone()).collect::<Vec<_>>() {
+            let Some(urgency) = self.first_unserved(&needs).filter(|urgency| urgency.standing < Standing::Optional)
+            else {
+                continue;
+            };
+            if self.stock.kind(&needs).relief_at <= self.now {
+                let pause = self.relieve(&needs, &urgency);
+                self.stock.kind(&needs).relief_at = self.now + pause;
+            }
+            let relief_at = self.stock.kind(&needs).relief_at;
+            self.wake(relief_at);
+        }
+    }
+
+    /// Gives back at most one engine, and says how long to wait for the effect.
+    fn relieve(&mut self, needs: &Needs, urgency: &Urgency) -> Duration {
+        let kind = &self.stock.kinds[needs];
+        let among =
+            kind.shortage.as_ref().filter(|_| kind.count(&[Stage::Queued]) > 0).map(|shortage| shortage.among.clone());
+        let essential = urgency.standing == Standing::Essential;
+        if let Some(among) = &among
+            && (self.give_back_unused(among, |queue| queue.order.len())
+                || essential && self.give_back_unused(among, |queue| queue.essential.len()))
+        {
+            return RELEASE_TIME;
+        }
+        let want = &self.claims[urgency.claim];
+        let impatient = want.since + PATIENCE <= self.now;
+        let victim = match (urgency.standing, among) {
+            (Standing::Essential, Some(among)) => self.victim(&among, |claim, stuck| {
+                (stuck || impatient) && (claim.standing > Standing::Essential || claim.is_after(want))
+            }),
+            (Standing::Propping, _) if impatient => self.abandon_optional_ancestor(urgency.claim),
+            _ => None,
+        };
+        let Some(victim) = victim else { return REVIEW_PERIOD };
+        self.evict(victim);
+        EVICTION_TIME
+    }
+
+    /// The most urgent want that no engine is on its way to.
+    fn first_unserved(&self, needs: &Needs) -> Option<Urgency> {
+        self.claims.queue(needs).order.iter().nth(self.stock.kinds.get(needs)?.unused()).cloned()
+    }
+
+    /// Releases one engine that has no subgraph, from a kind that has more of them than `keep`.
+    fn give_back_unused(&mut self, among: &Needs, keep: impl Fn(&Queue) -> usize) -> bool {
+        let mut kinds = self.stock.kinds.iter_mut().filter(|(needs, _)| is_among(needs, among));
+        let Some((needs, kind)) = kinds.find(|(needs, kind)| kind.unused() > keep(self.claims.queue(needs))) else {
+            return false;
+        };
+        kind.foreseen = kind.foreseen.min((kind.unused() - 1).saturating_sub(self.claims.queue(needs).order.len()));
+        let newest = kind.newest(&[Stage::Starting, Stage::Idle]);
+        newest.into_iter().for_each(|engine| self.stock.release(self.now, engine));
+        // Its kind may now have to wait behind another.
+        self.stale = true;
+        true
+    }
+
+    /// The engine that is least missed: one that is stuck anyway, or else the least urgent.
+    fn victim(&self, among: &Needs, may_go: impl Fn(&Claim, bool) -> bool) -> Option<EngineId> {
+        let rivals = self.claims.working().filter(|(engine, _, claim)| {
+            !claim.pinned
+                && is_among(&claim.want.needs, among)
+                && self.stock.get(*engine).is_some_and(|it| it.stage == Stage::Working)
+        });
+        let rated = rivals.map(|(engine, id, claim)| (self.claims.is_stuck(engine), claim, id, engine));
+        let allowed = rated.filter(|(stuck, claim, ..)| may_go(claim, *stuck));
+        allowed.max_by_key(|(stuck, claim, id, _)| (*stuck, claim.urgency(*id))).map(|(.., engine)| engine)
+    }
+
+    /// The optional engine above this want holds work that its siblings can do.
+    fn abandon_optional_ancestor(&mut self, claim: ClaimId) -> Option<EngineId> {
+        let mut ancestors = self.claims.lineage(self.claims[claim].want.parent).map(|id| &self.claims[id]);
+        let engine = ancestors.find(|ancestor| ancestor.standing == Standing::Optional)?.engine?;
+        drop(ancestors);
+        if self.scarcity.parked_until.is_none() {
+            self.scarcity.parked_time = (self.scarcity.parked_time * 2).clamp(PARKED_TIME_MIN, PARKED_TIME_MAX);
+            self.scarcity.parked_until = Some(self.now + self.scarcity.parked_time);
+            self.claims.set_parked(true);
+        }
+        Some(engine)
+    }
+
+    fn unpark(&mut self) {
+        self.scarcity.parked_until = None;
+        self.claims.set_parked(false);
+        self.claims.queued_kinds().for_each(|needs| _ = self.stock.kind(needs));
+        self.stale = true;
+    }
+
+    fn evict(&mut self, engine: EngineId) {
+        if self.stock.get(engine).is_some_and(|record| record.stage == Stage::Working) {
+            self.excuse_waits_for(engine);
+            self.scarcity.evicted.insert(engine);
+            self.stock.advance(self.now, engine, Stage::Leaving);
+            self.stock.decisions.push_back(Decision::Evict { engine });
+            self.stale = true;
+        }
+    }
+}

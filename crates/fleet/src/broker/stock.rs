@@ -1,0 +1,229 @@
+//! The run's engines, from request to release, by kind.
+
+use super::pace::Pace;
+use crate::{Decision, EngineId, Order, Priority};
+use offshoot_graph::Needs;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// A start that takes longer than this is worth hedging. A process on a busy machine takes less.
+const SLOW_START: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// The orchestrator hasn't answered.
+    Asked,
+    Queued,
+    Starting,
+    /// So late that it is no longer counted on, though it may still arrive.
+    Overdue,
+    Idle,
+    Working,
+    /// Evicted or exited, but not yet reported lost.
+    Leaving,
+}
+
+pub(super) struct Engine {
+    pub needs: Needs,
+    pub stage: Stage,
+    /// When it was asked for or, if it was queued, when that ended.
+    pub since: Duration,
+    pub priority: Priority,
+    /// When its lateness is next looked at.
+    check_at: Option<Duration>,
+}
+
+/// The orchestrator's word that it has no room.
+pub(super) struct Shortage {
+    pub reason: String,
+    pub among: Needs,
+}
+
+#[derive(Default)]
+pub(super) struct Kind {
+    /// By stage, oldest first.
+    engines: [BTreeSet<EngineId>; Stage::Leaving as usize + 1],
+    pub pace: Pace,
+    /// Wants that are expected, and haven't come yet.
+    pub foreseen: usize,
+    /// When one was last foreseen or wanted.
+    pub wanted_at: Duration,
+    /// The most that were needed at once.
+    pub peak: usize,
+    /// The most that were missing at once, since none was.
+    pub missing_peak: usize,
+    /// Why the last request failed, unless an engine has arrived since.
+    pub trouble: Option<String>,
+    /// Whether that refusal was permanent.
+    pub hopeless: bool,
+    /// From when a request is queued until every want has an engine on its way.
+    pub shortage: Option<Shortage>,
+    /// A kind that is short of the same capacity, and is wanted more urgently.
+    pub behind: Option<Needs>,
+    /// When something may next be given back to make room for it.
+    pub relief_at: Duration,
+    /// When an engine last arrived, or its wants last waited for capacity.
+    pub served_at: Duration,
+    /// When it last waited for capacity that the run was seen to be freeing.
+    pub excused_at: Duration,
+}
+
+impl Kind {
+    pub fn at(&self, stage: Stage) -> &BTreeSet<EngineId> {
+        &self.engines[stage as usize]
+    }
+
+    pub fn count(&self, stages: &[Stage]) -> usize {
+        stages.iter().map(|&stage| self.at(stage).len()).sum()
+    }
+
+    /// Requests that have no place yet.
+    pub fn open(&self) -> usize {
+        self.count(&[Stage::Asked, Stage::Queued])
+    }
+
+    /// Engines that have a place, but no subgraph.
+    pub fn unused(&self) -> usize {
+        self.count(&[Stage::Starting, Stage::Idle])
+    }
+
+    /// The newest at the first of these stages that has any.
+    pub fn newest(&self, stages: &[Stage]) -> Option<EngineId> {
+        stages.iter().find_map(|&stage| self.at(stage).last().copied())
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.shortage.is_some() || self.behind.is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.foreseen == 0 && self.engines.iter().all(BTreeSet::is_empty)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Stock {
+    pub kinds: BTreeMap<Needs, Kind>,
+    pub decisions: VecDeque<Decision>,
+    /// The longest that any start has taken.
+    pub start_time_max: Duration,
+    engines: BTreeMap<EngineId, Engine>,
+    last: EngineId,
+    checks: BTreeSet<(Duration, EngineId)>,
+    overdue_after: Duration,
+    quick_starts: u64,
+    slow_starts: u64,
+    /// The time of the engines that have been released.
+    spent: Duration,
+}
+
+impl Stock {
+    pub fn new(root: EngineId, overdue_after: Duration) -> Self {
+        Self { last: root, overdue_after: overdue_after.max(2 * SLOW_START), ..Self::default() }
+    }
+
+    pub fn get(&self, engine: EngineId) -> Option<&Engine> {
+        self.engines.get(&engine)
+    }
+
+    pub fn kind(&mut self, needs: &Needs) -> &mut Kind {
+        self.kinds.entry(needs.clone()).or_default()
+    }
+
+    pub fn starts_are_slow(&self) -> bool {
+        self.slow_starts > self.quick_starts
+    }
+
+    pub fn ask(&mut self, now: Duration, needs: &Needs, priority: Priority) {
+        self.last += 1;
+        let engine = self.last;
+        self.engines
+            .insert(engine, Engine { needs: needs.clone(), stage: Stage::Asked, since: now, priority, check_at: None });
+        self.kind(needs).engines[Stage::Asked as usize].insert(engine);
+        self.check_at(engine, Some(now + SLOW_START));
+        self.decisions.push_back(Decision::Order(Order::Start { engine, needs: needs.clone(), priority }));
+    }
+
+    pub fn prioritize(&mut self, engine: EngineId, priority: Priority) {
+        if let Some(record) = self.engines.get_mut(&engine).filter(|record| record.priority != priority) {
+            record.priority = priority;
+            self.decisions.push_back(Decision::Order(Order::Start { engine, needs: record.needs.clone(), priority }));
+        }
+    }
+
+    pub fn advance(&mut self, now: Duration, engine: EngineId, stage: Stage) {
+        let Some(record) = self.engines.get_mut(&engine) else { return };
+        let before = std::mem::replace(&mut record.stage, stage);
+        if let Some(kind) = self.kinds.get_mut(&record.needs) {
+            kind.engines[before as usize].remove(&engine);
+            kind.engines[stage as usize].insert(engine);
+        }
+        if before == Stage::Queued {
+            record.since = now;
+        }
+        if stage == Stage::Idle {
+            self.start_time_max = self.start_time_max.max(now - record.since);
+            self.quick_starts += u64::from(now - record.since < SLOW_START);
+        }
+        match (before, stage) {
+            (Stage::Queued, Stage::Starting) => self.check_at(engine, Some(now + SLOW_START)),
+            (_, Stage::Starting) => {}
+            _ => self.check_at(engine, None),
+        }
+    }
+
+    pub fn release(&mut self, now: Duration, engine: EngineId) {
+        self.check_at(engine, None);
+        let Some(record) = self.engines.remove(&engine) else { return };
+        self.kind(&record.needs).engines[record.stage as usize].remove(&engine);
+        self.spent += record.cost(now);
+        self.decisions.push_back(Decision::Order(Order::Release { engine, unused: record.stage < Stage::Working }));
+    }
+
+    pub fn release_all(&mut self, now: Duration) {
+        while let Some(&engine) = self.engines.keys().next() {
+            self.release(now, engine);
+        }
+        self.kinds.clear();
+    }
+
+    /// Notes the starts that have become slow or overdue.
+    pub fn check_starts(&mut self, now: Duration) {
+        while let Some(&(at, engine)) = self.checks.first().filter(|(at, _)| *at <= now) {
+            let record = &self.engines[&engine];
+            let overdue_at = record.since.saturating_add(self.overdue_after);
+            if at < overdue_at {
+                self.slow_starts += u64::from(record.stage == Stage::Starting);
+                self.check_at(engine, Some(overdue_at));
+            } else {
+                self.advance(now, engine, Stage::Overdue);
+            }
+        }
+        let late = self.kinds.values().flat_map(|kind| [kind.at(Stage::Starting), kind.at(Stage::Overdue)]);
+        let waited = late.filter_map(BTreeSet::first).map(|engine| now - self.engines[engine].since).max();
+        self.start_time_max = self.start_time_max.max(waited.unwrap_or_default());
+    }
+
+    pub fn next_check(&self) -> Option<Duration> {
+        self.checks.first().map(|(at, _)| *at)
+    }
+
+    pub fn engine_time(&self, now: Duration) -> Duration {
+        self.spent + self.engines.values().map(|engine| engine.cost(now)).sum()
+    }
+
+    fn check_at(&mut self, engine: EngineId, at: Option<Duration>) {
+        let Some(record) = self.engines.get_mut(&engine) else { return };
+        if let Some(old) = std::mem::replace(&mut record.check_at, at) {
+            self.checks.remove(&(old, engine));
+        }
+        self.checks.extend(at.map(|at| (at, engine)));
+    }
+}
+
+impl Engine {
+    /// A queued request is not an engine yet.
+    fn cost(&self, now: Duration) -> Duration {
+        if self.stage == Stage::Queued { Duration::ZERO } else { now.saturating_sub(self.since) }
+    }
+}

@@ -1,0 +1,84 @@
+//! Keeps the right number of engines of each kind idle or on their way.
+
+use super::Broker;
+use super::stock::Stage;
+use crate::Priority;
+use offshoot_graph::Needs;
+use std::time::Duration;
+
+/// A kind gets a spare for this many engines, which bounds what spares add to a run's cost.
+const ENGINES_PER_SPARE: usize = 8;
+/// Foreseen engines are let go when none has been wanted for this long plus the time of a start. By then, keeping
+/// them has cost as much as asking again would.
+const FORESIGHT_MARGIN: Duration = Duration::from_secs(10);
+/// The cheapest to give up come first. Of two that are starting, the older is likely to arrive sooner.
+const UNDER_WAY: [Stage; 3] = [Stage::Queued, Stage::Asked, Stage::Starting];
+
+impl Broker {
+    pub(super) fn supply(&mut self, needs: &Needs) {
+        self.expire_foresight(needs);
+        let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs);
+        let waiting = self.claims.queue(needs).order.len();
+        let kind = self.stock.kind(needs);
+
+        let needed = kind.count(&[Stage::Working]) + waiting + kind.foreseen;
+        kind.peak = kind.peak.max(needed);
+        let spares = (self.policy.spares as usize).min(kind.peak / ENGINES_PER_SPARE).min(needed);
+        let goal = waiting + kind.foreseen + if hedging { spares } else { 0 };
+        let missing = goal.saturating_sub(kind.count(&[Stage::Idle]));
+        kind.missing_peak = if missing == 0 { 0 } else { kind.missing_peak.max(missing) };
+        let extra = if hedging { (kind.missing_peak as f64 * self.policy.extra).round() as usize } else { 0 };
+        let mut under_way = missing.saturating_add(extra);
+        if kind.behind.is_some() || kind.hopeless {
+            under_way = under_way.min(kind.count(&[Stage::Starting]));
+        }
+
+        self.trim(needs, &[Stage::Idle], goal);
+        self.trim(needs, &[Stage::Overdue], missing);
+        self.trim(needs, &UNDER_WAY, under_way);
+        self.top_up(needs, under_way);
+    }
+
+    fn expire_foresight(&mut self, needs: &Needs) {
+        let lasts = FORESIGHT_MARGIN + self.stock.start_time_max;
+        let kind = self.stock.kind(needs);
+        let ends_at = kind.wanted_at + lasts;
+        if ends_at <= self.now || kind.hopeless {
+            kind.foreseen = 0;
+        }
+        if kind.foreseen > 0 {
+            self.wake(ends_at);
+        }
+    }
+
+    fn trim(&mut self, needs: &Needs, stages: &[Stage], keep: usize) {
+        for _ in keep..self.stock.kind(needs).count(stages) {
+            let newest = self.stock.kind(needs).newest(stages);
+            newest.into_iter().for_each(|engine| self.stock.release(self.now, engine));
+        }
+    }
+
+    fn top_up(&mut self, needs: &Needs, under_way: usize) {
+        let queue = self.claims.queue(needs);
+        let (essential, waiting) = (queue.essential.len(), queue.order.len());
+        // The engine that arrives in this position will go to the want in this position.
+        let priority = |position| match position {
+            _ if position < essential => Priority::Essential,
+            _ if position < waiting => Priority::Wanted,
+            _ => Priority::Ahead,
+        };
+        let kind = self.stock.kind(needs);
+        let (placed, open, retry_at) = (kind.unused(), kind.open(), kind.pace.retry_at());
+        let count =
+            under_way.saturating_sub(kind.count(&UNDER_WAY)).min(kind.pace.room(open, kind.count(&[Stage::Starting])));
+        let queued: Vec<_> = kind.at(Stage::Queued).iter().copied().collect();
+        for (position, engine) in (placed..).zip(queued) {
+            self.stock.prioritize(engine, priority(position));
+        }
+        if retry_at <= self.now {
+            (placed + open..).take(count).for_each(|position| self.stock.ask(self.now, needs, priority(position)));
+        } else if count > 0 {
+            self.wake(retry_at);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Adds up the engines that subgraphs need.
+
+use offshoot_graph::{GraphId, Needs};
+use std::collections::BTreeMap;
+
+/// No more than this are asked for ahead, since a forecast can be too high.
+pub(super) const ENGINES_MAX: u64 = 2048;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Pool {
+    /// Its graph and node.
+    pub at: (GraphId, usize),
+    pub needs: Needs,
+    pub size: u64,
+    pub slots: u64,
+}
+
+/// What the subgraphs on one engine need at once.
+#[derive(Default)]
+pub(super) struct Demand {
+    engines: BTreeMap<Needs, u64>,
+    /// What each item that runs in a pool needs in turn. All the items on one engine share the pool.
+    pools: BTreeMap<Pool, Vec<Demand>>,
+}
+
+impl Demand {
+    pub fn add_engine(&mut self, needs: &Needs, inner: Demand) {
+        *self.engines.entry(needs.clone()).or_default() += 1;
+        self.add(inner.fill_pools());
+    }
+
+    pub fn add_pool_item(&mut self, pool: Pool, inner: Demand) {
+        self.pools.entry(pool).or_default().push(inner);
+    }
+
+    pub fn total(self) -> Vec<(Needs, u32)> {
+        let engines = self.fill_pools().engines;
+        let sum = engines.values().sum::<u64>().max(ENGINES_MAX);
+        let scaled = engines.into_iter().map(|(needs, count)| (needs, (count * ENGINES_MAX / sum) as u32));
+        scaled.filter(|(_, count)| *count > 0).collect()
+    }
+
+    fn add(&mut self, other: Demand) {
+        for (needs, count) in other.engines {
+            *self.engines.entry(needs).or_default() += count;
+        }
+        for (pool, items) in other.pools {
+            self.pools.entry(pool).or_default().extend(items);
+        }
+    }
+
+    /// Turns pools into the engines that they grow to.
+    fn fill_pools(mut self) -> Self {
+        for (pool, items) in std::mem::take(&mut self.pools) {
+            let mut items = items.into_iter();
+            for _ in 0..pool.size.min((items.len() as u64).div_ceil(pool.slots)) {
+                let mut engine = Demand::default();
+                items.by_ref().take(pool.slots as usize).for_each(|item| engine.add(item));
+                self.add_engine(&pool.needs, engine);
+            }
+        }
+        self
+    }
+}

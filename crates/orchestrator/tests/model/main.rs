@@ -1,0 +1,8 @@
+//! Real brokers and a real scheduler, around modelled runs, on a simulated clock. One seed replays a whole case.
+
+mod programs;
+mod run;
+mod scarcity;
+mod trouble;
+mod waiting;
+mod world;
