@@ -1,7 +1,7 @@
 //! What a program may not exceed. Each limit keeps time, memory or stack bounded on any input.
 
 /// Of all of a program's files together.
-pub const SOURCE_BYTES_MAX: usize = 4 << 20;
+pub const SOURCE_BYTES_MAX: usize = 2 << 20;
 pub const FILES_MAX: usize = 256;
 /// Brackets, blocks and operators inside one another. The compiler and the evaluator both recurse this deep.
 pub const NESTING_MAX: usize = 100;
@@ -15,6 +15,6 @@ pub const EXPRESSION_PARTS_MAX: usize = 100_000;
 /// Copies of generic treatments, one for each set of type arguments.
 pub const INSTANCES_MAX: usize = 1_000;
 /// Expressions checked, counting each copy of a generic treatment.
-pub const WORK_MAX: usize = 2_000_000;
+pub const WORK_MAX: usize = 1_000_000;
 /// Later errors are mostly echoes of the first.
 pub const ERRORS_MAX: usize = 50;

@@ -58,7 +58,8 @@ fn growth_without_end_is_refused() {
         (in_main(&(0..90).fold("1".into(), |inner, n| format!("({inner}{})", " + 1".repeat(n)))), "levels deep"),
         (in_main(&numbered(9_000, |n, _| format!("unknown{n}"))), "stopped after 50 errors"),
         (in_main(&format!("[{}]", "a<b, ".repeat(50_000))), "stopped after 50 errors"),
-        ("#".repeat(limits::SOURCE_BYTES_MAX + 1), "at most 4 MiB"),
+        (in_main(&format!("[{}]", "1,".repeat(limits::WORK_MAX / 2))), "program is too large"),
+        ("#".repeat(limits::SOURCE_BYTES_MAX + 1), "at most 2 MiB"),
     ];
     for (source, reason) in refusals {
         let errors = build(&source).unwrap_err().to_string();

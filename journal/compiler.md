@@ -1,0 +1,34 @@
+# One walk from syntax to graphs
+
+**Problem.** A `let`, an `if` branch, an `each` body, an `on` block and a lambda each become a unit that can be shipped
+to another engine. Each must list exactly what it uses from outside. Whether an `if` is an expression or a pair of
+subgraphs is known only once both branches have been seen.
+
+**Options.** Only the second was built, so there are no figures to compare.
+
+1. A typed tree, then a lowering pass with a capture analysis for each construct. That is five analyses, and a second
+   walk that has to agree with the first.
+2. One walk that checks and builds. Variables and wires get symbols that are unique in the program, so a draft graph
+   can use anything around it. Closing a draft turns its free symbols into arguments and inputs, in one function.
+
+The second has a cost: a generic treatment is walked once for itself, with opaque types, and again for each set of type
+arguments. It also writes the `let`s of a lambda out in place, which can double at each line, so that has a limit.
+
+The formatter works on tokens and keeps line breaks, since they carry meaning. It can't wrap a long line.
+
+**Figures.** Release build, on 32 cores at a load of about 20, three runs each. Every line is a `let` with three calls
+and a hand-off.
+
+| Lines | Time |
+|---|---|
+| 10,000 | 0.20 to 0.31 s |
+| 20,000 | 0.40 to 0.42 s |
+| 40,000 | 0.85 to 1.22 s |
+
+**What went wrong.**
+
+- The first limits were 4 MiB of source and 2,000,000 parts. A file of calls with a 511-part type then took 2.1 s and
+  1.1 GB before it was refused, because each wire holds its own copy of its type. Both limits were halved, which also
+  puts the 40,000-line program out of range.
+- Widening `Byte` to `Int` while inferring made `concat(bytes, ints)` blame the bytes. A stream of bytes has its own
+  form on the wire, so it now fixes its type parameter.
