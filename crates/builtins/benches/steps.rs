@@ -110,6 +110,7 @@ fn log() -> Vec<Piece> {
 }
 
 fn main() {
+    offshoot_os::tune_allocator();
     let selected = std::env::args().skip(1).filter(|arg| !arg.starts_with('-')).collect();
     let mut bench = Bench { registry: Registry::default(), scratch: std::env::temp_dir(), selected };
     offshoot_builtins::register(&mut bench.registry);
@@ -139,7 +140,8 @@ fn main() {
         stage("map", [STRINGS; 2], &quote),
         stage("unlines", [STRINGS, BYTES], &[]),
     ];
-    bench.report("chain of four, on four threads", LINES, || bench.chain(&stages, &log));
+    let long_log = [&log[..]; 10].concat();
+    bench.report("chain of four, on four threads", 10 * LINES, || bench.chain(&stages, &long_log));
     let word = |place| Expr::Index(call(Function::Split, [Var(0), constant(" ")]).into(), Const(int(place)).into());
     per_line("map split", &lines, [STRINGS; 2], &[], &[word(1)]);
     let row = Shape::Stream(record_type([("code", Type::Int), ("line", Type::String)]));

@@ -188,7 +188,7 @@ impl Reader {
             }
             EntryType::Symlink => self.link(path, target, mode, limit, out)?,
             EntryType::Link => {
-                let to_top = "../".repeat(paths::parts(&path).count() - 1);
+                let to_top = "../".repeat(memchr::memchr_iter(b'/', &path).count());
                 let target = [to_top.as_bytes(), &paths::normalize(&target)?].concat();
                 self.link(path, target.into(), 0o777, limit, out)?;
             }
@@ -198,7 +198,7 @@ impl Reader {
     }
 
     fn link(&mut self, path: Vec<u8>, target: Bytes, mode: u32, limit: Limit, out: &mut Output) -> Result<(), Fault> {
-        paths::check_link(&path, &target)?;
+        offshoot_filetree::check_link(&path, &target).map_err(Fault::Failed)?;
         self.links_bytes += size_of::<Vec<u8>>() + path.len();
         limit.check(self.links_bytes, "the list of the archive's links")?;
         self.links.insert(path.clone());

@@ -29,7 +29,12 @@ pub fn room(out: &Output) -> usize {
 /// a little go through whole, in one step and one allocation.
 pub fn batch_for(input: &[u8], out: &Output) -> (Vec<u8>, usize) {
     let expected = input.len() + input.len() / 8;
-    (Vec::with_capacity(expected + expected / 16), expected.max(room(out)))
+    let mut batch = Vec::with_capacity(expected + expected / 16);
+    // A recycled buffer is still in the cache of the core that last read it. One bulk write takes it over far faster
+    // than the many small writes that follow would.
+    batch.resize(input.len().min(room(out)), 1);
+    std::hint::black_box(&mut batch).clear();
+    (batch, expected.max(room(out)))
 }
 
 /// Emits `batch`, less any large spare capacity, which the memory budget wouldn't see.

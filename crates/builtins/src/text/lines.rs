@@ -48,12 +48,12 @@ struct PerLine<Convert> {
 }
 
 impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault>> PerLine<Convert> {
-    #[inline]
+    #[inline(always)]
     fn check(&self, more: &[u8]) -> Result<(), Fault> {
         self.limit.check(self.unfinished.len() + more.len(), format_args!("line {}", self.number))
     }
 
-    #[inline]
+    #[inline(always)]
     fn end_line(&mut self, end: &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
         self.check(end)?;
         if self.unfinished.is_empty() {
