@@ -78,6 +78,31 @@ impl Meter {
     }
 }
 
+/// Offers a busy thread's core to others between slices. On a full machine, a control message otherwise waits at each
+/// hop for a bulk thread's whole turn.
+#[derive(Default)]
+pub struct Courtesy {
+    bytes: usize,
+    withheld_until: Option<Instant>,
+}
+
+impl Courtesy {
+    const EVERY_BYTES: usize = 64 << 10;
+    /// Being away this long means that the core went to work that doesn't give it back. Yielding to that after every
+    /// slice would starve the connection, so the thread stops offering for a period.
+    const ABSENCE_MAX: Duration = Duration::from_micros(1500);
+
+    pub fn after_moving(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        let now = Instant::now();
+        if self.bytes >= Self::EVERY_BYTES && self.withheld_until.is_none_or(|until| until <= now) {
+            self.bytes = 0;
+            std::thread::yield_now();
+            self.withheld_until = (now.elapsed() > Self::ABSENCE_MAX).then_some(now + PERIOD);
+        }
+    }
+}
+
 /// Serves the connection on a new thread until it ends or calms down. Dropping the future ends the thread.
 pub async fn serve_on_own_thread(
     task: PipeTask,

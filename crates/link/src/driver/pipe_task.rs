@@ -9,7 +9,7 @@ use tokio::time::Sleep;
 
 use super::connection::Connection;
 use super::contact::Contact;
-use super::hot::{self, Meter, Place};
+use super::hot::{self, Courtesy, Meter, Place};
 use super::hub::Hub;
 use super::{dial, relay};
 use crate::protocol::{Action, Arrivals, CONTROL, Ending, PIPES_MAX, Signal, Violation};
@@ -102,6 +102,7 @@ impl PipeTask {
 
     pub async fn serve(&self, connection: &mut Connection, place: Place) -> io::Result<Stop> {
         let slice_bytes = place.slice_bytes(self.hub.options.memory_bytes);
+        let mut courtesy = Courtesy::default();
         let mut meter = Meter::new(Instant::now(), place);
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
@@ -115,6 +116,9 @@ impl PipeTask {
             self.contact.progress.notify_waiters();
             if self.pipe != CONTROL && meter.should_move(Instant::now(), moved_bytes) {
                 return Ok(Stop::Move);
+            }
+            if place == Place::OwnThread {
+                courtesy.after_moving(moved_bytes);
             }
             if moved_bytes >= slice_bytes {
                 // There is probably more, but other connections get their turn first.
@@ -159,13 +163,12 @@ impl PipeTask {
             }
             return Ok(Turn::Ended(ending));
         }
-        if !connection.is_blocked() {
-            pipe.poll_transmit(now, slice_bytes, connection.awaiting(), &mut pieces);
-        }
-        let wake_at = [true, false].map(|can_write| pipe.poll_timeout(can_write));
+        let budget = if connection.is_blocked() { 0 } else { slice_bytes };
+        pipe.poll_transmit(now, budget, connection.awaiting(), &mut pieces);
+        let wake_at = pipe.poll_timeout(budget > 0);
         drop(state);
         let moved_bytes = read_bytes + connection.write(&pieces)?;
-        Ok(Turn::Continues { moved_bytes, wake_at: wake_at[usize::from(connection.is_blocked())] })
+        Ok(Turn::Continues { moved_bytes, wake_at })
     }
 
     /// Reads and delivers. Returns the bytes read, and the signals that the pipe left to its driver.
@@ -193,7 +196,8 @@ impl PipeTask {
         match signal {
             Signal::Awaiting(offset) if offset <= connection.sealed_bytes() => {}
             Signal::Dial(pipe) if pipe < PIPES_MAX as u64 => {
-                self.contact.lock().session.pipe(Instant::now(), pipe as usize).reconnect();
+                let now = Instant::now();
+                self.contact.lock().session.pipe(now, pipe as usize).reconnect(now);
                 self.contact.wake(&self.hub, pipe as usize);
             }
             Signal::Meet(ticket) => {

@@ -25,7 +25,7 @@ use crate::wire::greeting::Purpose;
 use crate::wire::handshake::Secured;
 use crate::wire::socket;
 
-const COPY_BYTES_MAX: usize = 256 << 10;
+const COPY_BYTES_MAX: usize = 128 << 10;
 /// The relay can't see whether a quiet tunnel's ends are alive, so after this long the kernel checks.
 const TUNNEL_QUIET_MAX: Duration = Duration::from_secs(60);
 

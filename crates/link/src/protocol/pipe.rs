@@ -18,7 +18,7 @@ use super::redial::{DialOutcome, Redial};
 const ACK_DELAY: Duration = Duration::from_millis(5);
 /// It doesn't wait once the sender holds this much for it.
 const ACK_BYTES: usize = 512 << 10;
-/// Dials that find out whether a peer whose connection broke is still there.
+/// Dials made with nothing to send: to see whether a peer is still there, or because it asked.
 const CHECKING_DIALS: u32 = 3;
 /// Requests beyond this are dropped, and their callers try again.
 const REQUESTS_MAX: usize = 4096;
@@ -131,7 +131,7 @@ impl Pipe {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.attachment.is_none() && self.outbox.is_empty()
+        self.attachment.is_none() && self.outbox.is_empty() && self.redial.next_at().is_some()
     }
 
     pub fn push(&mut self, message: Message) {
@@ -148,9 +148,10 @@ impl Pipe {
         self.dials_wanted = self.dials_wanted.max(1);
     }
 
-    pub fn reconnect(&mut self) {
-        self.superseded = self.attachment.is_some();
-        self.connect();
+    /// The peer has no connection and asks for one. A young connection may have crossed with the request, and stays.
+    pub fn reconnect(&mut self, now: Instant) {
+        self.superseded = self.attachment.as_ref().is_some_and(|attachment| attachment.since + self.silence / 2 <= now);
+        self.dials_wanted = CHECKING_DIALS;
     }
 
     /// Asks for acknowledgements at once in both directions. Returns a mark for [`Pipe::is_flushed`].
@@ -258,8 +259,15 @@ impl Pipe {
     }
 
     /// Gives about `budget` bytes to write. `awaiting` is where an unfinished incoming record claims to end.
+    /// A caller that can't write still calls this, with no budget, so that a socket that stays full is given up.
     pub fn poll_transmit(&mut self, now: Instant, mut budget: usize, awaiting: Option<u64>, out: &mut Vec<Piece>) {
         let Some(attachment) = &mut self.attachment else { return };
+        if !self.outbox.is_empty() || self.outbox.is_inside_message() {
+            attachment.waiting_since.get_or_insert(now);
+        }
+        if budget == 0 {
+            return;
+        }
         self.outbox.continue_message(&mut budget, out);
         if self.outbox.is_inside_message() {
             return;
@@ -272,12 +280,9 @@ impl Pipe {
         attachment.probe_due |= !attachment.requests.is_empty();
         out.extend(std::mem::take(&mut attachment.requests).into_iter().map(Piece::from));
         self.outbox.start_messages(&mut budget, out);
-        let probing = attachment.probe_due && self.outbox.unwritten_bytes() == 0;
-        if probing {
+        if attachment.probe_due && self.outbox.unwritten_bytes() == 0 {
             attachment.probe_due = false;
             out.push(Signal::Probe.into());
-        }
-        if probing || self.outbox.has_unacknowledged() {
             attachment.waiting_since.get_or_insert(now);
         }
     }

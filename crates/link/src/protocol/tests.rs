@@ -108,11 +108,10 @@ impl World {
             wire.attached[side] = false;
             return pipe.detach(self.now, Ending::Broken, &mut Vec::new());
         }
-        if wire.inbound[1 - side].len() < 1000 {
-            let mut pieces = Vec::new();
-            pipe.poll_transmit(self.now, self.rng.usize(1..600), None, &mut pieces);
-            wire.inbound[1 - side].extend(pieces.iter().flat_map(Piece::as_slice));
-        }
+        let budget = if wire.inbound[1 - side].len() < 1000 { self.rng.usize(1..600) } else { 0 };
+        let mut pieces = Vec::new();
+        pipe.poll_transmit(self.now, budget, None, &mut pieces);
+        wire.inbound[1 - side].extend(pieces.iter().flat_map(Piece::as_slice));
     }
 
     fn act(&mut self, side: usize, number: usize) {
@@ -201,6 +200,30 @@ fn a_half_open_connection_is_given_up_at_the_silence_timeout() {
     assert_eq!(world.silences, 1);
     world.run(SILENCE / 4);
     assert_eq!(world.received[1], ["first", "second"]);
+}
+
+#[test]
+fn a_socket_that_is_full_before_anything_is_written_is_given_up_too() {
+    let mut world = World::new(7);
+    world.send(0, Lane::Control, "first".into());
+    world.run(SILENCE);
+    world.wires[0].silent = true;
+    world.wires[0].inbound[1].extend([0; 1000]);
+    world.send(0, Lane::Control, "second".into());
+    world.run(SILENCE * 2);
+    assert_eq!(world.received[1], ["first", "second"]);
+}
+
+#[test]
+fn a_request_to_dial_replaces_an_old_connection_but_not_one_that_it_crossed() {
+    let mut world = World::new(8);
+    world.send(0, Lane::Bulk, "hello".into());
+    for (wait, expected_dials) in [(SILENCE / 10, 1), (SILENCE, 2)] {
+        world.run(wait);
+        world.sessions[0].pipe(world.now, 1).reconnect(world.now);
+        world.run(SILENCE / 10);
+        assert_eq!(world.dials, expected_dials);
+    }
 }
 
 #[test]

@@ -22,11 +22,13 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
         // Data that waits in the kernel can't move to another pipe, and goes cold in the cache.
-        const UNSENT_BYTES_MAX: u32 = 512 << 10;
+        const UNSENT_BYTES_MAX: u32 = 128 << 10;
+        const LOCAL_UNSENT_BYTES_MAX: u32 = 32 << 10;
         let socket = SockRef::from(stream);
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         let peer = stream.peer_addr()?.ip();
-        if peer.is_loopback() || peer == stream.local_addr()?.ip() {
+        let local = peer.is_loopback() || peer == stream.local_addr()?.ip();
+        socket.set_tcp_notsent_lowat(if local { LOCAL_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX })?;
+        if local {
             // Within one machine, pacing only costs timers. A system that forbids the choice keeps its default.
             let _ = socket.set_tcp_congestion(b"reno");
         }

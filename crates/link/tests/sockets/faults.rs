@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use offshoot_link::{Lane, Options};
+use offshoot_link::{Lane, Options, RunKeys};
 
 use crate::engine::{Engine, PATIENCE, converse, impatient, until};
 use crate::proxy::{Harm, Proxy, sometimes};
@@ -44,7 +44,10 @@ async fn a_partition_only_delays() {
 
 #[tokio::test]
 async fn a_damaged_length_is_noticed_without_waiting_for_silence() {
-    let [a, b] = Engine::pair(Options { silence: PATIENCE * 2, ..Options::default() });
+    let (keys, options) = (RunKeys::generate(), Options { silence: PATIENCE * 2, ..Options::default() });
+    // The sender doesn't listen, or the receiver could mend the connection by dialling past the proxy.
+    let a = Engine::start(&keys, 1, Options { listen: None, ..options.clone() });
+    let b = Engine::start(&keys, 2, options);
     let proxy = Proxy::start(b.peer, |_| None).await;
     a.say(proxy.peer, "sound");
     a.network.flush(PATIENCE).await;
