@@ -9,7 +9,8 @@ pub struct Policy {
     pub deadline: Duration,
     /// Whether to ask for engines before a parent wants them: those in the forecast, and those below a lost engine.
     pub ask_ahead: bool,
-    /// Once engines prove slow to start, this share more is asked for, and the last to start are released.
+    /// Once engines prove slow to start, this share more is asked for, and the last to start are released. A
+    /// small batch gets a larger share, and a single engine none.
     pub extra: f64,
     /// Once engines prove slow to start, up to this many of each kind are kept idle to replace lost ones. A kind with
     /// few engines gets fewer.

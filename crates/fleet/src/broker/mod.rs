@@ -75,11 +75,12 @@ impl Broker {
 
     /// A new engine has dialled the root. False if it is no longer wanted, and should be told to stop.
     pub fn arrived(&mut self, now: Duration, engine: EngineId) -> bool {
-        self.tick(now);
-        self.accepted(engine);
         let Some(record) = self.stock.get(engine) else { return false };
         if record.stage < Stage::Idle {
-            let kind = self.stock.kind(&record.needs.clone());
+            let needs = record.needs.clone();
+            self.tick(now);
+            self.accepted(engine);
+            let kind = self.stock.kind(&needs);
             kind.pace.arrived();
             kind.served_at = self.now;
             kind.trouble = None;

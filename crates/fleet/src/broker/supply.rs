@@ -14,6 +14,14 @@ const FORESIGHT_MARGIN: Duration = Duration::from_secs(10);
 /// The cheapest to give up come first. Of two that are starting, the older is likely to arrive sooner.
 const UNDER_WAY: [Stage; 3] = [Stage::Queued, Stage::Asked, Stage::Starting];
 
+/// The last of a few engines is nearly as late as the last of many, so a plain share would leave the small kinds to
+/// hold the run up. Each batch counts as up to this many larger. A single engine gets no extra.
+const SMALL_BATCH_BONUS: usize = 4;
+
+fn extras(batch: usize, share: f64) -> usize {
+    ((batch + batch.saturating_sub(1).min(SMALL_BATCH_BONUS)) as f64 * share).round() as usize
+}
+
 impl Broker {
     pub(super) fn supply(&mut self, needs: &Needs) {
         self.expire_foresight(needs);
@@ -27,7 +35,7 @@ impl Broker {
         let goal = waiting + kind.foreseen + if hedging { spares } else { 0 };
         let missing = goal.saturating_sub(kind.count(&[Stage::Idle]));
         kind.missing_peak = if missing == 0 { 0 } else { kind.missing_peak.max(missing) };
-        let extra = if hedging { (kind.missing_peak as f64 * self.policy.extra).round() as usize } else { 0 };
+        let extra = if hedging { extras(kind.missing_peak, self.policy.extra) } else { 0 };
         let mut under_way = missing.saturating_add(extra);
         if kind.behind.is_some() || kind.hopeless {
             under_way = under_way.min(kind.count(&[Stage::Starting]));

@@ -1,0 +1,135 @@
+//! Single steps of the broker. Whole runs are in the orchestrator's model test.
+
+use offshoot_fleet::{Broker, Decision, Notice, Order, Policy, Priority, Want};
+use offshoot_graph::Needs;
+use std::time::Duration;
+
+const ROOT: u64 = 100;
+
+struct Story {
+    broker: Broker,
+    now: Duration,
+}
+
+impl Story {
+    fn new() -> Self {
+        Self { broker: Broker::new(Policy::default(), ROOT, 0), now: Duration::ZERO }
+    }
+
+    fn decisions(&mut self) -> Vec<Decision> {
+        std::iter::from_fn(|| self.broker.poll()).collect()
+    }
+
+    /// Gives the engine that is asked for.
+    fn want(&mut self, want: Want) -> u64 {
+        self.broker.want(self.now, want);
+        let [Decision::Order(Order::Start { engine, .. })] = self.decisions()[..] else { panic!("expected one start") };
+        engine
+    }
+
+    fn place(&mut self, want: Want) -> u64 {
+        let id = want.id;
+        let engine = self.want(want);
+        assert!(self.broker.arrived(self.now, engine));
+        assert_eq!(self.decisions(), [Decision::Assign { want: id, engine }]);
+        engine
+    }
+
+    fn queue(&mut self, want: Want) {
+        let engine = self.want(want);
+        assert_eq!(self.notice(Notice::Queued { engine, reason: "full".into(), among: Needs::default() }), []);
+    }
+
+    fn notice(&mut self, notice: Notice) -> Vec<Decision> {
+        self.broker.notice(self.now, notice);
+        self.decisions()
+    }
+
+    /// Stops at the first decisions.
+    fn wait(&mut self, seconds: u64) -> Vec<Decision> {
+        let end = self.now + Duration::from_secs(seconds);
+        while let Some(at) = self.broker.poll_timeout().filter(|at| *at <= end) {
+            self.now = at;
+            self.broker.tick(at);
+            let decisions = self.decisions();
+            if !decisions.is_empty() {
+                return decisions;
+            }
+        }
+        self.now = end;
+        Vec::new()
+    }
+}
+
+fn item(id: u64, parent: u64, item: u64) -> Want {
+    Want { id, parent, subgraph: format!("part[{item}]"), items: vec![item], ..Want::default() }
+}
+
+fn step(id: u64) -> Want {
+    Want { id, parent: ROOT, subgraph: format!("step{id}"), ..Want::default() }
+}
+
+#[test]
+fn the_first_engine_to_arrive_goes_to_the_earliest_item() {
+    let mut story = Story::new();
+    let (first, second) = (story.want(item(1, ROOT, 9)), story.want(item(2, ROOT, 3)));
+    assert_eq!((first, second), (ROOT + 1, ROOT + 2));
+    assert!(story.broker.arrived(story.now, first));
+    assert_eq!(story.decisions(), [Decision::Assign { want: 2, engine: first }]);
+    story.broker.unwant(story.now, 1);
+    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine: second, unused: true })]);
+    assert!(!story.broker.arrived(story.now, second));
+    assert_eq!(story.broker.poll_timeout(), None);
+}
+
+#[test]
+fn an_engine_that_the_orchestrator_forgot_works_on() {
+    let mut story = Story::new();
+    let engine = story.place(step(1));
+    assert_eq!(story.notice(Notice::Refused { engine, reason: "unknown".into(), permanent: false }), []);
+    let exited = Notice::Exited { engine, reason: "killed".into() };
+    assert_eq!(story.notice(exited.clone()), [Decision::Exited { engine, reason: "killed".into() }]);
+    assert_eq!(story.notice(exited), []);
+}
+
+#[test]
+fn a_pinned_engine_is_never_given_back() {
+    for pinned in [false, true] {
+        let mut story = Story::new();
+        let (early, late) = (story.place(item(1, ROOT, 0)), story.place(item(2, ROOT, 1)));
+        let deploy = story.place(item(3, late, 1));
+        if pinned {
+            story.broker.pin(deploy);
+        }
+        story.queue(item(4, early, 0));
+        assert_eq!(story.wait(10), Vec::from_iter((!pinned).then_some(Decision::Evict { engine: deploy })));
+        let reclaimed = story.notice(Notice::Reclaim { among: Needs::default(), up_to: Priority::Essential });
+        assert_eq!(reclaimed, [Decision::Evict { engine: early }]);
+    }
+}
+
+#[test]
+fn progress_by_a_rival_puts_off_the_deadline() {
+    let mut story = Story::new();
+    let busy = story.place(step(1));
+    story.queue(step(2));
+    assert_eq!(story.broker.waiting().map(|(_, why)| why).collect::<Vec<_>>(), ["full; this run holds 1"]);
+    for _ in 0..5 {
+        assert_eq!(story.wait(200), []);
+        story.broker.progress(story.now, busy);
+    }
+    assert!(matches!(story.wait(1000)[0], Decision::NoEngine { want: 2, .. }));
+    assert_eq!(story.now, Duration::from_secs(1300));
+}
+
+#[test]
+fn an_optional_want_never_fails_the_run() {
+    let mut story = Story::new();
+    let engine = story.want(Want { optional: true, ..step(1) });
+    story.notice(Notice::Refused { engine, reason: "never".into(), permanent: true });
+    assert_eq!(story.wait(10_000), []);
+    let engine = story.want(step(2));
+    assert!(story.notice(Notice::Refused { engine, reason: "never".into(), permanent: true }).iter().any(|decision| {
+        matches!(decision, Decision::NoEngine { want: 2, message } if message.contains("`step2`") && message.contains("never"))
+    }));
+}
