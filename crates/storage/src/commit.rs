@@ -47,8 +47,8 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
         let entry = if settles(state) { Entry::Settled } else { Entry::Published };
         root.journal.append(&entry(state.clone()))?;
     }
-    // Without its manifest, nothing but the journal could say whether all of a tree was published.
-    if batch.iter().any(|(_, state)| state.complete && state.kind == Kind::Tree) {
+    // Once its list of files is removed, nothing but the journal could say whether all of a tree was published.
+    if batch.iter().any(|(_, state)| state.complete && (state.kind == Kind::Tree || state.uploads.earlier.is_some())) {
         root.journal.sync()?;
     }
     for (sink, state) in batch {

@@ -8,8 +8,11 @@
 //! | `data/` | Standard input, stored streams, and what `append` and `stdout` have staged. |
 
 use crate::error::{Context, Result, fail, found};
+use crate::remote::Mirror;
+use offshoot_os::read_at;
 use offshoot_treatment::Fault;
 use std::fs::{self, File, TryLockError};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -22,6 +25,8 @@ const LOCK: &str = "lock";
 pub struct Folder {
     pub path: PathBuf,
     lock: File,
+    /// With one, `path` is only a working copy.
+    mirror: Option<Mirror>,
     data_bytes: AtomicU64,
     pub data_bytes_max: AtomicU64,
 }
@@ -38,7 +43,37 @@ impl Folder {
             Err(TryLockError::Error(error)) => Err(error).cant("lock", &path)?,
         }
         let data_bytes = size_of_tree(&path.join(DATA)).cant("read", &path)?.into();
-        Ok(Self { path, lock, data_bytes, data_bytes_max: u64::MAX.into() })
+        Ok(Self { path, lock, mirror: None, data_bytes, data_bytes_max: u64::MAX.into() })
+    }
+
+    pub fn mirrored(mirror: Mirror) -> Result<Self> {
+        let copy = Self::lock(mirror.copy.path())?;
+        Ok(Self { mirror: Some(mirror), ..copy })
+    }
+
+    pub fn is_mirrored(&self) -> bool {
+        self.mirror.is_some()
+    }
+
+    /// The mirror, if there is one, and its name for a path in the folder.
+    fn mirror_of(&self, path: &Path) -> Option<(&Mirror, String)> {
+        let mirror = self.mirror.as_ref()?;
+        let parts: Vec<_> = path.strip_prefix(&self.path).ok()?.iter().map(|part| part.to_string_lossy()).collect();
+        Some((mirror, parts.join("/")))
+    }
+
+    /// Makes the last range of a file outlast this machine, if the folder is meant to.
+    pub fn mirror(&self, path: &Path, range: Range<u64>) -> Result<()> {
+        let Some((mirror, name)) = self.mirror_of(path) else { return Ok(()) };
+        let data = File::open(path).and_then(|file| read_at(&file, range.start, (range.end - range.start) as usize));
+        mirror.save(&name, range.start, data.cant("read", path)?)
+    }
+
+    /// Follows the removal of a file or a folder.
+    pub fn forget(&self, path: &Path) {
+        if let Some((mirror, name)) = self.mirror_of(path) {
+            mirror.forget(&name);
+        }
     }
 
     /// Closing the file isn't enough, since a command that is being started has a copy of it.
@@ -71,6 +106,7 @@ impl Folder {
 
     pub fn remove_data(&self) {
         let _ = fs::remove_dir_all(self.path.join(DATA));
+        self.forget(&self.path.join(DATA));
     }
 }
 

@@ -13,6 +13,7 @@ mod error;
 mod folder;
 mod journal;
 mod prefix;
+mod remote;
 mod root;
 mod sinks;
 mod sources;

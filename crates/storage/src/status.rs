@@ -2,8 +2,9 @@
 
 use crate::error::Error;
 use crate::journal::{self, Entry, OpenSink};
+use crate::remote::{Mirror, is_object};
 use crate::sinks::{Kind, SinkState};
-use offshoot_os::path_from_bytes;
+use offshoot_os::{path_bytes, path_from_bytes};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +19,9 @@ pub struct OutputStatus {
 
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
 pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
+    if is_object(path_bytes(dir)) {
+        return outputs(Mirror::peek(dir)?.path());
+    }
     let mut outputs = Vec::new();
     let (header, summary) = journal::read(dir, |entry| {
         if let Entry::Settled(state) = entry {

@@ -4,6 +4,7 @@ use crate::commit;
 use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Header, Journal};
+use crate::remote::{Mirror, is_object};
 use crate::root::Root;
 use crate::sinks::Sinks;
 use crate::sources::Identities;
@@ -49,18 +50,17 @@ impl Store {
     }
 
     /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
+    /// Here and in `open`, `dir` may be an `s3://` URL.
     pub fn create(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
-        let new_folders =
-            std::path::absolute(dir).cant("find", dir)?.ancestors().take_while(|dir| !dir.exists()).count();
-        create_private_dir(dir).cant("make the state folder", dir)?;
-        let folder = Arc::new(Folder::lock(dir)?);
+        let (folder, new_folders) = make_folder(dir)?;
         let header = Header {
             run_id: fastrand::u64(..),
-            created_ns: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64),
+            created_ns: now_ns(),
             base: path_bytes(&std::path::absolute(base).cant("find", base)?).to_vec(),
             run: run.to_vec(),
             ledger_len: 0,
         };
+        let folder = Arc::new(folder);
         let journal = Journal::create(&folder, header.clone())?;
         let root = Root::new(folder, journal, &header, 1, observer);
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
@@ -70,12 +70,14 @@ impl Store {
         Ok(Arc::new(Self { root: Some(root) }))
     }
 
-    /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped.
+    /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
+    /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
-        if !dir.join(JOURNAL).exists() {
-            return Ok(journal::no_run(dir)?);
-        }
-        let folder = Arc::new(Folder::lock(dir)?);
+        let folder = Arc::new(match is_object(path_bytes(dir)) {
+            true => Folder::mirrored(Mirror::take_over(dir)?)?,
+            false if dir.join(JOURNAL).exists() => Folder::lock(dir)?,
+            false => journal::no_run(dir)?,
+        });
         let (mut records, mut identities, mut sinks) = (Vec::new(), Identities::default(), Sinks::default());
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Record(record) | Entry::Commit { record, .. } => records.push(record.to_vec()),
@@ -165,4 +167,19 @@ impl Drop for Store {
             root.folder.unlock();
         }
     }
+}
+
+/// A state folder, and how many folders were made for it.
+fn make_folder(dir: &Path) -> Result<(Folder, usize)> {
+    if is_object(path_bytes(dir)) {
+        return Ok((Folder::mirrored(Mirror::create(dir)?)?, 0));
+    }
+    let missing = std::path::absolute(dir).cant("find", dir)?.ancestors().take_while(|dir| !dir.exists()).count();
+    create_private_dir(dir).cant("make the state folder", dir)?;
+    Ok((Folder::lock(dir)?, missing))
+}
+
+/// Nanoseconds since 1970.
+pub(crate) fn now_ns() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64)
 }

@@ -38,11 +38,13 @@ impl Log {
         if file.metadata().cant("read", &path)?.len() > len {
             file.set_len(len).cant("write", &path)?;
         }
+        // All of a working copy has come from its mirror.
+        let durable = if folder.is_mirrored() { len } else { 0 };
         if len == 0 {
             write_at(&file, 0, frames::MAGIC).cant("write", &path)?;
             len = frames::MAGIC.len() as u64;
         }
-        let tail = Mutex::new(Tail { len, durable: 0, fault: None });
+        let tail = Mutex::new(Tail { len, durable, fault: None });
         Ok(Self { folder: folder.clone(), path, file, tail, named: Mutex::new(false) })
     }
 
@@ -84,8 +86,11 @@ impl Log {
         if durable == len && *named {
             return Ok(());
         }
-        let outcome = self.file.sync_data().and_then(|()| if *named { Ok(()) } else { self.sync_name() });
-        let outcome = outcome.cant("sync", &self.path);
+        let outcome = match self.folder.is_mirrored() {
+            true if durable == len => Ok(()),
+            true => self.folder.mirror(&self.path, durable..len),
+            false => self.sync_locally(*named).cant("sync", &self.path),
+        };
         *named = true;
         let mut tail = self.tail.lock();
         match &outcome {
@@ -95,8 +100,10 @@ impl Log {
         outcome
     }
 
-    fn sync_name(&self) -> std::io::Result<()> {
-        self.path.ancestors().skip(1).take_while(|folder| folder.starts_with(&self.folder.path)).try_for_each(sync_dir)
+    fn sync_locally(&self, is_named: bool) -> std::io::Result<()> {
+        self.file.sync_data()?;
+        let folders = self.path.ancestors().skip(1).take_while(|folder| folder.starts_with(&self.folder.path));
+        folders.filter(|_| !is_named).try_for_each(sync_dir)
     }
 
     /// Takes the place of `other` in one step.

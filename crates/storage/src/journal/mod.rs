@@ -28,13 +28,7 @@ struct Logs {
 impl Journal {
     /// Nothing is durable before the first sync.
     pub fn create(folder: &Arc<Folder>, header: Header) -> Result<Self> {
-        let refuse = |_: &[u8]| {
-            let path = folder.path.display();
-            fail(format!(
-                "`{path}` already holds a run. Carry on with `offshoot resume {path}`, or choose another folder"
-            ))
-        };
-        let journal = Log::open(folder, JOURNAL, u64::MAX, refuse)?;
+        let journal = Log::open(folder, JOURNAL, u64::MAX, |_| already_a_run(&folder.path))?;
         journal.append(&encode(&Entry::Begin(header)))?;
         Ok(Self { folder: folder.clone(), logs: RwLock::new(Logs { journal, ledger: None }) })
     }
@@ -111,4 +105,9 @@ pub fn read(folder: &Path, mut visit: impl FnMut(&Entry)) -> Result<(Header, Sum
 
 pub fn no_run<T>(folder: &Path) -> Result<T> {
     fail(format!("`{}` holds no run. Give the folder that `offshoot run` used for `--state`", folder.display()))
+}
+
+pub fn already_a_run<T>(folder: &Path) -> Result<T> {
+    let path = folder.display();
+    fail(format!("`{path}` already holds a run. Carry on with `offshoot resume {path}`, or choose another folder"))
 }

@@ -1,7 +1,7 @@
 //! `append`: stages in the state folder, and copies to the destination what is acknowledged.
 
 use super::file::keep_mode;
-use super::{Destination, SinkState, bytes_of, not_staged};
+use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::block_length;
 use crate::root::Root;
@@ -95,11 +95,7 @@ impl GrowingFile {
     }
 }
 
-impl Destination for GrowingFile {
-    fn staging(&self) -> &Path {
-        &self.spool.segments.path
-    }
-
+impl Stager for GrowingFile {
     fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         if !self.path.exists() {
             self.begin(root)?;
@@ -118,6 +114,16 @@ impl Destination for GrowingFile {
 
     fn pause(&mut self) {
         self.spool.close();
+    }
+}
+
+impl Publisher for GrowingFile {
+    fn staging(&self) -> &Path {
+        &self.spool.segments.path
+    }
+
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        Some(self)
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

@@ -1,6 +1,6 @@
 //! `write`: stages beside the destination, and renames when the whole file is acknowledged.
 
-use super::{Destination, SinkState, bytes_of, not_staged};
+use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
@@ -42,11 +42,7 @@ impl WholeFile {
     }
 }
 
-impl Destination for WholeFile {
-    fn staging(&self) -> &Path {
-        &self.staged.path
-    }
-
+impl Stager for WholeFile {
     fn rewind(&mut self, root: &Root, _acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         let holds = self.open(root, to.received.len == 0)? && self.staged.holds(to.received)?;
         if holds {
@@ -65,6 +61,16 @@ impl Destination for WholeFile {
 
     fn pause(&mut self) {
         self.staged.close();
+    }
+}
+
+impl Publisher for WholeFile {
+    fn staging(&self) -> &Path {
+        &self.staged.path
+    }
+
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        Some(self)
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

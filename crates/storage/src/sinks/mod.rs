@@ -1,4 +1,4 @@
-//! Sinks. Each kind is a [`Destination`], and everything that they share is written once: fencing and acknowledged
+//! Sinks. Each kind is a [`Stager`] and a [`Publisher`], and everything that they share is written once: fencing and acknowledged
 //! states in [`sink`], and the treatment in [`writer`].
 
 mod append;
@@ -6,6 +6,7 @@ mod file;
 mod layout;
 mod manifest;
 mod printer;
+mod progress;
 mod sink;
 mod state;
 mod stdout;
@@ -18,16 +19,14 @@ use crate::root::Root;
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
 pub use printer::Printer;
+pub use progress::Progress;
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
 use std::path::Path;
 pub use writer::start;
 
-/// Its methods are called under the sink's lock. States that are given together belong to one stream.
-trait Destination: Send {
-    /// Where it stages.
-    fn staging(&self) -> &Path;
-
+/// The half of a sink that takes pieces.
+pub trait Stager {
     /// Gets ready to stage what follows `to`, which isn't below `acknowledged`. It returns false, and keeps what it
     /// has, if `to` doesn't describe what is staged.
     fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool>;
@@ -41,6 +40,18 @@ trait Destination: Send {
 
     /// Closes its files.
     fn pause(&mut self);
+}
+
+/// The half of a sink that commits use. Both halves are called under the sink's lock, and states that are given
+/// together belong to one stream.
+pub trait Publisher: Send {
+    /// Where it stages.
+    fn staging(&self) -> &Path;
+
+    /// Its other half, unless that runs apart from the root.
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        None
+    }
 
     /// Checks that everything from `from` to `to` can be published, and says what must be synced first.
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()>;
@@ -56,12 +67,13 @@ trait Destination: Send {
 }
 
 /// Claims the path, and makes missing folders.
-fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Destination>> {
+fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Publisher>> {
     Ok(match state.kind {
         Kind::File => Box::new(file::WholeFile::new(root, state)?),
         Kind::Append => Box::new(append::GrowingFile::new(root, state)?),
         Kind::Stdout => Box::new(stdout::Stdout::new(root, state)?),
         Kind::Tree => Box::new(tree::Tree::new(root, state)?),
+        Kind::Uploads => Box::new(crate::remote::Completion::new(state)?),
         Kind::Stored => Box::new(stored::Stored::new(root, state)),
     })
 }

@@ -1,6 +1,6 @@
 //! What is known of a sink across its attempts.
 
-use super::{Destination, Kind, SinkState, destination};
+use super::{Kind, Progress, Publisher, SinkState, Stager, destination};
 use crate::error::{Result, diverged, fail};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
@@ -14,9 +14,6 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub type SharedSink = Arc<Mutex<Sink>>;
 
@@ -81,16 +78,16 @@ pub struct Sink {
     /// The highest state that is visible and durable.
     published: SinkState,
     /// Made when it is first needed.
-    destination: Option<Box<dyn Destination>>,
+    destination: Option<Box<dyn Publisher>>,
     /// As the journal has it.
     staging: Option<PathBuf>,
-    progress_reported: Option<Instant>,
+    pub progress: Progress,
 }
 
 impl Sink {
     fn shared(published: SinkState) -> SharedSink {
-        let (acknowledged, destination, staging, progress_reported) = (published.clone(), None, None, None);
-        Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination, staging, progress_reported }))
+        let (acknowledged, destination, staging, progress) = (published.clone(), None, None, Progress::default());
+        Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination, staging, progress }))
     }
 
     pub fn check_generation(&self, generation: u64) -> Result<()> {
@@ -109,14 +106,14 @@ impl Sink {
         }
         let is_behind = state.position() <= acknowledged.position();
         if !acknowledged.complete {
-            let destination = self.destination(root)?;
+            let destination = self.stager(root)?;
             let rewound = destination.rewind(root, &acknowledged, if is_behind { &acknowledged } else { state });
             if state.complete || rewound != Ok(true) {
                 destination.pause();
             }
             match rewound? {
                 true => {}
-                false if is_behind => return super::not_staged(state, destination.staging()),
+                false if is_behind => return super::not_staged(state, self.destination(root)?.staging()),
                 false => return Err(Fault::StaleState),
             }
         } else if !is_behind {
@@ -137,7 +134,7 @@ impl Sink {
         Ok(())
     }
 
-    fn destination(&mut self, root: &Root) -> Result<&mut dyn Destination> {
+    fn destination(&mut self, root: &Root) -> Result<&mut dyn Publisher> {
         let made = match self.destination.take() {
             Some(made) => made,
             None => destination(root, &self.acknowledged)?,
@@ -151,12 +148,16 @@ impl Sink {
         Ok(made.as_mut())
     }
 
+    fn stager(&mut self, root: &Root) -> Result<&mut dyn Stager> {
+        self.destination(root)?.stager().ok_or(Fault::StaleState)
+    }
+
     /// Stages the piece that follows `state`, or the end, and advances the state.
     pub fn stage(&mut self, root: &Root, state: &mut SinkState, was_saved: bool, piece: Option<&Piece>) -> Result<()> {
         if self.acknowledged.complete {
             return diverged(state.name());
         }
-        let destination = self.destination(root)?;
+        let destination = self.stager(root)?;
         if let Some(piece) = piece {
             destination.stage(root, state, piece)?;
             state.count(piece);
@@ -169,17 +170,11 @@ impl Sink {
     }
 
     pub fn pause(&mut self, generation: u64) {
-        if let (true, Some(destination)) = (generation == self.generation, &mut self.destination) {
+        if let (true, Some(destination)) =
+            (generation == self.generation, self.destination.as_mut().and_then(|made| made.stager()))
+        {
             destination.pause();
         }
-    }
-
-    pub fn is_progress_due(&mut self) -> bool {
-        let is_due = self.progress_reported.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL);
-        if is_due {
-            self.progress_reported = Some(Instant::now());
-        }
-        is_due
     }
 
     /// Returns false if `state` has been published already.

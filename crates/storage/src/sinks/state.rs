@@ -2,8 +2,10 @@
 
 use crate::encoding::key_of;
 use crate::prefix::Prefix;
+use crate::remote::Batch;
 use bytes::Bytes;
 use offshoot_graph::Piece;
+use offshoot_treatment::Want;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +15,8 @@ pub enum Kind {
     Stdout,
     Tree,
     Stored,
+    /// A file or a tree in object storage.
+    Uploads,
 }
 
 /// It names its destination, so a root can acknowledge it without having started the sink.
@@ -32,12 +36,13 @@ pub struct SinkState {
     pub log: Prefix,
     /// The header and the body so far of a file that has started and not ended.
     pub open_file: Option<(Bytes, Prefix)>,
+    pub uploads: Batch,
 }
 
 impl SinkState {
     pub fn new(id: u64, kind: Kind, path: Bytes) -> Self {
-        let (received, log) = Default::default();
-        Self { id, kind, path, received, boundaries: 0, complete: false, log, open_file: None }
+        let (received, log, uploads) = Default::default();
+        Self { id, kind, path, received, boundaries: 0, complete: false, log, open_file: None, uploads }
     }
 
     /// The state that this sink starts in.
@@ -57,6 +62,15 @@ impl SinkState {
     /// Equal for equal streams to one path, however they were cut.
     pub fn digest(&self) -> u64 {
         key_of(&(&self.path, self.received, self.position()))
+    }
+
+    /// What a sink in this state wants. One that starts complete still has its count to give.
+    pub fn wants(&self, has_given_count: bool) -> Want {
+        match (has_given_count, self.complete) {
+            (true, _) => Want::Nothing,
+            (false, true) => Want::Room,
+            (false, false) => Want::Input(0),
+        }
     }
 
     pub fn count(&mut self, piece: &Piece) {

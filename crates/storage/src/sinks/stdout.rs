@@ -1,6 +1,6 @@
 //! `stdout`: stages in the state folder, and lets the printer have what is acknowledged.
 
-use super::{Destination, SinkState, bytes_of, not_staged};
+use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::Result;
 use crate::root::Root;
 use crate::staging::Spool;
@@ -22,11 +22,7 @@ impl Stdout {
     }
 }
 
-impl Destination for Stdout {
-    fn staging(&self) -> &Path {
-        &self.spool.segments.path
-    }
-
+impl Stager for Stdout {
     fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         self.spool.rewind(acknowledged.received, to.received)
     }
@@ -41,6 +37,16 @@ impl Destination for Stdout {
 
     fn pause(&mut self) {
         self.spool.close();
+    }
+}
+
+impl Publisher for Stdout {
+    fn staging(&self) -> &Path {
+        &self.spool.segments.path
+    }
+
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        Some(self)
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

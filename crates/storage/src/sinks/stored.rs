@@ -2,7 +2,7 @@
 //!
 //! Each piece is a tag, its length (8 bytes), its CRC-64/NVME (8 bytes) and its bytes. The journal has where they end.
 
-use super::{Destination, SinkState, not_staged};
+use super::{Publisher, SinkState, Stager, not_staged};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::prefix::checksum;
@@ -50,11 +50,7 @@ impl Stored {
     }
 }
 
-impl Destination for Stored {
-    fn staging(&self) -> &Path {
-        &self.spool.segments.path
-    }
-
+impl Stager for Stored {
     fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         self.spool.rewind(acknowledged.log, to.log)
     }
@@ -79,6 +75,16 @@ impl Destination for Stored {
 
     fn pause(&mut self) {
         self.spool.close();
+    }
+}
+
+impl Publisher for Stored {
+    fn staging(&self) -> &Path {
+        &self.spool.segments.path
+    }
+
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        Some(self)
     }
 
     fn prepare(&mut self, _root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

@@ -4,7 +4,7 @@
 use super::file::has_content;
 use super::layout::{LastFolder, Layout};
 use super::manifest::{self, Place, Record};
-use super::{Destination, SinkState, not_staged};
+use super::{Publisher, SinkState, Stager, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::Prefix;
 use crate::root::Root;
@@ -178,11 +178,7 @@ impl Tree {
     }
 }
 
-impl Destination for Tree {
-    fn staging(&self) -> &Path {
-        &self.layout.staging
-    }
-
+impl Stager for Tree {
     fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         self.pause();
         if !self.holds(root, acknowledged, to)? {
@@ -224,6 +220,16 @@ impl Destination for Tree {
     fn pause(&mut self) {
         self.bodies.values_mut().for_each(Staged::close);
         self.manifest.close();
+    }
+}
+
+impl Publisher for Tree {
+    fn staging(&self) -> &Path {
+        &self.layout.staging
+    }
+
+    fn stager(&mut self) -> Option<&mut dyn Stager> {
+        Some(self)
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {

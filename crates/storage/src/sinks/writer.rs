@@ -1,9 +1,9 @@
 //! The treatment behind every sink: one attempt at writing it.
 
-use super::{Kind, SharedSink, SinkState, Sinks};
+use super::{Kind, Progress, SharedSink, SinkState, Sinks};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, diverged};
-use crate::store::{OutputEvent, Store};
+use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::{Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
@@ -90,10 +90,10 @@ impl Writer {
         let mut sink = shared.lock();
         sink.check_generation(self.generation)?;
         sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
-        let is_due = piece.is_some() && sink.is_progress_due();
+        let is_due = piece.is_some() && sink.progress.is_due();
         drop(sink);
-        if let Some(path) = is_due.then(|| self.state.shown_path()).flatten() {
-            (root.observer)(OutputEvent::Progress { path, bytes: self.state.received.len });
+        if is_due {
+            Progress::report(root, &self.state);
         }
         Ok(())
     }
@@ -101,11 +101,7 @@ impl Writer {
 
 impl Treatment for Writer {
     fn wants(&self) -> Want {
-        match (self.is_done, self.state.complete) {
-            (true, _) => Want::Nothing,
-            (false, true) => Want::Room,
-            (false, false) => Want::Input(0),
-        }
+        self.state.wants(self.is_done)
     }
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<()> {

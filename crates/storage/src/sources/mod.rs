@@ -9,8 +9,8 @@ pub mod stdin;
 pub mod stored;
 pub mod tree;
 
-pub use identities::Identities;
+pub use identities::{Identities, changed};
 pub use intake::Intake;
 
 /// The most that a source reads in one step.
-const READ_BYTES_MAX: usize = 1 << 20;
+pub const READ_BYTES_MAX: usize = 1 << 20;

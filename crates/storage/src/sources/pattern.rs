@@ -4,7 +4,6 @@ use crate::error::Result;
 use bytes::Bytes;
 use globset::{GlobBuilder, GlobSet};
 use offshoot_filetree::Glob;
-use offshoot_graph::Value;
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::Fault;
 use std::path::PathBuf;
@@ -23,8 +22,8 @@ pub struct Pattern {
 }
 
 impl Pattern {
-    pub fn new(glob: Bytes, exclude: &Value) -> Result<Self> {
-        let excluded = exclude.as_slice().iter().map(|text| text.as_bytes().clone()).chain([STAGING.into()]).collect();
+    pub fn new(glob: Bytes, excluded: impl IntoIterator<Item = Bytes>) -> Result<Self> {
+        let excluded = excluded.into_iter().chain([STAGING.into()]).collect();
         let mut pattern = Self { glob, excluded, base: PathBuf::new(), matchers: OnceLock::new() };
         pattern.base = pattern.to_glob()?.base().to_owned();
         Ok(pattern)
@@ -97,7 +96,7 @@ mod tests {
             ["**", "*.ts", "in/*.ts", "./in//**/*.ts", "in/sub", "in/", "in/*/[d-e].*", "in/{c}.*", "in/*", "in/?.ts"];
         for (glob, exclude) in globs.iter().flat_map(|glob| ["x", "in/sub", "sub", "**/*.txt"].map(|text| (glob, text)))
         {
-            let pattern = Pattern::new(Bytes::from(*glob), &Value::List([Value::string(exclude)].into())).unwrap();
+            let pattern = Pattern::new(Bytes::from(*glob), [exclude.into()]).unwrap();
             let base = folder.path().join(&pattern.base);
             let walked: Vec<_> = pattern.to_glob().unwrap().walk(&base, None).map(|file| file.unwrap().1).collect();
             for file in files.map(|file| folder.path().join(file)) {

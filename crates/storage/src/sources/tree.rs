@@ -18,7 +18,8 @@ use std::sync::Arc;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
-    let mut pattern = Pattern::new(start.args[0].as_bytes().clone(), &start.args[1])?;
+    let excluded = start.args[1].as_slice().iter().map(|text| text.as_bytes().clone());
+    let mut pattern = Pattern::new(start.args[0].as_bytes().clone(), excluded)?;
     let (name, given) = (start.args[0].to_text(), root.locate(path_bytes(&pattern.base)));
     let base = fs::canonicalize(&given).cant(&format!("read `{name}` in"), &given)?;
     if pattern.is_literal() {

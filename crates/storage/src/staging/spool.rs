@@ -75,6 +75,7 @@ impl Segments {
             && fs::remove_file(&path).is_ok()
         {
             self.folder.release(metadata.len());
+            self.folder.forget(&path);
         }
     }
 }
@@ -157,6 +158,7 @@ impl Spool {
         }
         for (index, within) in split(from.len..to.len) {
             let path = self.segments.segment(index);
+            self.segments.folder.mirror(&path, within.clone())?;
             syncs.content(&path);
             if within.start == 0 {
                 path.ancestors().take(if index == 0 { 3 } else { 1 }).for_each(|made| syncs.name(made));

@@ -1,0 +1,161 @@
+//! `s3://` URLs, and the clients for them.
+
+use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain};
+use crate::error::{Result, fail};
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{ClientOptions, GetOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRIES_MAX: usize = 8;
+const RETRY_TIME_MAX: Duration = Duration::from_secs(120);
+/// Long enough for the largest part on a slow link.
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(600);
+
+pub struct Bucket {
+    name: String,
+    pub client: AmazonS3,
+}
+
+impl Bucket {
+    fn named(name: &str) -> Result<Arc<Self>> {
+        static BUCKETS: Mutex<BTreeMap<String, Arc<Bucket>>> = Mutex::new(BTreeMap::new());
+        let mut buckets = BUCKETS.lock();
+        if !buckets.contains_key(name) {
+            buckets.insert(name.into(), Arc::new(Self { name: name.into(), client: connect(name)? }));
+        }
+        Ok(buckets[name].clone())
+    }
+}
+
+/// The keys are always given to the library, which would otherwise ask the machine's cloud metadata service.
+fn connect(bucket: &str) -> Result<AmazonS3> {
+    let setting = |name: &str| std::env::var(name).ok().filter(|value| !value.is_empty());
+    let (Some(id), Some(secret)) = (setting("AWS_ACCESS_KEY_ID"), setting("AWS_SECRET_ACCESS_KEY")) else {
+        return fail(format!(
+            "`s3://{bucket}` needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment of the engine that \
+             uses it. Keys are never looked for anywhere else"
+        ));
+    };
+    let token = setting("AWS_SESSION_TOKEN");
+    let region = setting("AWS_REGION").or_else(|| setting("AWS_DEFAULT_REGION")).unwrap_or("us-east-1".into());
+    if ![&id, &region].into_iter().chain(&token).all(|text| text.bytes().all(|byte| byte.is_ascii_graphic())) {
+        return fail("AWS_ACCESS_KEY_ID, AWS_SESSION_TOKEN or AWS_REGION holds a space or a line break");
+    }
+    let endpoint = setting("AWS_ENDPOINT_URL_S3").or_else(|| setting("AWS_ENDPOINT_URL"));
+    let endpoint = endpoint.unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com"));
+    let Some(endpoint) = reqwest::Url::parse(&endpoint).ok().filter(|url| super::is_web(url.as_str().as_bytes()))
+    else {
+        return fail(format!("the endpoint `{endpoint}` must be a URL that starts with `https://` or `http://`"));
+    };
+    let options = ClientOptions::new()
+        .with_allow_http(endpoint.scheme() == "http")
+        .with_connect_timeout(CONNECT_TIMEOUT)
+        .with_timeout(REQUEST_TIME_MAX)
+        .with_read_timeout(SILENCE_MAX);
+    let mut builder = AmazonS3Builder::new()
+        .with_bucket_name(bucket)
+        .with_region(region)
+        .with_endpoint(endpoint)
+        .with_access_key_id(id)
+        .with_secret_access_key(secret)
+        .with_client_options(options)
+        .with_retry(RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRY_TIME_MAX, ..Default::default() });
+    if let Some(token) = token {
+        builder = builder.with_token(token);
+    }
+    builder.build().map_err(|error| Fault::Failed(format!("can't use `s3://{bucket}`: {}", explain(&error))))
+}
+
+/// An object, or a prefix that stands for a folder.
+#[derive(Clone)]
+pub struct Location {
+    pub bucket: Arc<Bucket>,
+    pub key: object_store::path::Path,
+}
+
+impl Location {
+    pub fn parse(url: &[u8]) -> Result<Self> {
+        let (bucket, key) = split(url)?;
+        Self { bucket: Bucket::named(bucket)?, key: Default::default() }.with_key(key)
+    }
+
+    /// A URL that must name one object.
+    pub fn parse_object(url: &[u8]) -> Result<Self> {
+        match split(url)? {
+            (_, key) if key.is_empty() || key.ends_with('/') => {
+                fail(format!("`{}` isn't the name of an object", String::from_utf8_lossy(url)))
+            }
+            _ => Self::parse(url),
+        }
+    }
+
+    pub fn with_key(&self, key: &str) -> Result<Self> {
+        match object_store::path::Path::parse(key) {
+            Ok(key) => Ok(Self { bucket: self.bucket.clone(), key }),
+            Err(error) => fail(format!("`s3://{}/{key}` can't name an object: {error}", self.bucket.name)),
+        }
+    }
+
+    pub fn below(&self, path: &str) -> Result<Self> {
+        self.with_key(format!("{}/{path}", self.key).trim_start_matches('/'))
+    }
+
+    pub fn client(&self) -> &AmazonS3 {
+        &self.bucket.client
+    }
+
+    pub fn cant(&self, verb: &str, error: &object_store::Error) -> Fault {
+        let cause = match error {
+            object_store::Error::NotFound { .. } => "there is no such object or bucket".into(),
+            _ => explain(error),
+        };
+        Fault::Failed(format!("can't {verb} `{self}`: {cause}"))
+    }
+
+    /// `None` if there is no such object.
+    pub async fn get(&self, options: GetOptions) -> Result<Option<GetResult>> {
+        match self.client().get_opts(&self.key, options).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            result => result.map(Some).map_err(|error| self.cant("read", &error)),
+        }
+    }
+
+    pub async fn head(&self) -> Result<Option<GetResult>> {
+        self.get(GetOptions { head: true, ..Default::default() }).await
+    }
+
+    pub async fn content(&self, options: GetOptions) -> Result<Option<Bytes>> {
+        let Some(object) = self.get(options).await? else { return Ok(None) };
+        object.bytes().await.map(Some).map_err(|error| self.cant("read", &error))
+    }
+
+    /// What is left behind by a failure here only takes up room.
+    pub async fn remove(&self) {
+        let _ = self.client().delete(&self.key).await;
+    }
+}
+
+/// The bucket and the key of a URL.
+pub fn split(url: &[u8]) -> Result<(&str, &str)> {
+    let rest = std::str::from_utf8(url).ok().and_then(|url| url.strip_prefix("s3://"));
+    let is_bucket = |name: &str| {
+        name.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+    };
+    match rest.map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
+        Some((bucket, key)) if is_bucket(bucket) && !key.starts_with('/') => Ok((bucket, key)),
+        _ => fail(format!("`{}` must be `s3://BUCKET/KEY`, in UTF-8", String::from_utf8_lossy(url))),
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "s3://{}/{}", self.bucket.name, self.key)
+    }
+}

@@ -1,0 +1,215 @@
+//! A state folder in object storage. The root works in a temporary folder, and each sync there also puts what is new
+//! in the next of a series of numbered objects. Replaying the series gives the folder back on any machine.
+//!
+//! A number is taken with a put that fails if the object exists. A new root starts by taking the next one with a
+//! *fence*, so the old root's next sync fails before it can acknowledge anything. For that to hold, a fence and the
+//! newest object are never removed.
+
+use super::bucket::Location;
+use super::wait;
+use crate::encoding::{decode, encode};
+use crate::error::{Context, Result, fail};
+use crate::folder::{DATA, open_private};
+use crate::journal::{already_a_run, no_run};
+use crate::prefix::checksum;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{GetOptions, ObjectStore, PutMode};
+use offshoot_os::{create_private_dir, path_bytes, write_at};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use tempfile::TempDir;
+
+const VERSION: u8 = 1;
+/// Enough of an object to hold its header.
+const HEADER_BYTES_MAX: u64 = 256;
+/// Against a live root, which takes numbers and removes objects meanwhile.
+const TRIES_MAX: usize = 50;
+const DOWNLOADS_MAX: usize = 4;
+
+/// The bytes that follow it replace a file's from `offset` to its end.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    version: u8,
+    /// Random, so that a root can tell its own put from another's.
+    writer: u64,
+    /// Empty in a fence.
+    name: String,
+    offset: u64,
+    crc: u64,
+}
+
+pub struct Mirror {
+    series: Location,
+    writer: u64,
+    pub copy: TempDir,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    next: u64,
+    /// The number and the file of each object that may be removed one day.
+    objects: Vec<(u64, String)>,
+}
+
+impl Mirror {
+    fn new(url: &Path) -> Result<Self> {
+        let series = Location::parse(path_bytes(url))?.below("record")?;
+        let copy = tempfile::Builder::new().prefix("offshoot-state-").tempdir().cant("make a local copy of", url)?;
+        Ok(Self { series, writer: fastrand::u64(..), copy, state: Mutex::default() })
+    }
+
+    pub fn create(url: &Path) -> Result<Self> {
+        let mirror = Self::new(url)?;
+        if !wait(mirror.put(0, "", 0, Bytes::new()))? {
+            return already_a_run(url);
+        }
+        mirror.state.lock().next = 1;
+        Ok(mirror)
+    }
+
+    /// Fences any other root, and then fetches the folder.
+    pub fn take_over(url: &Path) -> Result<Self> {
+        let mirror = Self::new(url)?;
+        let mut newest = wait(mirror.list())?.pop().map_or_else(|| no_run(url), Ok)?;
+        for _ in 0..TRIES_MAX {
+            newest += 1;
+            if !wait(mirror.put(newest, "", 0, Bytes::new()))? {
+                continue;
+            }
+            // The number may have been free only because its object had been removed.
+            let numbers = wait(mirror.list())?;
+            if numbers.last() == Some(&newest) && wait(mirror.fetch(&numbers, true))? {
+                mirror.state.lock().next = newest + 1;
+                return Ok(mirror);
+            }
+            newest = numbers.last().copied().unwrap_or(newest);
+        }
+        fail(format!("can't take over the run in `{}`: another root keeps writing there", url.display()))
+    }
+
+    /// Fetches the journal and the ledger, and changes nothing.
+    pub fn peek(url: &Path) -> Result<TempDir> {
+        for _ in 0..TRIES_MAX {
+            let mirror = Self::new(url)?;
+            let numbers = wait(mirror.list())?;
+            if numbers.is_empty() {
+                return no_run(url);
+            } else if wait(mirror.fetch(&numbers, false))? {
+                return Ok(mirror.copy);
+            }
+        }
+        fail(format!("can't read the run in `{}`: it changes too fast", url.display()))
+    }
+
+    /// Keeps the bytes that a file of the folder has from `offset` on.
+    pub fn save(&self, name: &str, offset: u64, data: Vec<u8>) -> Result<()> {
+        let mut state = self.state.lock();
+        let number = state.next;
+        if !wait(self.put(number, name, offset, data.into()))? {
+            return fail(format!("another root has taken over the run in `{}`", self.series));
+        }
+        state.next += 1;
+        state.objects.push((number, name.into()));
+        drop(state);
+        if offset == 0 {
+            self.remove_where(|other, file| other < number && file == name);
+        }
+        Ok(())
+    }
+
+    /// Removes a file, or all that is in a folder.
+    pub fn forget(&self, name: &str) {
+        self.remove_where(|_, file| Path::new(file).starts_with(name));
+    }
+
+    fn remove_where(&self, is_unwanted: impl Fn(u64, &str) -> bool) {
+        let mut state = self.state.lock();
+        let newest = state.next - 1;
+        let unwanted = state.objects.extract_if(.., |(number, file)| *number < newest && is_unwanted(*number, file));
+        let keys: Vec<_> = unwanted.filter_map(|(number, _)| Some(Ok(self.object(number).ok()?.key))).collect();
+        drop(state);
+        let removal = self.series.client().delete_stream(stream::iter(keys).boxed());
+        // What a failure leaves behind only takes up room.
+        let _ = wait(async { Ok(removal.count().await) });
+    }
+
+    fn object(&self, number: u64) -> Result<Location> {
+        self.series.below(&format!("{number:020}"))
+    }
+
+    /// Returns false if another root has the number.
+    async fn put(&self, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
+        let header = Header { version: VERSION, writer: self.writer, name: name.into(), offset, crc: checksum(&data) };
+        let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
+        let payload = [header.clone(), data].into_iter().collect();
+        match object.client().put_opts(&object.key, payload, PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            // It may be this same put, whose first answer was lost.
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                Ok(object.content(only_header()).await?.is_some_and(|other| other.starts_with(&header)))
+            }
+            Err(error) => Err(object.cant("write", &error)),
+        }
+    }
+
+    async fn list(&self) -> Result<Vec<u64>> {
+        let listed = self.series.client().list(Some(&self.series.key));
+        let numbers =
+            listed.try_filter_map(async |meta| Ok(meta.location.filename().and_then(|name| name.parse::<u64>().ok())));
+        let mut numbers: Vec<u64> = numbers.try_collect().await.map_err(|error| self.series.cant("list", &error))?;
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Replays objects into the local copy. Returns false if one has been removed meanwhile.
+    async fn fetch(&self, numbers: &[u64], with_data: bool) -> Result<bool> {
+        let download = async |number: &u64| {
+            let object = self.object(*number)?;
+            if !with_data
+                && let Some(start) = object.content(only_header()).await?
+                && decode::<Header>(&start)?.name.starts_with(DATA)
+            {
+                return Ok((*number, Some(Bytes::new())));
+            }
+            object.content(Default::default()).await.map(|content| (*number, content))
+        };
+        let mut downloads = stream::iter(numbers).map(download).buffered(DOWNLOADS_MAX);
+        self.state.lock().objects.clear();
+        while let Some((number, content)) = downloads.try_next().await? {
+            match content {
+                None => return Ok(false),
+                Some(content) if content.is_empty() => {}
+                Some(content) => self.apply(number, &content)?,
+            }
+        }
+        Ok(true)
+    }
+
+    fn apply(&self, number: u64, content: &[u8]) -> Result<()> {
+        let is_sound = |(header, data): &(Header, &[u8])| {
+            let is_inside = header.name.is_empty() || offshoot_filetree::check_relative(header.name.as_bytes()).is_ok();
+            header.version == VERSION && header.crc == checksum(data) && is_inside
+        };
+        let Some((Header { name, offset, .. }, data)) = postcard::take_from_bytes(content).ok().filter(is_sound) else {
+            return fail(format!(
+                "`{}` is damaged, or was written by another version of Offshoot",
+                self.object(number)?
+            ));
+        };
+        if !name.is_empty() {
+            let path = self.copy.path().join(&name);
+            path.parent().map_or(Ok(()), create_private_dir).cant("write", &path)?;
+            let file = open_private(&path)?;
+            file.set_len(offset).and_then(|()| write_at(&file, offset, data)).cant("write", &path)?;
+            self.state.lock().objects.push((number, name));
+        }
+        Ok(())
+    }
+}
+
+fn only_header() -> GetOptions {
+    GetOptions { range: Some((0..HEADER_BYTES_MAX).into()), ..Default::default() }
+}

@@ -1,0 +1,149 @@
+//! Sources and sinks on object storage. They run on an engine without a state folder, and a root commits for them.
+
+use crate::harness::*;
+use crate::seaweed::{block_on, client, get, keys, put, with_bucket};
+use object_store::multipart::MultipartStore;
+use offshoot_graph::FileKind;
+use offshoot_storage::outputs;
+use offshoot_treatment::{Input, Want};
+use std::fs;
+use tempfile::tempdir;
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_object_appears_when_the_root_acknowledges_one_attempt() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let (root, engine, url) = (Engine::create(base.path()), Engine::detached(), "s3://test/one/é a+b%20#?.bin");
+        let (content, other) = (random(1, 21 << 20), random(2, 21 << 20));
+        put("one/é a+b%20#?.bin", b"from before the run");
+        let mut zombie = engine.start("write", 1, &[url], None).unwrap();
+        zombie.feed(&data(&other[..9 << 20])).unwrap();
+        assert_eq!(zombie.0.save(), None);
+        let complete = engine.stage("write", 1, url, &data(&content)).unwrap();
+        zombie.feed(&data(&other[9 << 20..])).unwrap();
+        let overtaken = zombie.end().unwrap();
+        assert_eq!(get("one/é a+b%20#?.bin").unwrap(), b"from before the run");
+        root.commit(&complete).unwrap();
+        root.commit(&complete).unwrap();
+        assert_fails(root.commit(&overtaken), "Diverged");
+        assert_fails(root.commit(&engine.stage("write", 2, url, &[]).unwrap()), "twice");
+        assert!(get("one/é a+b%20#?.bin").unwrap() == content);
+        assert_eq!(engine.start("write", 1, &[url], Some(&complete)).unwrap().drain(), Ok(count(21 << 20)));
+        assert!(outputs(&base.path().join("state")).unwrap()[0].complete);
+
+        root.commit(&engine.stage("write", 3, "s3://test/one/empty", &[]).unwrap()).unwrap();
+        assert_eq!(engine.read("read", &["s3://test/one/empty"]), Ok(Vec::new()));
+        assert!(bytes_of(&engine.read("read", &[url]).unwrap()) == content);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_tree_is_acknowledged_in_parts_and_read_back() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let (root, engine) = (Engine::create(base.path()), Engine::detached());
+        let size = |index| if index == 7 { 11 << 20 } else { index as usize };
+        let files: Vec<_> =
+            (0..60).map(|index| file(&format!("{}/{index:02}", index / 25), &random(index, size(index)))).collect();
+        let mut sink = engine.start("write_files", 1, &["s3://test/tree/"], None).unwrap();
+        sink.feed(&files[0]).unwrap();
+        let acknowledged = sink.state();
+        root.commit(&acknowledged).unwrap();
+        sink.feed(&file("retracted", b"x")).unwrap();
+        assert_fails(sink.feed(&entry(b"link", FileKind::Symlink, 0o777, b"x")), "Use `tar`");
+        let mut sink = engine.start("write_files", 1, &["s3://test/tree/"], Some(&acknowledged)).unwrap();
+        sink.feed(&files[1..].concat()).unwrap();
+        let complete = sink.end().unwrap();
+        assert!(complete.len() < 2500);
+        assert_eq!(engine.read("read_files", &["s3://test/tree/**"]), Ok(files[0].clone()));
+        root.commit(&complete).unwrap();
+        assert_eq!(keys("tree").len(), 60);
+
+        let args = ["s3://test/tree/*/*", "s3://test/tree/2", "0/1?"];
+        let expected = joined([&files[..10], &files[20..50]].concat().concat());
+        let (mut source, mut pieces) = (engine.start("read_files", 2, &args, None).unwrap(), Vec::new());
+        while source.0.wants() == Want::Room {
+            pieces.extend(source.step(Input::Room, if pieces.len() < 40 { 1 << 20 } else { 3000 }).unwrap());
+            source = if source.0.wants() == Want::Room {
+                engine.start("read_files", 2, &args, Some(&source.state())).unwrap()
+            } else {
+                source
+            };
+        }
+        assert!(joined(pieces) == expected);
+        assert_fails(engine.read("read_files", &["s3://test/no tree/*"]), "no such");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn files_are_listed_in_the_order_of_their_bytes() {
+    with_bucket(|| {
+        let names = ["a-1", "a.txt", "a/b", "a/c.d", "a/c/e", "a0"];
+        names.iter().for_each(|name| put(&format!("order/{name}"), b"x"));
+        let expected = names.map(|name| file(name, b"x")).concat();
+        assert_eq!(Engine::detached().read("read_files", &["s3://test/order/**"]), Ok(expected));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_replaced_object_is_noticed() {
+    with_bucket(|| {
+        let engine = Engine::detached();
+        assert_fails(engine.read("read", &["s3://test/changing/it"]), "no such object");
+        for (name, url) in [("read", "s3://test/changing/it"), ("read_files", "s3://test/changing/*")] {
+            let content = random(1, 30 << 20);
+            put("changing/it", &content);
+            let mut source = engine.start(name, 1, &[url], None).unwrap();
+            let start = bytes_of(&source.step(Input::Room, 5000).unwrap());
+            let state = source.state();
+            let rest = bytes_of(&engine.start(name, 1, &[url], Some(&state)).unwrap().drain().unwrap());
+            assert!([start, rest].concat() == content);
+            put("changing/it", &random(2, 30 << 20));
+            assert_fails(source.drain(), "changing/it` has changed");
+            assert_fails(engine.start(name, 1, &[url], Some(&state)), "it` has changed");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_resumed_root_finishes_its_commit_and_replaces_nothing_that_the_run_published() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let (state, backup, engine) = (base.path().join("state"), base.path().join("backup"), Engine::detached());
+        let stage = |content: &[u8]| engine.stage("write", 1, "s3://test/resumed", &data(content)).unwrap();
+        Engine::create_at(&base.path().join("earlier"), base.path()).commit(&stage(b"an earlier run")).unwrap();
+        drop(Engine::create(base.path()));
+        copy_folder(&state, &backup);
+        Engine::resume(base.path()).0.commit(&stage(b"first")).unwrap();
+
+        let journal = fs::read(state.join("journal")).unwrap();
+        fs::write(state.join("journal"), &journal[..journal.len() - 1]).unwrap();
+        let (root, _) = Engine::resume(base.path());
+        assert_eq!(root.events.lock().unwrap().len(), 1, "it didn't publish again");
+
+        let (restored, _) = Engine::resume_at(&backup).unwrap();
+        assert_fails(restored.commit(&stage(b"other")), "Diverged");
+        restored.commit(&stage(b"first")).unwrap();
+        assert_eq!(get("resumed").unwrap(), b"first");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_aborted_upload_fails_its_commit_before_the_journal_has_it() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let state = Engine::detached().stage("write", 1, "s3://test/aborted", &data(b"x")).unwrap();
+        // In the state, the upload's id follows its key, after a byte of length.
+        let at = state.windows(8).position(|window| window == b"\x07aborted").unwrap() + 8;
+        let id = String::from_utf8(state[at + 1..][..state[at].into()].to_vec()).unwrap();
+        block_on(client().abort_multipart(&"aborted".into(), &id)).unwrap();
+        assert_fails(Engine::create(base.path()).commit(&state), "expired or been aborted");
+        assert!(Engine::resume(base.path()).1.records.is_empty());
+    });
+}

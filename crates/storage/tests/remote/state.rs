@@ -1,0 +1,71 @@
+//! A state folder in object storage.
+
+use crate::harness::*;
+use crate::seaweed::{get, keys, put, with_bucket};
+use offshoot_storage::{Store, outputs};
+use std::io::{self, Cursor};
+use std::path::Path;
+use tempfile::tempdir;
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn any_machine_resumes_and_the_old_root_is_fenced() {
+    with_bucket(|| {
+        let (base, url, stored) = (tempdir().unwrap(), Path::new("s3://test/run"), data(&random(1, 5 << 20)));
+        assert_fails(Engine::resume_at(url), "holds no run");
+        let old = Engine::create_at(url, base.path());
+        assert_fails(Store::create(url, b"", base.path(), observer().0), "offshoot resume s3://test/run");
+        old.store.set_stdio(Box::new(Cursor::new(b"typed")), Box::new(io::sink()));
+        assert_eq!(old.read("stdin", &[]), Ok(data(b"typed")));
+        old.save("_store", 1, "key", &stored).unwrap();
+        old.save("write", 2, "s3://test/run-out/a", &data(b"a")).unwrap();
+        (0..10).for_each(|_| old.store.append(b"early", true).unwrap());
+        let objects = keys("run").len();
+        old.store.compact(b"snapshot").unwrap();
+        assert!(keys("run").len() < objects - 8);
+        old.store.append(b"late", true).unwrap();
+        assert_eq!(outputs(url).unwrap()[0].path, "s3://test/run-out/a");
+
+        let (new, recovered) = Engine::resume_at(url).unwrap();
+        assert_eq!((recovered.records, new.store.incarnation()), (vec![b"snapshot".to_vec(), b"late".to_vec()], 2));
+        new.store.compact(b"newer").unwrap();
+        assert_fails(old.save("write", 3, "s3://test/run-out/b", &data(b"zombie")), "taken over");
+        assert_fails(old.store.compact(b"zombie"), "taken over");
+        assert_eq!(get("run-out/b"), None);
+        assert_eq!(new.read("stdin", &[]), Ok(data(b"typed")));
+        assert!(new.read("_stored", &["key"]).unwrap() == joined(stored));
+        new.save("write", 3, "s3://test/run-out/b", &data(b"b")).unwrap();
+        new.store.finish(true).unwrap();
+        assert_eq!(outputs(url).unwrap().iter().filter(|output| output.complete).count(), 2);
+        assert!(keys("run").iter().map(|key| get(key).unwrap().len()).sum::<usize>() < 4096);
+
+        let last = keys("run").pop().unwrap();
+        put(&last, &[get(&last).unwrap(), vec![0]].concat());
+        assert_fails(Engine::resume_at(url), "damaged");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn racing_roots_lose_no_confirmed_record() {
+    with_bucket(|| {
+        let (base, url) = (tempdir().unwrap(), Path::new("s3://test/race"));
+        Engine::create_at(url, base.path()).store.append(b"first", true).unwrap();
+        let race = |racer: u8| {
+            let round = |round: u8| {
+                let Ok((engine, _)) = Engine::resume_at(url) else { return Vec::new() };
+                let records = (0..5).map(|index| vec![racer, round, index]);
+                records.take_while(|record| engine.store.append(record, true).is_ok()).collect()
+            };
+            (0..6).flat_map(round).collect::<Vec<_>>()
+        };
+        let racers = std::thread::scope(|scope| {
+            [0, 1, 2].map(|racer| scope.spawn(move || race(racer))).map(|racer| racer.join())
+        });
+        let mut confirmed: Vec<_> = racers.into_iter().flat_map(Result::unwrap).chain([b"first".to_vec()]).collect();
+        let mut records = Engine::resume_at(url).unwrap().1.records;
+        [&mut confirmed, &mut records].into_iter().for_each(|list| list.sort());
+        assert!(confirmed.len() > 5);
+        assert_eq!(records, confirmed);
+    });
+}
