@@ -76,9 +76,13 @@ impl Folder {
         }
     }
 
-    /// Closing the file isn't enough, since a command that is being started has a copy of it.
-    pub fn unlock(&self) {
+    /// Gives the folder up, though a thread that waits for input may still refer to it.
+    pub fn close(&self) {
+        // Closing the file wouldn't do, since a command that is being started has a copy of it.
         let _ = self.lock.unlock();
+        if self.is_mirrored() {
+            let _ = fs::remove_dir_all(&self.path);
+        }
     }
 
     pub fn own_paths(&self) -> [PathBuf; 5] {

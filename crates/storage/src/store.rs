@@ -164,7 +164,7 @@ impl Drop for Store {
             root.stdin.stop();
             root.stdout.stop();
             root.journal.close();
-            root.folder.unlock();
+            root.folder.close();
         }
     }
 }

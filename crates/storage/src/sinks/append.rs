@@ -3,7 +3,7 @@
 use super::file::keep_mode;
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, fail};
-use crate::prefix::block_length;
+use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
 use crate::staging::{Label, LockedFile, Occupant, Spool, occupant};
 use crate::syncs::Syncs;
@@ -13,12 +13,17 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+/// The label of a file that may still grow. That of a complete one has its length.
+const GROWING: u64 = u64::MAX;
+
 pub struct GrowingFile {
     id: u64,
     path: PathBuf,
     spool: Spool,
     /// Whether `path` is known to be this sink's file.
     has_begun: bool,
+    /// Whether what an earlier root published has been read back.
+    is_verified: bool,
     /// Whether `prepare` has found that the file agrees with what `publish` is about to be given.
     is_compared: bool,
 }
@@ -29,7 +34,7 @@ impl GrowingFile {
         let path = root.locate_output(&state.path)?;
         root.claim_output(&path, state.id)?;
         let spool = Spool::new(root, state.id, format!("what isn't acknowledged of `{}`", state.name()));
-        Ok(Self { id: state.id, path, spool, has_begun: !state.is_first(), is_compared: false })
+        Ok(Self { id: state.id, path, spool, has_begun: !state.is_first(), is_verified: false, is_compared: false })
     }
 
     /// Puts an empty file in place. A file from before the run stays until there is input, so that a source that
@@ -42,7 +47,8 @@ impl GrowingFile {
         let occupant = occupant(root, &self.path, self.id)?;
         if !matches!(occupant, Occupant::Ours(_)) {
             let empty = root.staging_beside(&self.path, self.id);
-            Label { owner: self.id, acknowledged: 0 }.attach(root, &File::create(&empty).cant("write", &self.path)?);
+            Label { owner: self.id, acknowledged: GROWING }
+                .attach(root, &File::create(&empty).cant("write", &self.path)?);
             if let Occupant::Foreign(file) = occupant {
                 keep_mode(&file, &empty);
             }
@@ -52,15 +58,17 @@ impl GrowingFile {
         Ok(())
     }
 
-    /// The destination and its length, which is at least what has been published.
-    fn open(&self, published: &SinkState) -> Result<(LockedFile, u64)> {
+    /// The destination and its length. It starts with what has been published.
+    fn open(&mut self, published: &SinkState) -> Result<(LockedFile, u64)> {
         if let Some(file) = LockedFile::open(&self.path, false)? {
             let len = file.identity(&self.path)?.size;
-            if len >= published.received.len {
+            let read = |offset, length| read_at(&file.0, offset, length).cant("read", &self.path);
+            self.is_verified = self.is_verified || Checkpoints::default().holds(published.received, read)?;
+            if self.is_verified && len >= published.received.len {
                 return Ok((file, len));
             }
         }
-        fail(format!("something else has shortened or removed `{}`", self.path.display()))
+        fail(format!("something else has changed or removed `{}`", self.path.display()))
     }
 
     /// Gives each staged block in `range` to `visit`, with its offset.
@@ -81,8 +89,9 @@ impl GrowingFile {
     }
 
     /// Bytes that are already there were acknowledged by a newer state folder, and must be repeated exactly.
-    fn compare(&mut self, file: &File, len: u64, from: &SinkState, to: &SinkState) -> Result<()> {
-        if to.complete && len > to.received.len {
+    fn compare(&mut self, root: &Root, file: &File, len: u64, from: &SinkState, to: &SinkState) -> Result<()> {
+        let len_max = Label::read(root, &self.path).ok().flatten().map_or(GROWING, |label| label.acknowledged);
+        if to.complete && len > to.received.len || to.received.len > len_max {
             return diverged(self.path.display());
         }
         self.blocks(from.received.len..len.min(to.received.len), |path, offset, block| {
@@ -133,7 +142,7 @@ impl Publisher for GrowingFile {
         }
         self.begin(root)?;
         let (file, len) = self.open(from)?;
-        self.compare(&file.0, len, from, to)?;
+        self.compare(root, &file.0, len, from, to)?;
         if from.is_first() {
             syncs.content(&self.path);
             syncs.name(&self.path);
@@ -142,18 +151,24 @@ impl Publisher for GrowingFile {
         Ok(())
     }
 
-    fn publish(&mut self, _root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+    fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         let (file, len) = self.open(from)?;
         let mut start = from.received.len;
         if std::mem::take(&mut self.is_compared) {
-            self.compare(&file.0, len, from, to)?;
+            self.compare(root, &file.0, len, from, to)?;
             start = len;
         } else if !self.spool.holds(from.received, to.received)? {
             // Segments are removed only after the copy is durable, but the journal's word of that can be lost.
             return if len >= to.received.len { Ok(()) } else { not_staged(to, self.staging()) };
         }
         syncs.content(&self.path);
-        self.blocks(start..to.received.len, |path, offset, block| write_at(&file.0, offset, block).cant("write", path))
+        self.blocks(start..to.received.len, |path, offset, block| {
+            write_at(&file.0, offset, block).cant("write", path)
+        })?;
+        if to.complete {
+            Label { owner: self.id, acknowledged: to.received.len }.attach(root, &file.0);
+        }
+        Ok(())
     }
 
     fn tidy(&mut self, from: &SinkState, to: &SinkState) {

@@ -53,8 +53,7 @@ impl Printer {
     /// Takes over from an earlier root. Printing starts with the next commit, step or drain.
     pub fn resume(&self, root: &Root, sink: u64, printed: u64, acknowledged: u64) -> Result<()> {
         // A power loss can drop the journal's last word, but segments are removed only once they are printed.
-        let kept = Segments::new(root, SPOOL).extent()?;
-        let printed = if kept.is_empty() { acknowledged } else { printed.max(kept.start).min(acknowledged) };
+        let printed = printed.max(Segments::new(root, SPOOL).trimmed_below(acknowledged)?);
         let mut state = self.state.lock();
         (state.sink, state.printed, state.acknowledged) = (Some(sink), printed, acknowledged);
         drop(state);

@@ -81,8 +81,8 @@ impl Intake {
             let input = state.input.take().unwrap_or_else(|| Box::new(io::stdin()));
             let (folder, journal) = (root.folder.clone(), root.journal.clone());
             let copier = Copier { intake: self.clone(), log: log.clone(), folder, journal, input };
-            let intake = self.clone();
-            let run = move || copier.run(last_tag.is_some()).unwrap_or_else(|fault| intake.fail(fault));
+            let (intake, is_resumed) = (self.clone(), root.incarnation > 1);
+            let run = move || copier.run(last_tag.is_some(), is_resumed).unwrap_or_else(|fault| intake.fail(fault));
             std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
         }
         Ok(state.log.insert(log).clone())
@@ -119,9 +119,10 @@ struct Copier {
 }
 
 impl Copier {
-    fn run(mut self, is_resumed: bool) -> Result<()> {
-        let mut is_silent_resume = is_resumed && self.skip_saved()? == 0;
-        if !is_resumed {
+    fn run(mut self, has_begun: bool, is_resumed: bool) -> Result<()> {
+        // `resume` with no input mustn't pass for an input that was empty.
+        let mut is_silent_resume = self.skip_saved()? == 0 && is_resumed;
+        if !has_begun {
             // Before anything is taken from the pipe, so that a resumed run knows that something may be missing.
             self.journal.sync()?;
             self.log.append(&[BEGIN])?;

@@ -14,7 +14,7 @@ const VERSION: u8 = 1;
 pub struct Label {
     /// The sink, or the item of a sink, that writes the file.
     pub owner: u64,
-    /// How much of a staging file is acknowledged.
+    /// How much of a staging file is acknowledged. For `append`, the most that the file may hold.
     pub acknowledged: u64,
 }
 

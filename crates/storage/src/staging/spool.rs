@@ -32,12 +32,18 @@ impl Segments {
     }
 
     /// From the start of the first segment to the end of the last.
-    pub fn extent(&self) -> Result<Range<u64>> {
+    fn extent(&self) -> Result<Range<u64>> {
         let entries = found(fs::read_dir(&self.path)).cant("read", &self.path)?.into_iter().flatten().flatten();
         let indexes: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
         let (Some(first), Some(last)) = (indexes.iter().min(), indexes.iter().max()) else { return Ok(0..0) };
         let size = found(fs::metadata(self.segment(*last))).cant("read", &self.path)?.map_or(0, |file| file.len());
         Ok(first * SEGMENT_BYTES..last * SEGMENT_BYTES + size)
+    }
+
+    /// How much of the first `len` bytes has been removed by `trim`.
+    pub fn trimmed_below(&self, len: u64) -> Result<u64> {
+        let (kept, whole_segments) = (self.extent()?, len - len % SEGMENT_BYTES);
+        Ok(if kept.is_empty() { whole_segments } else { kept.start.min(whole_segments) })
     }
 
     /// Fewer bytes than `length` mean that the rest is missing.

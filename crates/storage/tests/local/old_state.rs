@@ -47,7 +47,7 @@ fn a_restored_folder_accepts_the_same_bytes_and_no_others() {
         };
         let content = || fs::read(base.path().join(if kind == "write_files" { "out/it" } else { "out" })).ok();
         let before = content();
-        for rest in [&b"cX"[..], b"c", b""].into_iter().chain((completes && kind != "append").then_some(&b"cde"[..])) {
+        for rest in [&b"cX"[..], b"c", b""].into_iter().chain(completes.then_some(&b"cde"[..])) {
             assert_fails(replay(rest), "Diverged");
             assert_eq!(content(), before);
         }

@@ -84,6 +84,22 @@ fn a_removed_staging_file_is_stale_until_it_holds_acknowledged_bytes() {
 }
 
 #[test]
+fn an_output_that_was_edited_between_roots_is_not_continued() {
+    for kind in ["write", "append"] {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let state = engine.start(kind, 1, &["out/it"], None).unwrap().put(b"abc").unwrap();
+        engine.commit(&state).unwrap();
+        drop(engine);
+        fs::write(&files_below(&base.path().join("out"))[0], "aXc").unwrap();
+        let (engine, _) = Engine::resume(base.path());
+        let finished =
+            engine.start(kind, 1, &["out/it"], Some(&state)).and_then(|mut sink| engine.commit(&sink.end()?));
+        assert_fails(finished, "changed or removed");
+    }
+}
+
+#[test]
 fn a_path_is_written_once_whatever_its_spelling() {
     let base = tempdir().unwrap();
     let engine = Engine::create(base.path());

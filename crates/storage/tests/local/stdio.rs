@@ -40,6 +40,14 @@ fn stdin_flows_at_once_and_resumes_only_with_the_same_input() {
 }
 
 #[test]
+fn resuming_with_no_input_is_not_an_empty_input() {
+    let base = tempdir().unwrap();
+    drop(Engine::create(base.path()));
+    assert_fails(resume_with_input(base.path(), b"").read("stdin", &[]), "is empty");
+    assert_eq!(resume_with_input(base.path(), b"abc").read("stdin", &[]), Ok(data(b"abc")));
+}
+
+#[test]
 fn stdin_keeps_to_the_quota() {
     let base = tempdir().unwrap();
     let engine = Engine::create(base.path());
