@@ -1,12 +1,113 @@
 //! A few steps of one built-in treatment, packed so that any thread can take them.
 
-#[derive(Debug)]
-pub struct Job;
-#[derive(Debug)]
-pub struct JobDone;
+use crate::flow::size;
+use crate::plan::Plan;
+use crate::run::NodeId;
+use bytes::Bytes;
+use offshoot_graph::{Op, Piece, Shape, Value};
+use offshoot_treatment::{Builtin, Fault, Input, Output, Start, Treatment, Want};
+use std::path::Path;
+use std::sync::Arc;
+
+pub struct Job {
+    pub(crate) node: NodeId,
+    pub(crate) id: u64,
+    pub(crate) work: Work,
+}
+
+pub struct JobDone {
+    pub(crate) node: NodeId,
+    pub(crate) id: u64,
+    pub(crate) result: Result<Stepped, Fault>,
+}
+
+pub(crate) enum Work {
+    Start(Box<Unstarted>),
+    /// Gives it `inputs` for as long as it wants the same thing and has room.
+    Step {
+        treatment: Box<dyn Treatment>,
+        inputs: Vec<Input>,
+        room: usize,
+    },
+}
+
+/// The owned form of [`Start`].
+pub(crate) struct Unstarted {
+    pub start: Builtin,
+    pub plan: Arc<Plan>,
+    pub step: usize,
+    pub name: String,
+    pub path: Vec<u64>,
+    pub args: Vec<Value>,
+    pub state: Option<Bytes>,
+    pub generation: u64,
+    pub value_bytes_max: usize,
+    pub scratch: Arc<Path>,
+}
+
+pub(crate) struct Stepped {
+    pub treatment: Box<dyn Treatment>,
+    /// How many of the inputs it took.
+    pub taken: usize,
+    pub pieces: Vec<Piece>,
+}
 
 impl Job {
     pub fn run(self) -> JobDone {
-        JobDone
+        JobDone { node: self.node, id: self.id, result: self.work.run() }
+    }
+}
+
+impl Work {
+    pub fn run(self) -> Result<Stepped, Fault> {
+        let (mut treatment, inputs, room) = match self {
+            Self::Start(unstarted) => (unstarted.start()?, Vec::new(), 1),
+            Self::Step { treatment, inputs, room } => (treatment, inputs, room),
+        };
+        let (wanted, mut out): (Want, _) = (treatment.wants(), Output::new(room));
+        let (mut taken, mut emitted) = (0, 0);
+        for input in inputs {
+            let before = out.pieces.len();
+            treatment.step(input, &mut out)?;
+            taken += 1;
+            emitted += out.pieces[before..].iter().map(size).sum::<usize>();
+            if treatment.wants() != wanted || emitted >= room {
+                break;
+            }
+        }
+        Ok(Stepped { treatment, taken, pieces: out.pieces })
+    }
+}
+
+impl Unstarted {
+    fn start(&self) -> Result<Box<dyn Treatment>, Fault> {
+        let node = &self.plan.steps[self.step].node;
+        let Op::Builtin { lambdas, .. } = &node.op else { unreachable!("only built-ins have jobs") };
+        let shape = |&wire: &u32| &self.plan.wires[wire as usize].shape;
+        let inputs: Vec<Shape> = node.inputs.iter().map(shape).cloned().collect();
+        (self.start.start)(Start {
+            name: &self.name,
+            path: &self.path,
+            args: &self.args,
+            lambdas,
+            inputs: &inputs,
+            output: shape(&node.outputs[0]),
+            state: self.state.as_deref(),
+            generation: self.generation,
+            value_bytes_max: self.value_bytes_max,
+            scratch: &self.scratch,
+        })
+    }
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Job({}, {:?})", self.id, self.node)
+    }
+}
+
+impl std::fmt::Debug for JobDone {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "JobDone({}, {:?})", self.id, self.result.as_ref().map(|stepped| stepped.taken))
     }
 }

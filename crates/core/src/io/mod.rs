@@ -5,6 +5,7 @@ mod report;
 mod settings;
 
 pub use job::{Job, JobDone};
+pub(crate) use job::{Stepped, Unstarted, Work};
 pub use report::{EngineReport, Event, Outcome, Part, Reply, Request, Status, Wait};
 pub use settings::{Limits, Settings};
 

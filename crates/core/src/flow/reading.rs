@@ -1,0 +1,206 @@
+//! What a step or a slot does with its reader.
+
+use super::buffer::Found;
+use super::{Check, Mode, Pipe, PipeId, Reader, ReaderId, Waiting, size};
+use crate::Engine;
+use crate::marks::{End, Pos};
+use crate::run::NodeId;
+use offshoot_graph::Piece;
+
+/// Keeps the work of one turn short when pieces are tiny.
+const BATCH_PIECES_MAX: usize = 256;
+
+pub(crate) enum Next {
+    /// Each with the position after it. The reader stays where it is until it is advanced.
+    Pieces(Vec<(Piece, Pos)>),
+    /// An item of an `each` ended here. This is said once.
+    Boundary,
+    /// The reader is now past the end.
+    End,
+    /// Its step will be woken.
+    Wait,
+}
+
+impl Pipe {
+    fn boundary_after(&self, offset: u64) -> Option<Pos> {
+        self.boundaries.get(self.boundaries.partition_point(|boundary| boundary.offset <= offset)).copied()
+    }
+
+    pub(super) fn has_boundary_for(&self, reader: &Reader) -> bool {
+        let offset = reader.pos.offset;
+        reader.boundary < offset && self.boundary_after(offset - 1).is_some_and(|boundary| boundary.offset == offset)
+    }
+}
+
+impl Engine {
+    pub(crate) fn add_reader(&mut self, pipe: PipeId, node: Option<NodeId>) -> ReaderId {
+        let id = self.readers.insert(Reader {
+            pipe,
+            node,
+            slot: None,
+            mode: Mode::Unsought,
+            pos: Pos::START,
+            pin: 0,
+            check: Check::Good,
+            waiting: Waiting::No,
+            retracted: None,
+            abandoned: false,
+            news_from: None,
+            boundary: 0,
+        });
+        self.pipes[pipe].readers.push(id);
+        id
+    }
+
+    pub(crate) fn remove_reader(&mut self, id: ReaderId) {
+        self.close_slot(id);
+        let pipe = self.readers.remove(id).expect("the reader exists").pipe;
+        self.pipes[pipe].readers.retain(|&other| other != id);
+        self.touch(pipe);
+    }
+
+    /// Starts reading at `pos`, once that is checked.
+    pub(crate) fn seek(&mut self, id: ReaderId, pos: Pos) {
+        let reader = &mut self.readers[id];
+        let pipe = &mut self.pipes[reader.pipe];
+        (reader.pos, reader.pin, reader.boundary) = (pos, pos.offset, pos.offset);
+        reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
+        (reader.retracted, reader.news_from) = (None, Some(pipe.served));
+        pipe.furthest = pipe.furthest.max(pos.offset);
+        self.set_mode(id, Mode::Active);
+    }
+
+    pub(crate) fn set_mode(&mut self, id: ReaderId, mode: Mode) {
+        let reader = &mut self.readers[id];
+        (reader.mode, reader.waiting) = (mode, Waiting::No);
+        let pipe = reader.pipe;
+        self.touch(pipe);
+    }
+
+    /// Looks at what comes next: about `bytes_max` of data at most, and none if that is 0.
+    pub(crate) fn peek(&mut self, id: ReaderId, bytes_max: u64) -> Next {
+        let reader = &mut self.readers[id];
+        let (pipe_id, pos) = (reader.pipe, reader.pos);
+        let pipe = &self.pipes[pipe_id];
+        if reader.mode != Mode::Active || reader.check != Check::Good {
+            return self.wait(id, bytes_max > 0);
+        }
+        if pos.ended() {
+            return Next::End;
+        }
+        if pipe.has_boundary_for(reader) {
+            reader.boundary = pos.offset;
+            return Next::Boundary;
+        }
+        if pos.offset == pipe.head.offset && pipe.head.end == End::Full {
+            self.advance(id, pipe.head);
+            return Next::End;
+        }
+        if bytes_max == 0 {
+            return self.wait(id, false);
+        }
+        match pipe.buffer.find(pos.offset) {
+            Found::Missing => self.wait(id, true),
+            Found::OnDisk(page) => {
+                reader.waiting = Waiting::Disk;
+                self.load_page(pipe_id, page);
+                Next::Wait
+            }
+            Found::Cells(cells, first) => {
+                (reader.waiting, reader.abandoned) = (Waiting::No, false);
+                let stop = pipe.boundary_after(pos.offset).map_or(u64::MAX, |boundary| boundary.offset);
+                let (mut pieces, mut at) = (Vec::new(), pos);
+                for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
+                    let left = bytes_max.saturating_sub(at.offset - pos.offset);
+                    let mut to = cell.end.offset.min(stop);
+                    let too_large = to.saturating_sub(at.offset) > left;
+                    if cell.start.offset > at.offset || at.offset == stop || (too_large && !pieces.is_empty()) {
+                        break;
+                    }
+                    if too_large && pipe.raw && matches!(cell.piece, Piece::Data(_)) {
+                        to = at.offset + left;
+                    }
+                    let piece = cell.slice(at.offset, to);
+                    debug_assert!(size(&piece) > 0 || piece == Piece::FileEnd);
+                    at = if to == cell.end.offset { cell.end } else { at.after(&piece) };
+                    pieces.push((piece, at));
+                    if to < cell.end.offset {
+                        break;
+                    }
+                }
+                self.prefetch(pipe_id, pos.offset);
+                Next::Pieces(pieces)
+            }
+        }
+    }
+
+    fn wait(&mut self, id: ReaderId, hungry: bool) -> Next {
+        let reader = &mut self.readers[id];
+        let waiting = if hungry { Waiting::Data } else { Waiting::No };
+        let was_abandoned = reader.abandoned && hungry;
+        if std::mem::replace(&mut reader.waiting, waiting) != waiting && hungry || was_abandoned {
+            let pipe = reader.pipe;
+            self.touch(pipe);
+        }
+        Next::Wait
+    }
+
+    /// Moves past data that has been used.
+    pub(crate) fn advance(&mut self, id: ReaderId, pos: Pos) {
+        self.readers[id].pin = pos.offset;
+        self.advance_pinned(id, pos);
+        self.touch(self.readers[id].pipe);
+    }
+
+    /// Moves past data that is still on its way, and so stays in the pipe.
+    pub(crate) fn advance_pinned(&mut self, id: ReaderId, pos: Pos) {
+        let reader = &mut self.readers[id];
+        (reader.pos, reader.waiting) = (pos, Waiting::No);
+        let pipe = &mut self.pipes[reader.pipe];
+        pipe.served = pipe.served.max(pos.rank());
+    }
+
+    /// Whether what the reader takes from `from` on comes from a new attempt at a command. This is said once, and
+    /// its step should retract its outputs at their heads: a reader that is beyond those saw an older attempt.
+    pub(crate) fn take_news(&mut self, id: ReaderId, from: Pos) -> bool {
+        let reader = &mut self.readers[id];
+        self.pipes[reader.pipe].fresh_from.is_some() && reader.news_from.take_if(|rank| from.rank() >= *rank).is_some()
+    }
+
+    /// For a stopped reader: whether it needs nothing more. On a tainted pipe that means moving to the end.
+    pub(crate) fn settle(&mut self, id: ReaderId) -> bool {
+        let reader = &mut self.readers[id];
+        let pipe = &self.pipes[reader.pipe];
+        if !pipe.tainted {
+            return true;
+        }
+        if reader.mode == Mode::Stopped && reader.check == Check::Good && pipe.head.ended() {
+            (reader.pos, reader.waiting) = (pipe.head, Waiting::No);
+            return true;
+        }
+        self.wait(id, true);
+        false
+    }
+
+    /// Whether the pipe has readers, and none needs its producer to go on.
+    pub(crate) fn is_unwanted(&self, id: PipeId) -> bool {
+        let pipe = &self.pipes[id];
+        let mut readers = self.counted_readers(id).peekable();
+        readers.peek().is_some()
+            && readers.all(|reader| reader.mode == Mode::Stopped && (reader.check == Check::Good || !pipe.tainted))
+    }
+
+    /// Whether a reader has nothing to do until more is produced. A block is always awaited.
+    pub(crate) fn is_awaited(&self, id: PipeId) -> bool {
+        let pipe = &self.pipes[id];
+        !pipe.head.ended() && self.counted_readers(id).any(|reader| pipe.block || reader.waiting == Waiting::Data)
+    }
+
+    pub(crate) fn has_unsought(&self, id: PipeId) -> bool {
+        self.counted_readers(id).any(|reader| reader.mode == Mode::Unsought)
+    }
+
+    pub(super) fn counted_readers(&self, id: PipeId) -> impl Iterator<Item = &Reader> {
+        self.pipes[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.mode != Mode::Idle)
+    }
+}

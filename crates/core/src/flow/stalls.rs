@@ -1,0 +1,129 @@
+//! Keeps bounded buffers from deadlocking a correct program.
+//!
+//! A full pipe holds its producer back, unless that starves another of the producer's readers while the slow one
+//! stands still. Then the pipe *drains* into the spool, up to a share of the quota. It goes further only if the slow
+//! reader is *stuck*: waiting for some other input, and not merely busy. At the quota, its data is dropped and made
+//! again when it asks.
+
+use super::{Mode, PipeId, Producer, ReaderId};
+use crate::{Engine, Time, Wait};
+use std::time::Duration;
+
+/// How long a reader stands still before others stop waiting for it.
+pub(super) const STALL_TICK: Duration = Duration::from_millis(20);
+/// How long a stuck reader may hold a full spool, in case the input that it waits for is merely late.
+const OVERFLOW_PATIENCE: Duration = Duration::from_secs(2);
+/// A chain of blocked steps longer than this is taken to be stuck, which at worst spools more.
+const CHAIN_LENGTH_MAX: u32 = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Stall {
+    /// Whether it is among the engine's blocked pipes.
+    listed: bool,
+    /// The hindmost reader's offset at the last tick.
+    pin: Option<u64>,
+    pub(super) draining: bool,
+    /// Whether another reader is starved meanwhile.
+    starving: bool,
+    pub(super) stuck: bool,
+    full_since: Option<Time>,
+    /// Whether data that a reader needed was ever dropped.
+    pub(super) overflowed: bool,
+}
+
+impl Engine {
+    pub(super) fn note_blocked(&mut self, id: PipeId) {
+        if !std::mem::replace(&mut self.pipes[id].stall.listed, true) {
+            self.blocked.push(id);
+            self.timers.stalls.get_or_insert(self.now + STALL_TICK);
+        }
+    }
+
+    /// Whether the pipe may take more than its window.
+    pub(super) fn may_run_ahead(&self, id: PipeId) -> bool {
+        let (pipe, buffer) = (&self.pipes[id], self.settings.limits.buffer_bytes);
+        let whole_quota = pipe.stall.stuck && pipe.stall.starving;
+        let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
+        (pipe.eager || pipe.stall.draining) && self.usage.memory < buffer / 8 * 7 && self.usage.unread < allowed
+    }
+
+    /// Whether pipes that would run ahead are held back by the spool's share.
+    pub(crate) fn is_share_used(&self) -> bool {
+        let buffer = self.settings.limits.buffer_bytes;
+        let memory_stays_full = self.usage.memory >= buffer / 8 * 7 && self.spool.is_idle();
+        memory_stays_full || self.usage.unread >= buffer / 2 + self.spool_quota() / 2
+    }
+
+    pub(crate) fn review_stalls(&mut self) {
+        for id in std::mem::take(&mut self.blocked) {
+            if self.pipes.contains_key(id) {
+                self.review_stall(id);
+                self.touch(id);
+            }
+        }
+        if !self.blocked.is_empty() {
+            self.preempt_pools();
+        }
+    }
+
+    fn review_stall(&mut self, id: PipeId) {
+        let (lag, window) = (self.lag(id), self.window(id));
+        let hindmost = self.hindmost(id).filter(|_| lag >= window && !self.pipes[id].head.ended());
+        let Some((slow, reader)) = hindmost else {
+            let stall = &mut self.pipes[id].stall;
+            *stall = Stall { overflowed: stall.overflowed, ..Stall::default() };
+            return;
+        };
+        let (pin, unheard_of) = (reader.pin, reader.mode == Mode::Unsought && reader.slot.is_some());
+        let (stuck, starving) = (self.is_stuck(slow, 0), self.starves_another(id));
+        let pipe = &mut self.pipes[id];
+        let still = pipe.stall.pin.replace(pin) == Some(pin);
+        // A command needn't wait for a reader that is waiting for something else.
+        let wanted = starving || (pipe.costly && stuck && !unheard_of);
+        let draining = wanted && (still || pipe.stall.draining || lag > 4 * window.max(pipe.window));
+        pipe.stall = Stall { listed: false, draining, starving, stuck, ..pipe.stall };
+        self.note_blocked(id);
+        let full = still && stuck && starving && !self.may_run_ahead(id) && self.spool.is_idle();
+        let stall = &mut self.pipes[id].stall;
+        stall.full_since = full.then(|| stall.full_since.unwrap_or(self.now));
+        if stall.full_since.take_if(|since| self.now >= *since + OVERFLOW_PATIENCE).is_some() {
+            stall.overflowed = true;
+            self.readers[slow].abandoned = true;
+        }
+    }
+
+    /// What holds the pipe's producer back, if anything does.
+    pub(crate) fn held_by(&self, id: PipeId) -> Option<Wait> {
+        let (_, reader) = self.hindmost(id).filter(|_| self.lag(id) >= self.window(id) && !self.may_run_ahead(id))?;
+        let spooling = (self.pipes[id].eager || self.pipes[id].stall.draining) && !self.spool.is_idle();
+        Some(match reader.slot {
+            _ if spooling => Wait::Disk,
+            Some(_) => Wait::Credit,
+            None => Wait::Reader,
+        })
+    }
+
+    fn starves_another(&self, id: PipeId) -> bool {
+        match self.pipes[id].producer {
+            Producer::Node(node) if self.pipes[id].inbound.is_none() => {
+                self.nodes[node].outs.iter().any(|&out| self.is_awaited(out))
+            }
+            _ => self.is_awaited(id),
+        }
+    }
+
+    fn is_stuck(&self, id: ReaderId, depth: u32) -> bool {
+        let reader = &self.readers[id];
+        match (&reader.slot, reader.node) {
+            (Some(slot), _) => slot.channel.as_ref().is_none_or(|channel| channel.credit.stuck),
+            (None, Some(node)) => {
+                let blocked_by_stuck = |&out: &PipeId| {
+                    let hindmost = self.hindmost(out).filter(|_| self.lag(out) >= self.window(out));
+                    hindmost.is_some_and(|(next, _)| depth == CHAIN_LENGTH_MAX || self.is_stuck(next, depth + 1))
+                };
+                self.waits_for_other_input(node, id) || self.nodes[node].outs.iter().any(blocked_by_stuck)
+            }
+            (None, None) => true,
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The memory budget: how far each producer may run ahead of its readers.
+//!
+//! Connections that are flowing share half of the buffer equally. The rest holds data that is retained, or drained
+//! ahead of its reader, on its way to the spool. When the buffer is full every window shrinks to the reserved
+//! minimum, which is never refused, so that one connection can't starve another.
+
+use super::{Check, Mode, PipeId, Reader};
+use crate::Engine;
+
+/// A window that fits in a processor's cache, and is enough unless a round trip is long.
+const FIRST_WINDOW_CHUNKS: u64 = 8;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    /// Bytes in memory.
+    pub memory: u64,
+    /// Bytes that a reader has yet to take, in memory or in the spool.
+    pub unread: u64,
+    /// Pipes that take a share.
+    flowing: u64,
+}
+
+impl Usage {
+    pub(super) fn replace(&mut self, old: Self, new: Self) {
+        self.memory = self.memory - old.memory + new.memory;
+        self.unread = self.unread - old.unread + new.unread;
+        self.flowing = self.flowing - old.flowing + new.flowing;
+    }
+}
+
+impl Engine {
+    /// Brings the engine's totals up to date with one pipe.
+    pub(super) fn account(&mut self, id: PipeId) {
+        let pipe = &self.pipes[id];
+        let pulling = pipe.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
+        let started = pulling || (pipe.inbound.is_none() && pipe.head.offset > self.settings.limits.window_bytes_min);
+        let flowing = u64::from(started && !pipe.head.ended());
+        let usage = Usage { memory: pipe.buffer.memory(), unread: self.lag(id), flowing };
+        self.usage.replace(std::mem::replace(&mut self.pipes[id].usage, usage), usage);
+    }
+
+    /// The reader that holds the oldest data in the pipe.
+    pub(super) fn hindmost(&self, id: PipeId) -> Option<(super::ReaderId, &Reader)> {
+        let pipe = &self.pipes[id];
+        let pins = |reader: &Reader| match reader.mode {
+            Mode::Idle => false,
+            Mode::Unsought | Mode::Active => !reader.abandoned,
+            Mode::Stopped => pipe.tainted && reader.check != Check::Good,
+        };
+        let readers = pipe.readers.iter().map(|&reader| (reader, &self.readers[reader]));
+        readers.filter(|(_, reader)| pins(reader)).min_by_key(|(_, reader)| reader.pin)
+    }
+
+    /// The lowest offset that some reader still needs.
+    pub(super) fn pin(&self, id: PipeId) -> u64 {
+        self.hindmost(id).map_or(u64::MAX, |(_, reader)| reader.pin)
+    }
+
+    pub(super) fn lag(&self, id: PipeId) -> u64 {
+        let pipe = &self.pipes[id];
+        pipe.buffer.base().map_or(0, |base| pipe.head.offset.saturating_sub(self.pin(id).max(base)))
+    }
+
+    pub(super) fn first_window(&self) -> u64 {
+        FIRST_WINDOW_CHUNKS * self.settings.limits.chunk_bytes_max
+    }
+
+    /// The window that the pipe would like, as far as its share allows.
+    pub(super) fn shared_window(&self, id: PipeId) -> u64 {
+        let limits = &self.settings.limits;
+        let full = self.usage.memory >= limits.buffer_bytes;
+        let share = if full { 0 } else { limits.buffer_bytes / 2 / self.usage.flowing.max(1) };
+        share.min(self.pipes[id].window).min(limits.window_bytes_max).max(limits.window_bytes_min)
+    }
+
+    /// An engine that doesn't exist yet has no credit, so waiting for one costs only the minimum.
+    pub(super) fn window(&self, id: PipeId) -> u64 {
+        if self.has_unsought(id) { self.settings.limits.window_bytes_min } else { self.shared_window(id) }
+    }
+
+    pub(super) fn chunk(&self, window: u64) -> u64 {
+        let limits = &self.settings.limits;
+        (window / 2).max(limits.window_bytes_min).min(limits.chunk_bytes_max)
+    }
+
+    /// How much the pipe's producer should emit now. If that is 0, it is woken when there is room.
+    pub(crate) fn room(&mut self, id: PipeId) -> u64 {
+        if self.pipes[id].block {
+            return self.chunk(self.shared_window(id));
+        }
+        let window = self.window(id);
+        if self.lag(id) < window {
+            return self.chunk(window);
+        }
+        self.note_blocked(id);
+        if self.may_run_ahead(id) { self.chunk(self.shared_window(id)) } else { 0 }
+    }
+
+    /// For an inbound pipe: the offset up to which it can take data, and its window.
+    pub(super) fn intake(&mut self, id: PipeId) -> (u64, u64) {
+        let head = self.pipes[id].head.offset;
+        if self.pipes[id].block {
+            return (u64::MAX, self.shared_window(id));
+        }
+        let (window, lag) = (self.window(id), self.lag(id));
+        if lag >= window {
+            self.note_blocked(id);
+        }
+        if self.may_run_ahead(id) {
+            let window = self.shared_window(id);
+            return (head + window, window);
+        }
+        (head - lag + window, window)
+    }
+
+    /// The producer ran out of credit. If the readers had run out of data too, the round trip needs more window.
+    pub(super) fn widen_if_starved(&mut self, id: PipeId) {
+        let window = self.shared_window(id);
+        if self.lag(id) < window / 2 {
+            self.pipes[id].window = self.pipes[id].window.max(window * 2);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A place in a connection.
+
+use crc_fast::{CrcAlgorithm, Digest};
+use offshoot_graph::Piece;
+use serde::{Deserialize, Serialize};
+
+/// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
+const FILE_WEIGHT: u64 = 255;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum End {
+    #[default]
+    NotYet,
+    Full,
+    /// Its producer was stopped, because every reader had stopped.
+    Short,
+}
+
+/// Equal positions have the same data before them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pos {
+    pub offset: u64,
+    /// The state of CRC-64/NVME.
+    pub digest: u64,
+    /// Whether it is past the connection's end, which is at `offset`.
+    pub end: End,
+}
+
+impl Pos {
+    pub const START: Self = Self { offset: 0, digest: u64::MAX, end: End::NotYet };
+
+    pub fn after(self, piece: &Piece) -> Self {
+        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, self.digest);
+        let offset = match piece {
+            Piece::Data(data) => {
+                digest.update(data);
+                self.offset + data.len() as u64
+            }
+            Piece::FileStart(header) => {
+                digest.update(header);
+                self.offset + header.len() as u64 + FILE_WEIGHT
+            }
+            Piece::FileEnd => {
+                digest.update(&self.offset.to_le_bytes());
+                self.offset + 1
+            }
+        };
+        Self { offset, digest: digest.get_state(), end: End::NotYet }
+    }
+
+    pub fn with_end(self, end: End) -> Self {
+        Self { end, ..self }
+    }
+
+    pub fn ended(self) -> bool {
+        self.end != End::NotYet
+    }
+
+    /// Orders positions, with a connection's end after its last byte.
+    pub fn rank(self) -> u64 {
+        self.offset * 2 + u64::from(self.ended())
+    }
+
+    /// Whether it depends on anything from `offset` on, an end there included.
+    pub fn is_past(self, offset: u64) -> bool {
+        self.rank() > offset * 2
+    }
+}

@@ -1,0 +1,58 @@
+//! A message's bytes: its body in postcard, then for a batch the kind and length of each piece, then the pieces.
+
+use super::{Batch, Body, Downstream, Message};
+use bytes::{Buf, Bytes};
+use offshoot_graph::Piece;
+
+/// Below this, stream data rides with control messages, and so never waits behind a large transfer.
+const BULK_BYTES_MIN: usize = 16 << 10;
+
+const DATA: u8 = 0;
+const FILE_START: u8 = 1;
+const FILE_END: u8 = 2;
+
+fn split(piece: &Piece) -> (u8, Bytes) {
+    match piece {
+        Piece::Data(data) => (DATA, data.clone()),
+        Piece::FileStart(header) => (FILE_START, header.clone()),
+        Piece::FileEnd => (FILE_END, Bytes::new()),
+    }
+}
+
+impl Message {
+    fn batch(&self) -> Option<&Batch> {
+        let Body::Downstream { news: Downstream::Batch(batch), .. } = &self.0 else { return None };
+        Some(batch)
+    }
+
+    /// Whether it is large stream data, which may overtake or fall behind other messages.
+    pub fn is_bulk(&self) -> bool {
+        self.batch().is_some_and(|batch| batch.pieces.iter().map(crate::flow::size).sum::<usize>() >= BULK_BYTES_MIN)
+    }
+
+    /// Its bytes, in parts that share the stream data's memory.
+    pub fn encode(&self) -> Vec<Bytes> {
+        let pieces = self.batch().map_or(&[][..], |batch| &batch.pieces);
+        let (kinds, payloads): (Vec<u8>, Vec<Bytes>) = pieces.iter().map(split).unzip();
+        let table: Vec<(u8, usize)> = kinds.into_iter().zip(payloads.iter().map(Bytes::len)).collect();
+        let head = postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
+        std::iter::once(head.into()).chain(payloads.into_iter().filter(|payload| !payload.is_empty())).collect()
+    }
+
+    /// `None` if it is malformed.
+    pub fn decode(mut bytes: Bytes) -> Option<Self> {
+        let ((mut body, table), rest) = postcard::take_from_bytes::<(Body, Vec<(u8, usize)>)>(&bytes).ok()?;
+        bytes.advance(bytes.len() - rest.len());
+        for (kind, length) in table {
+            let Body::Downstream { news: Downstream::Batch(batch), .. } = &mut body else { return None };
+            let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
+            batch.pieces.push(match (kind, length) {
+                (DATA, 1..) => Piece::Data(payload),
+                (FILE_START, 1..) => Piece::FileStart(payload),
+                (FILE_END, 0) => Piece::FileEnd,
+                _ => return None,
+            });
+        }
+        bytes.is_empty().then_some(Self(body))
+    }
+}

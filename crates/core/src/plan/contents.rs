@@ -1,0 +1,82 @@
+//! What a step or a graph holds, at any depth.
+
+use super::bodies;
+use offshoot_graph::{Expr, Graph, Op, Place, Value};
+use offshoot_treatment::{Registry, Role};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contents(u8);
+
+impl Contents {
+    pub const COMMAND: Self = Self(1);
+    pub const UNREPEATABLE: Self = Self(2);
+    pub const ONCE: Self = Self(4);
+    pub const SINK: Self = Self(8);
+    pub const LIVE_SINK: Self = Self(16);
+    pub const HAND_OFF: Self = Self(32);
+    pub const RETRIES: Self = Self(64);
+    /// Something that may read its input a second time while its engine lives on.
+    pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
+
+    /// Whether it holds any of `kinds`.
+    pub fn has(self, kinds: Self) -> bool {
+        self.0 & kinds.0 != 0
+    }
+
+    fn with(self, kinds: Self, present: bool) -> Self {
+        if present { Self(self.0 | kinds.0) } else { self }
+    }
+}
+
+pub(super) struct Inventory<'a> {
+    registry: &'a Registry,
+    single: bool,
+    graphs: Vec<Contents>,
+}
+
+impl<'a> Inventory<'a> {
+    pub fn new(graphs: &[Graph], registry: &'a Registry, single: bool) -> Self {
+        let mut inventory = Self { registry, single, graphs: vec![Contents::default(); graphs.len()] };
+        let mut callers = vec![Vec::new(); graphs.len()];
+        for (caller, graph) in graphs.iter().enumerate() {
+            graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
+        }
+        let mut stale: std::collections::BTreeSet<usize> = (0..graphs.len()).collect();
+        while let Some(id) = stale.pop_first() {
+            let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op));
+            let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
+            if std::mem::replace(&mut inventory.graphs[id], contents) != contents {
+                stale.extend(&callers[id]);
+            }
+        }
+        inventory
+    }
+
+    /// Registers the next graph, which holds only `op`.
+    pub fn add_wrapper(&mut self, op: &Op) {
+        self.graphs.push(self.of(op));
+    }
+
+    pub fn role(&self, op: &Op) -> Role {
+        let Op::Builtin { name, .. } = op else { return Role::Pure };
+        self.registry.get(name).map_or(Role::Pure, |builtin| builtin.role)
+    }
+
+    pub fn of(&self, op: &Op) -> Contents {
+        let inside = bodies(op).fold(Contents::default(), |all, body| all.with(self.graphs[body as usize], true));
+        match op {
+            Op::Command(command) => Contents::COMMAND
+                .with(Contents::UNREPEATABLE, !command.repeatable || command.once)
+                .with(Contents::ONCE, command.once)
+                .with(Contents::RETRIES, command.retries != Expr::Const(Value::Int(0))),
+            Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => {
+                inside.with(Contents::HAND_OFF, !self.single)
+            }
+            _ => match self.role(op) {
+                Role::Sink { live } => Contents::SINK.with(Contents::LIVE_SINK, live),
+                Role::Pure | Role::Source => inside,
+            },
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Turns a program's graphs into plans: one for each context that a graph is used in.
+
+use super::contents::Inventory;
+use super::rewrite::Draft;
+use super::{Contents, Plan, PlanId, Step, Wire, groups, reads};
+use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
+use offshoot_treatment::{Registry, Role};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What a graph's surroundings mean for its plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Context {
+    /// How many arguments it starts with.
+    args: u32,
+    /// Whether its arguments, or the decision to run it, are tainted.
+    blanket: bool,
+    tainted_inputs: Vec<bool>,
+    /// `None` for an output that nobody reads.
+    outputs: Vec<Option<Use>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Use {
+    tainted: bool,
+    feeds_once: bool,
+    /// Whether its reader may be lost and ask for it again.
+    at_risk: bool,
+}
+
+/// What is known of a wire before its producer is planned.
+#[derive(Clone, Copy, Default)]
+struct Demand {
+    readers: u32,
+    feeds_once: bool,
+    at_risk: bool,
+    /// Whether a command on another engine reads it.
+    remote_command: bool,
+    tainted_outside: bool,
+}
+
+struct Planner<'a> {
+    /// The program's graphs, and then wrappers.
+    graphs: Vec<Graph>,
+    first_wrapper: usize,
+    inventory: Inventory<'a>,
+    ids: BTreeMap<(GraphId, Context), PlanId>,
+    wanted: Vec<(GraphId, Context)>,
+}
+
+/// Plans a whole program. The first plan is `main`'s.
+pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
+    let inventory = Inventory::new(&program.graphs, registry, single);
+    let first_wrapper = program.graphs.len();
+    let mut planner =
+        Planner { graphs: program.graphs, first_wrapper, inventory, ids: BTreeMap::new(), wanted: vec![] };
+    planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
+    let mut plans = Vec::new();
+    while let Some((graph, context)) = planner.wanted.get(plans.len()).cloned() {
+        plans.push(Arc::new(planner.specialise(graph, &context)));
+    }
+    plans
+}
+
+impl Planner<'_> {
+    fn id(&mut self, graph: GraphId, context: Context) -> PlanId {
+        *self.ids.entry((graph, context)).or_insert_with_key(|key| {
+            self.wanted.push(key.clone());
+            self.wanted.len() as PlanId - 1
+        })
+    }
+
+    fn specialise(&mut self, id: GraphId, context: &Context) -> Plan {
+        let draft = self.draft(id, context);
+        let demands = self.demands(&draft, context);
+        let Graph { values, wires, inputs, outputs, nodes } = draft.graph;
+        let wire = |(shape, demand): (Shape, &Demand)| {
+            let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
+            Wire { shape, read, direct, tainted: false, costly: false, retained: false }
+        };
+        let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
+        wires.iter_mut().zip(&context.tainted_inputs).for_each(|(wire, &tainted)| wire.tainted = tainted);
+        let mut steps: Vec<Step> =
+            nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context.blanket)).collect();
+        draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
+        let (groups, input_readers, output_producers) = (vec![], vec![], vec![]);
+        let mut plan = Plan { values, wires, inputs, outputs, steps, groups, input_readers, output_producers };
+        groups::find(&mut plan, context.blanket);
+        plan
+    }
+
+    /// Adds the steps that the context calls for.
+    fn draft(&mut self, id: GraphId, context: &Context) -> Draft {
+        let mut draft = Draft { graph: self.graphs[id as usize].clone(), gates: vec![] };
+        let variables = context.args + draft.graph.values.len() as u32;
+        let mut uses = context.outputs.iter();
+        draft.graph.outputs.retain(|_| uses.next().is_some_and(Option::is_some));
+        if id as usize >= self.first_wrapper {
+            let is_sink = self.inventory.of(&draft.graph.nodes[0].op).has(Contents::SINK);
+            if is_sink && !context.blanket && !context.tainted_inputs.contains(&true) {
+                draft.gate_result(variables);
+            }
+            return draft;
+        }
+        draft.separate_ports();
+        let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
+        for node in std::mem::take(&mut draft.graph.nodes) {
+            let contents = self.inventory.of(&node.op);
+            let stored = contents.has(Contents::ONCE) || feeds_once(&node, &demands);
+            if matches!(node.op, Op::Command(_)) && contents.has(Contents::UNREPEATABLE) && stored {
+                draft.push_stored(node, &counts, variables);
+            } else {
+                draft.graph.nodes.push(node);
+            }
+        }
+        for at in 0..draft.graph.nodes.len() {
+            if self.inventory.role(&draft.graph.nodes[at].op) != Role::Pure {
+                self.inventory.add_wrapper(&draft.graph.nodes[at].op);
+                self.graphs.push(draft.wrapper(&draft.graph.nodes[at]));
+                draft.graph.nodes[at].op = Op::Scope { body: self.graphs.len() as GraphId - 1, place: Place::Root };
+            }
+        }
+        draft
+    }
+
+    /// Works backwards from the readers.
+    fn demands(&self, draft: &Draft, context: &Context) -> Vec<Demand> {
+        let counts = draft.reader_counts().into_iter();
+        let mut demands: Vec<Demand> = counts.map(|readers| Demand { readers, ..Demand::default() }).collect();
+        for (&wire, used) in draft.graph.outputs.iter().zip(context.outputs.iter().flatten()) {
+            let demand = &mut demands[wire as usize];
+            (demand.feeds_once, demand.at_risk, demand.tainted_outside) = (used.feeds_once, used.at_risk, used.tainted);
+        }
+        for node in draft.graph.nodes.iter().rev() {
+            let contents = self.inventory.of(&node.op);
+            let stored = contents.has(Contents::ONCE) || feeds_once(node, &demands);
+            reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
+            // `each` keeps what its items may need again.
+            if !matches!(node.op, Op::Each { .. }) {
+                for &wire in &node.inputs {
+                    let demand = &mut demands[wire as usize];
+                    demand.at_risk |= contents.has(Contents::RESTARTS);
+                    demand.remote_command |= contents.has(Contents::HAND_OFF) && contents.has(Contents::COMMAND);
+                }
+            }
+        }
+        demands
+    }
+
+    /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
+    fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], blanket: bool) -> Step {
+        let contents = self.inventory.of(&node.op);
+        let composite = super::bodies(&node.op).next().is_some();
+        let tainted_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].tainted);
+        let tainted_in = blanket || reads(&node).any(|wire| wires[wire as usize].tainted);
+        let stored = feeds_once(&node, demands);
+        let taints = tainted_in || (contents.has(Contents::UNREPEATABLE) && !(composite && stored));
+        let costly_in = node.inputs.iter().any(|&wire| wires[wire as usize].costly);
+        let costly = contents.has(Contents::COMMAND) || (costly_in && !contents.has(Contents::HAND_OFF));
+        let mut uses = Vec::new();
+        for &id in &node.outputs {
+            let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
+            wire.tainted = wire.read && (taints || demand.tainted_outside);
+            (wire.costly, wire.retained) = (costly, costly && demand.at_risk);
+            // A build's output stays with the parent, so that losing a test doesn't redo the build.
+            wire.direct &= !(costly && demand.remote_command);
+            let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });
+            uses.push(wire.read.then_some(Use { tainted: wire.tainted, feeds_once: stored, at_risk }));
+        }
+        let tainted = if composite { tainted_in } else { taints } || uses.iter().flatten().any(|used| used.tainted);
+        if composite {
+            node.outputs.retain(|&wire| wires[wire as usize].read);
+            let tainted_inputs = node.inputs.iter().map(|&wire| wires[wire as usize].tainted).collect();
+            let args = node.args.len() as u32;
+            let context = Context { args, blanket: blanket || tainted_blocks, tainted_inputs, outputs: uses };
+            self.plan_bodies(&mut node, context, wires);
+        }
+        Step { node, contents, tainted, tainted_blocks, group: None, after: None }
+    }
+
+    fn plan_bodies(&mut self, node: &mut Node, mut context: Context, wires: &[Wire]) {
+        match &mut node.op {
+            Op::Scope { body, .. } => *body = self.id(*body, context),
+            Op::If { then, otherwise, .. } => {
+                *then = self.id(*then, context.clone());
+                *otherwise = self.id(*otherwise, context);
+            }
+            Op::Each { body, .. } => {
+                context.args += 1;
+                context.blanket |= context.tainted_inputs[0];
+                if wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
+                    context.tainted_inputs.remove(0);
+                }
+                *body = self.id(*body, context);
+            }
+            Op::Value | Op::Builtin { .. } | Op::Command(_) => {}
+        }
+    }
+}
+
+fn feeds_once(node: &Node, demands: &[Demand]) -> bool {
+    node.outputs.iter().any(|&wire| demands[wire as usize].feeds_once)
+}

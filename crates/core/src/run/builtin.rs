@@ -1,0 +1,246 @@
+//! Steps a built-in treatment, on this thread or in a job, and marks it as it goes.
+
+use super::recovery::Going;
+use super::{NodeId, State};
+use crate::flow::{Next, ReaderId, size};
+use crate::io::{Stepped, Unstarted, Work};
+use crate::marks::{self, Cut, End, Mark, Pos};
+use crate::{Action, Engine, Job, JobDone, Time};
+use offshoot_graph::Value;
+use offshoot_treatment::{Cost, Fault, Input, Role, Treatment, Want};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A heavy treatment takes this much on the engine's own thread in less time than a job takes to change threads.
+const INLINE_BYTES_MAX: u64 = 8 << 10;
+/// How many steps a node takes before others get a turn.
+const STEPS_IN_A_ROW: usize = 4;
+/// A slow stream marks this often.
+const MARK_INTERVAL: Duration = Duration::from_millis(100);
+/// Marks are copied to every ancestor, so a larger state waits for a better moment.
+const STATE_BYTES_MAX: usize = 16 << 10;
+
+pub(crate) struct BuiltinRun {
+    /// `None` while a job has it.
+    treatment: Option<Box<dyn Treatment>>,
+    /// The job that is under way.
+    job: Option<u64>,
+    started: bool,
+    /// The reader that the present step is fed from, and its position after each input.
+    feeding: Option<(ReaderId, Vec<Pos>)>,
+    cost: Cost,
+    role: Role,
+    /// Bytes read and written: in all, and at the last mark.
+    moved: u64,
+    marked: u64,
+    marked_at: Time,
+}
+
+impl BuiltinRun {
+    pub(super) fn is_in_job(&self) -> bool {
+        self.job.is_some()
+    }
+
+    pub(super) fn uses_disk(&self) -> bool {
+        self.role != Role::Pure
+    }
+}
+
+impl Engine {
+    fn builtin(&mut self, id: NodeId) -> &mut BuiltinRun {
+        let State::Builtin(run) = &mut self.nodes[id].state else { unreachable!("it is a built-in") };
+        run
+    }
+
+    pub(super) fn begin_builtin(&mut self, id: NodeId, name: &str, args: Vec<Value>) -> Result<(), Fault> {
+        let unknown = || Fault::Failed(format!("this engine's binary has no treatment called `{name}`"));
+        let start = self.registry.get(name).ok_or_else(unknown)?.clone();
+        let (cost, role) = (start.cost, start.role);
+        if self.nodes[id].is_sink() {
+            self.on_sink_starting(id);
+        }
+        let (generation, node) = (self.new_id(), &self.nodes[id]);
+        // Only what touches the world outside needs to know who it is.
+        let known = cost == Cost::Blocking;
+        let unstarted = Unstarted {
+            start,
+            plan: node.plan.clone(),
+            step: node.index,
+            name: if known { self.node_name(id) } else { node.step().node.label.clone() },
+            path: if known { marks::without_keys(&self.node_path(id)) } else { Vec::new() },
+            args,
+            state: node.marks.last().map(|mark| mark.state.clone()),
+            generation,
+            value_bytes_max: self.settings.limits.value_bytes_max as usize,
+            scratch: self.scratch.clone(),
+        };
+        let (treatment, job, feeding, marked_at) = (None, None, None, self.now);
+        let run = BuiltinRun { treatment, job, started: false, feeding, cost, role, moved: 0, marked: 0, marked_at };
+        self.nodes[id].state = State::Builtin(Box::new(run));
+        self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking)?;
+        self.run_builtin(id)
+    }
+
+    pub(super) fn run_builtin(&mut self, id: NodeId) -> Result<(), Fault> {
+        for _ in 0..STEPS_IN_A_ROW {
+            if !matches!(self.nodes[id].state, State::Builtin(_)) || !self.step_builtin(id)? {
+                return Ok(());
+            }
+        }
+        self.wake(id);
+        Ok(())
+    }
+
+    /// Takes one step if it can, and says whether it might take another at once.
+    fn step_builtin(&mut self, id: NodeId) -> Result<bool, Fault> {
+        let (out, is_sink) = (self.nodes[id].outs[0], self.nodes[id].is_sink());
+        let run = self.builtin(id);
+        let (wants, started, cost, moved) =
+            (run.treatment.as_ref().map(|it| it.wants()), run.started, run.cost, run.moved);
+        if wants == Some(Want::Nothing) {
+            let state = run.treatment.as_ref().filter(|_| is_sink).and_then(|sink| sink.save());
+            self.finish(id, End::Full, state.unwrap_or_default().into(), Cut::new());
+            return Ok(false);
+        }
+        if started && !is_sink && self.is_unwanted(out) {
+            self.finish(id, End::Short, Default::default(), Cut::new());
+            return Ok(false);
+        }
+        let Some(wants) = wants else { return Ok(false) };
+        let mut room = self.room(out);
+        let mut small = moved < INLINE_BYTES_MAX;
+        let inputs = match wants {
+            Want::Input(port) => {
+                let reader = self.nodes[id].inputs()[port];
+                let from = self.readers[reader].pos;
+                let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.peek(reader, self.batch_bytes(id, room)) {
+                    Next::Wait => return Ok(false),
+                    Next::Boundary => return Ok(self.mark_at_boundary(id)),
+                    Next::End => (vec![Input::End], vec![self.readers[reader].pos]),
+                    Next::Pieces(pieces) => pieces.into_iter().map(|(piece, pos)| (Input::Piece(piece), pos)).unzip(),
+                };
+                let to = ends[ends.len() - 1];
+                small = to.offset - from.offset <= INLINE_BYTES_MAX && (small || !to.ended());
+                // A retraction of anything that the step is given must reach it.
+                self.advance_pinned(reader, to);
+                self.pass_news(id, reader, from);
+                self.builtin(id).feeding = Some((reader, ends));
+                inputs
+            }
+            _ if room == 0 => return Ok(false),
+            _ => vec![Input::Room],
+        };
+        let inline = cost == Cost::Light || (cost == Cost::Heavy && small);
+        if inline && cost == Cost::Heavy {
+            room = room.min(INLINE_BYTES_MAX);
+        }
+        let treatment = self.builtin(id).treatment.take().expect("it isn't in a job");
+        self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize }, inline)?;
+        Ok(inline)
+    }
+
+    /// How much input to take, given the room for output.
+    fn batch_bytes(&self, id: NodeId, room: u64) -> u64 {
+        // What gives only a block can take all that has arrived.
+        if self.pipes[self.nodes[id].outs[0]].block { 4 * self.settings.limits.chunk_bytes_max } else { room }
+    }
+
+    fn perform(&mut self, id: NodeId, work: Work, inline: bool) -> Result<(), Fault> {
+        if inline {
+            return self.take_result(id, work.run());
+        }
+        let job = self.new_id();
+        self.builtin(id).job = Some(job);
+        self.act(Action::Run(Job { node: id, id: job, work }));
+        Ok(())
+    }
+
+    pub(crate) fn on_job_done(&mut self, done: JobDone) {
+        let id = done.node;
+        // A retraction that came meanwhile voids the job, and whatever fault it met.
+        if self.nodes.contains_key(id) {
+            self.follow_retractions(id);
+        }
+        let Some(State::Builtin(run)) = self.nodes.get_mut(id).map(|node| &mut node.state) else { return };
+        if run.job.take_if(|&mut job| job == done.id).is_some() {
+            let result = self.take_result(id, done.result);
+            self.check(id, result);
+            self.wake(id);
+        }
+    }
+
+    fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
+        let Stepped { treatment, taken, pieces } = match result {
+            Err(Fault::StaleState) => return self.try_earlier_mark(id),
+            result => result?,
+        };
+        let run = self.builtin(id);
+        run.treatment = Some(treatment);
+        if !std::mem::replace(&mut run.started, true) {
+            self.on_started(id);
+            return Ok(());
+        }
+        let mut moved: u64 = pieces.iter().map(|piece| size(piece) as u64).sum();
+        if let Some((reader, ends)) = run.feeding.take() {
+            let pos = ends[taken - 1];
+            moved = moved.max(pos.offset.saturating_sub(self.readers[reader].pin));
+            self.advance(reader, pos);
+        }
+        self.produce(self.nodes[id].outs[0], pieces);
+        self.working = true;
+        let (now, every) = (self.now, self.settings.limits.mark_every_bytes);
+        let run = self.builtin(id);
+        run.moved += moved;
+        let due = run.moved - run.marked >= every || now >= run.marked_at + MARK_INTERVAL;
+        if due || run.role == (Role::Sink { live: true }) {
+            self.mark_builtin(id, false);
+        }
+        Ok(())
+    }
+
+    fn on_started(&mut self, id: NodeId) {
+        self.seek_inputs(id);
+        if self.nodes[id].is_sink() && self.on_sink_started(id) {
+            // The sink has checked its staged data against its last mark alone.
+            let marks = &mut self.nodes[id].marks;
+            marks.iter_mut().rev().skip(1).for_each(|mark| Arc::make_mut(mark).sealed = false);
+            self.note_seal(id);
+        }
+    }
+
+    fn try_earlier_mark(&mut self, id: NodeId) -> Result<(), Fault> {
+        let stale = self.nodes[id].marks.last().ok_or(Fault::StaleState)?.progress();
+        if self.nodes[id].is_sink() && self.acknowledged(id).is_some_and(|floor| floor.progress() >= stale) {
+            return Err(Fault::StaleState);
+        }
+        self.go_back(id, Going::ToReplay, |mark| mark.progress() < stale);
+        Ok(())
+    }
+
+    /// Marks where an item of an `each` ended, and passes the boundary on.
+    fn mark_at_boundary(&mut self, id: NodeId) -> bool {
+        if self.mark_builtin(id, true) {
+            self.mark_boundary(self.nodes[id].outs[0]);
+        }
+        true
+    }
+
+    fn mark_builtin(&mut self, id: NodeId, at_boundary: bool) -> bool {
+        let now = self.now;
+        let run = self.builtin(id);
+        let treatment = run.treatment.as_ref().filter(|treatment| treatment.wants() != Want::Nothing);
+        let Some(state) = treatment.and_then(|treatment| treatment.save()) else { return false };
+        let is_sink = matches!(run.role, Role::Sink { .. });
+        if state.len() > STATE_BYTES_MAX && !is_sink {
+            run.marked = run.moved;
+            return false;
+        }
+        let bytes = run.moved - std::mem::replace(&mut run.marked, run.moved);
+        run.marked_at = now;
+        let sealed = at_boundary || (is_sink && !self.nodes[id].step().tainted);
+        let mark = Mark { sealed, ..self.mark_here(id, state.into()) };
+        self.add_mark(id, mark);
+        self.note_progress(bytes);
+        true
+    }
+}

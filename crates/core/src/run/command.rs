@@ -1,0 +1,231 @@
+//! Connects one attempt at a command to its pipes. A command has no mark but its end.
+
+use super::node::Evaluator;
+use super::recovery::Going;
+use super::{NodeId, State};
+use crate::flow::Next;
+use crate::marks::{Cut, End, Pos};
+use crate::message::ToRoot;
+use crate::plan::Contents;
+use crate::{Action, CommandOrder, Engine, Outcome, Status};
+use bytes::Bytes;
+use offshoot_graph::{Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, Value, item};
+use offshoot_treatment::Fault;
+
+const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Feed {
+    Ready,
+    Busy,
+    Over,
+}
+
+pub(crate) struct CommandRun {
+    id: u64,
+    /// Present while a `once` command waits for the root's leave.
+    unclaimed: Option<CommandSpec>,
+    feeds: Vec<Feed>,
+    /// Whether a request for each output is outstanding.
+    reading: [bool; 3],
+    /// Whether it is killed when its readers stop.
+    stoppable: bool,
+    retries: i64,
+    /// Whether a piece of its log is on its way to the root.
+    logging: bool,
+}
+
+fn strings(list: &Value) -> Vec<Bytes> {
+    list.as_slice().iter().map(|text| text.as_bytes().clone()).collect()
+}
+
+fn specify(command: &Command, values: &Evaluator, read: [bool; 3]) -> Result<CommandSpec, Fault> {
+    let variable = |(name, expr): &(String, _)| Ok((name.clone(), values.one(expr)?.as_bytes().clone()));
+    let accepted = match values.one(&command.check)? {
+        Value::Bool(checked) => checked.then(|| vec![0]),
+        list => Some(list.as_slice().iter().map(Value::as_int).collect()),
+    };
+    Ok(CommandSpec {
+        argv: strings(&values.one(&command.argv)?),
+        env: command.env.iter().map(variable).collect::<Result<_, Fault>>()?,
+        stdin: command.stdin,
+        files: command.files,
+        pipes: command.pipes.clone(),
+        keep: strings(&values.one(&command.keep)?),
+        accepted,
+        timeout: command.timeout.as_ref().map(|expr| values.one(expr)).transpose()?.map(|time| time.as_duration()),
+        read,
+        log_stdout: !read[0] || values.one(&command.log)?.as_bool(),
+    })
+}
+
+impl Engine {
+    fn command(&mut self, id: NodeId) -> &mut CommandRun {
+        let State::Command(run) = &mut self.nodes[id].state else { unreachable!("it is a command") };
+        run
+    }
+
+    fn order(&mut self, id: NodeId, order: CommandOrder) {
+        let id = self.command(id).id;
+        self.act(Action::Command { id, order });
+    }
+
+    fn is_read(&self, id: NodeId, output: CommandOutput) -> bool {
+        let node = &self.nodes[id];
+        node.plan.wires[node.step().node.outputs[output as usize] as usize].read
+    }
+
+    pub(super) fn begin_command(&mut self, id: NodeId, command: &Command, values: &Evaluator) -> Result<(), Fault> {
+        let spec = specify(command, values, STREAMS.map(|output| self.is_read(id, output)))?;
+        let status_read = self.is_read(id, CommandOutput::Status);
+        let run = CommandRun {
+            id: self.new_id(),
+            feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
+            reading: [false; 3],
+            stoppable: spec.accepted.is_none() && !status_read && spec.read.contains(&true),
+            retries: values.at_least(0, "retries", &command.retries)? as i64,
+            unclaimed: Some(spec),
+            logging: false,
+        };
+        self.commands.insert(run.id, id);
+        self.nodes[id].state = State::Command(Box::new(run));
+        if command.once {
+            self.claim(id)
+        } else {
+            self.spawn(id)
+        }
+        Ok(())
+    }
+
+    fn claim(&mut self, id: NodeId) {
+        let claim = ToRoot::Claim { id: self.command(id).id, path: self.node_path(id), name: self.node_name(id) };
+        self.tell_root(claim);
+    }
+
+    fn spawn(&mut self, id: NodeId) {
+        if self.nodes[id].step().contents.has(Contents::UNREPEATABLE) {
+            (0..self.nodes[id].outs.len()).for_each(|port| self.retract(self.nodes[id].outs[port], Pos::START));
+        }
+        self.seek_inputs(id);
+        let spec = self.command(id).unclaimed.take().expect("it hasn't started");
+        self.log(id, Bytes::new());
+        self.order(id, CommandOrder::Spawn(spec));
+        self.wake(id);
+    }
+
+    fn log(&mut self, id: NodeId, text: Bytes) {
+        let message = ToRoot::Log { id: self.command(id).id, name: self.node_name(id), text };
+        self.tell_root(message);
+    }
+
+    /// The root accepted the command's claim, or a piece of its log.
+    pub(crate) fn on_command_granted(&mut self, id: NodeId) {
+        let run = self.command(id);
+        if run.unclaimed.is_some() {
+            self.spawn(id);
+        } else if std::mem::take(&mut run.logging) {
+            self.order(id, CommandOrder::LogSaved);
+        }
+    }
+
+    pub(crate) fn on_claim_again(&mut self, command: u64) {
+        self.commands.get(&command).copied().into_iter().for_each(|id| self.claim(id));
+    }
+
+    pub(super) fn halt_command(&mut self, run: &CommandRun) {
+        if self.commands.remove(&run.id).is_some() && run.unclaimed.is_none() {
+            self.act(Action::Command { id: run.id, order: CommandOrder::Kill });
+        }
+    }
+
+    pub(super) fn run_command(&mut self, id: NodeId) {
+        if self.command(id).unclaimed.is_some() {
+            return;
+        }
+        let read =
+            STREAMS.map(|output| self.is_read(id, output).then_some((output, self.nodes[id].outs[output as usize])));
+        if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.is_unwanted(out)) {
+            return self.finish(id, End::Short, Bytes::new(), Cut::new());
+        }
+        for (output, out) in read.into_iter().flatten() {
+            let room = if self.command(id).reading[output as usize] { 0 } else { self.room(out) };
+            if room > 0 {
+                self.command(id).reading[output as usize] = true;
+                self.order(id, CommandOrder::Read { output, bytes_max: room as usize });
+            }
+        }
+        (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
+    }
+
+    fn feed(&mut self, id: NodeId, input: usize) {
+        let reader = self.nodes[id].inputs()[input];
+        while self.command(id).feeds[input] == Feed::Ready {
+            let from = self.readers[reader].pos;
+            let (feed, order) = match self.peek(reader, 4 * self.settings.limits.chunk_bytes_max) {
+                Next::Wait => return,
+                Next::Boundary => continue,
+                Next::End => (Feed::Over, CommandOrder::EndInput { input }),
+                Next::Pieces(pieces) => {
+                    self.advance_pinned(reader, pieces[pieces.len() - 1].1);
+                    (
+                        Feed::Busy,
+                        CommandOrder::Feed { input, pieces: pieces.into_iter().map(|(piece, _)| piece).collect() },
+                    )
+                }
+            };
+            self.pass_news(id, reader, from);
+            self.command(id).feeds[input] = feed;
+            self.order(id, order);
+        }
+    }
+
+    pub(crate) fn on_command_event(&mut self, command: u64, event: CommandEvent) {
+        // A retraction that came meanwhile voids the attempt.
+        self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_retractions(id));
+        let Some(&id) = self.commands.get(&command) else { return };
+        match event {
+            CommandEvent::Fed { input } => {
+                let reader = self.nodes[id].inputs()[input];
+                self.command(id).feeds[input] = Feed::Ready;
+                self.advance(reader, self.readers[reader].pos);
+            }
+            CommandEvent::Closed { input } => {
+                self.command(id).feeds[input] = Feed::Over;
+                self.stop_reader(self.nodes[id].inputs()[input]);
+            }
+            CommandEvent::Output { output, pieces } => {
+                self.command(id).reading[output as usize] = false;
+                self.produce(self.nodes[id].outs[output as usize], pieces);
+            }
+            CommandEvent::Log(text) => {
+                self.command(id).logging = true;
+                return self.log(id, text);
+            }
+            CommandEvent::Finished(outcome) => {
+                self.commands.remove(&command);
+                return self.on_exit(id, outcome);
+            }
+        }
+        self.wake(id);
+    }
+
+    fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
+        let (code, message) = match outcome {
+            CommandOutcome::Accepted(code) => {
+                let status = self.nodes[id].outs[CommandOutput::Status as usize];
+                self.produce(status, [Piece::Data(item::to_bytes(&Value::Int(code)))]);
+                return self.finish(id, End::Full, Bytes::new(), Cut::new());
+            }
+            CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
+            CommandOutcome::Failed(why) => return self.check(id, Err(Fault::Failed(why))),
+            CommandOutcome::DiskFull(why) => return self.check(id, Err(Fault::OverLimit(why))),
+            CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
+            CommandOutcome::TimedOut(code) => (code, "the command reached its timeout".into()),
+        };
+        self.nodes[id].failures += 1;
+        if self.nodes[id].failures <= self.command(id).retries {
+            return self.go_back(id, Going::ToReplay, |_| false);
+        }
+        self.fail(Outcome { exit_code: Some(code), ..Outcome::of(&self.node_name(id), Status::Failed, &message) });
+    }
+}

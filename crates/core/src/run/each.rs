@@ -1,0 +1,231 @@
+//! `each`: splits a stream into items, runs a frame for each, and joins their outputs in order.
+//!
+//! Only the oldest item, the *head*, is joined. The others run ahead into the spool. The node marks between items
+//! and puts a boundary in its outputs there, so that redoing one item takes nothing downstream further back.
+
+mod joining;
+mod splitting;
+
+use super::{FrameId, NodeId, State};
+use crate::Engine;
+use crate::flow::{Mode, PipeId, Producer, ReaderId};
+use crate::marks::{Cut, End, Mark, Pos, Update};
+use crate::plan::{Contents, PlanId};
+use bytes::Bytes;
+use offshoot_graph::Value;
+use std::collections::VecDeque;
+
+pub(crate) struct Each {
+    body: PlanId,
+    width: u64,
+    args: Vec<Value>,
+    /// The number of the first of `items`.
+    head: u64,
+    items: VecDeque<Item>,
+    /// How many of `items` aren't done.
+    running: u64,
+    /// The body of the last item, until all of it has been read.
+    filling: Option<PipeId>,
+    /// Whether no more items will start.
+    exhausted: bool,
+    /// Whether every reader has stopped, so that it only lets running commands end.
+    stopping: bool,
+    /// Where the head item's outputs begin.
+    head_outs: Vec<Pos>,
+    /// Readers that keep the outer connections whole for items that have yet to start.
+    keepers: Vec<ReaderId>,
+    /// The sinks of joined items, which are acknowledged with the node's own group.
+    sinks: Cut,
+    /// The head at the last mark.
+    marked: u64,
+}
+
+struct Item {
+    /// Where it begins in the stream of items.
+    start: Pos,
+    frame: FrameId,
+    body: Option<PipeId>,
+    joins: Vec<Join>,
+    done: Option<Mark>,
+}
+
+struct Join {
+    reader: ReaderId,
+    /// Boundaries inside the item: the position in its output, and in the joined output.
+    boundaries: Vec<(Pos, Pos)>,
+}
+
+impl Engine {
+    fn each(&mut self, id: NodeId) -> &mut Each {
+        let State::Each(each) = &mut self.nodes[id].state else { unreachable!("it is a running each") };
+        each
+    }
+
+    fn items_reader(&self, id: NodeId) -> ReaderId {
+        self.nodes[id].inputs()[0]
+    }
+
+    pub(super) fn begin_each(&mut self, id: NodeId, body: PlanId, width: u64, args: Vec<Value>) {
+        self.seek_inputs(id);
+        // The node's own reader of an outer connection only witnesses what its items saw.
+        let keepers = (1..self.nodes[id].inputs().len()).map(|at| {
+            let witness = self.nodes[id].inputs()[at];
+            self.set_mode(witness, Mode::Idle);
+            let keeper = self.add_reader(self.readers[witness].pipe, None);
+            self.seek(keeper, Pos::START);
+            keeper
+        });
+        let keepers = keepers.collect();
+        let node = &mut self.nodes[id];
+        let head = node.marks.last().map_or(0, |mark| u64::from_le_bytes(mark.state[..].try_into().expect("8 bytes")));
+        node.state = State::Each(Box::new(Each {
+            body,
+            width,
+            args,
+            head,
+            items: VecDeque::new(),
+            running: 0,
+            filling: None,
+            exhausted: false,
+            stopping: false,
+            head_outs: node.outs.iter().map(|&out| self.pipes[out].head).collect(),
+            keepers,
+            sinks: Cut::new(),
+            marked: head,
+        }));
+        self.run_each(id);
+    }
+
+    pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
+        each.items.into_iter().for_each(|item| self.drop_item(id, item));
+        each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
+    }
+
+    fn drop_item(&mut self, id: NodeId, item: Item) {
+        self.drop_frame(item.frame, Producer::Node(id));
+        for join in item.joins {
+            let pipe = self.readers[join.reader].pipe;
+            self.remove_reader(join.reader);
+            self.remove_pipe(pipe);
+        }
+        item.body.into_iter().for_each(|body| self.remove_pipe(body));
+    }
+
+    pub(super) fn run_each(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let contents = node.step().contents;
+        let unwanted = !node.outs.is_empty() && node.outs.iter().all(|&out| self.is_unwanted(out));
+        if unwanted && !contents.has(Contents::SINK) && !contents.has(Contents::ONCE) && !self.each(id).stopping {
+            self.mark_each(id);
+            self.each(id).stopping = true;
+            if !contents.has(Contents::COMMAND) && !self.nodes[id].step().tainted {
+                return self.finish(id, End::Short, Bytes::new(), Cut::new());
+            }
+            self.stop_joining(id);
+        }
+        if !self.join_items(id) {
+            return;
+        }
+        self.split_items(id);
+        let each = self.each(id);
+        if each.exhausted && each.items.is_empty() {
+            let (end, sinks) = (if each.stopping { End::Short } else { End::Full }, std::mem::take(&mut each.sinks));
+            self.finish(id, end, Bytes::new(), sinks);
+        } else if each.exhausted {
+            self.review_pools(id);
+        }
+    }
+
+    pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Mark>) {
+        let each = self.each(id);
+        let item = &mut each.items[(number - each.head) as usize];
+        each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
+        item.done = done;
+        // What a finished item read needn't be kept any longer.
+        if let Some(body) = item.body {
+            self.pipes[body].retained = false;
+            self.touch(body);
+        }
+        self.wake(id);
+    }
+
+    /// If no more items will start, how many are running.
+    pub(crate) fn last_items(&self, id: NodeId) -> Option<u64> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        each.exhausted.then_some(each.running)
+    }
+
+    /// Where the head item begins in the stream of items.
+    fn head_start(&mut self, id: NodeId) -> Pos {
+        let read = self.readers[self.items_reader(id)].pos.with_end(End::NotYet);
+        self.each(id).items.front().map_or(read, |item| item.start)
+    }
+
+    /// Marks a running `each` before its head item, if it can start there.
+    pub(super) fn mark_each(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let State::Each(each) = &node.state else { return };
+        let outer_tainted = node.inputs()[1..].iter().any(|&reader| self.pipes[self.readers[reader].pipe].tainted);
+        if each.marked == each.head || each.stopping || outer_tainted || !each.sinks.is_empty() {
+            return;
+        }
+        let (state, outs) = (Bytes::copy_from_slice(&each.head.to_le_bytes()), each.head_outs.clone());
+        let (mut mark, items) =
+            (Mark { outs, sealed: node.step().tainted, ..self.mark_here(id, state) }, node.blocks_ended);
+        mark.ins[items] = self.head_start(id);
+        let progress = mark.progress().saturating_sub(self.nodes[id].marks.last().map_or(0, |mark| mark.progress()));
+        let each = self.each(id);
+        each.marked = each.head;
+        self.add_mark(id, mark);
+        self.note_progress(progress / 2);
+    }
+
+    /// Drops the marks inside joined items, unless they record acknowledged work and the items may be gone over again.
+    pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
+        let node = &self.nodes[id];
+        let State::Each(each) = &node.state else { return None };
+        let acknowledges = node.step().contents.has(Contents::SINK) || node.step().contents.has(Contents::ONCE);
+        let may_repeat = !node.outs.is_empty() || node.step().tainted;
+        (each.head > 0 && !(acknowledges && may_repeat))
+            .then(|| Update::ForgetItems { each: self.body_path(id), below: each.head })
+    }
+
+    /// Whether a retraction of the stream of items leaves those that were joined alone.
+    pub(super) fn spares_joined_items(&self, id: NodeId, offset: u64) -> bool {
+        let State::Each(each) = &self.nodes[id].state else { return false };
+        let read = self.readers[self.items_reader(id)].pos.with_end(End::NotYet);
+        !each.items.front().map_or(read, |item| item.start).is_past(offset)
+    }
+
+    /// Starts again the items that were read from `offset` on.
+    pub(super) fn retract_items(&mut self, id: NodeId, offset: u64) {
+        let read = self.readers[self.items_reader(id)].pos.with_end(End::NotYet);
+        let each = self.each(id);
+        let ends = each.items.iter().skip(1).map(|item| item.start).chain([read]);
+        let whole = each.items.len() - usize::from(each.filling.is_some());
+        let spared = ends.take_while(|end| !end.is_past(offset)).count().min(whole);
+        let number = each.head + spared as u64;
+        self.redo_items(id, number);
+    }
+
+    /// Drops the items from this one on, to read and run them again.
+    pub(crate) fn redo_items(&mut self, id: NodeId, number: u64) {
+        self.flush_marks();
+        let reader = self.items_reader(id);
+        let read = self.readers[reader].pos.with_end(End::NotYet);
+        let each = self.each(id);
+        let dropped = each.items.split_off((number - each.head) as usize);
+        each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
+        each.exhausted = false;
+        if !dropped.is_empty() {
+            each.filling = None;
+        }
+        let head_outs = if number == each.head { each.head_outs.clone() } else { Vec::new() };
+        self.seek(reader, dropped.front().map_or(read, |item| item.start));
+        dropped.into_iter().for_each(|item| self.drop_item(id, item));
+        for (port, pos) in head_outs.into_iter().enumerate() {
+            self.retract(self.nodes[id].outs[port], pos);
+        }
+        self.wake(id);
+    }
+}

@@ -1,0 +1,127 @@
+//! Copies the head item's outputs to the node's own, and moves on to the next item.
+
+use super::{Item, Join};
+use crate::Engine;
+use crate::flow::{Check, Mode, Next, ReaderId};
+use crate::marks::Pos;
+use crate::run::NodeId;
+use crate::run::recovery::Going;
+
+/// An item that is taken back further than this many of its own boundaries starts its output again.
+const INNER_BOUNDARIES_MAX: usize = 64;
+
+impl Engine {
+    fn head_join(&mut self, id: NodeId, port: usize) -> &mut Join {
+        &mut self.each(id).items[0].joins[port]
+    }
+
+    /// Says whether the node is still running afterwards.
+    pub(super) fn join_items(&mut self, id: NodeId) -> bool {
+        let ports = self.nodes[id].outs.len();
+        while !self.each(id).items.is_empty() {
+            let joined = (0..ports).filter(|&port| self.join_output(id, port)).count() == ports;
+            let each = self.each(id);
+            if !joined || each.items[0].done.is_none() || (each.items.len() == 1 && each.filling.is_some()) {
+                break;
+            }
+            let item = each.items.pop_front().expect("there is a head");
+            if !self.retire(id, item) {
+                self.go_back(id, Going::ToRetract, |_| false);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Says whether all of this output of the head item has been joined.
+    fn join_output(&mut self, id: NodeId, port: usize) -> bool {
+        let (reader, out) = (self.head_join(id, port).reader, self.nodes[id].outs[port]);
+        if let Some(offset) = self.readers[reader].retracted {
+            self.retract_join(id, port, offset);
+        }
+        if self.each(id).stopping {
+            self.stop_reader(reader);
+            return self.settle(reader);
+        }
+        loop {
+            let (from, room) = (self.readers[reader].pos, self.room(out));
+            let next = self.peek(reader, room);
+            if matches!(next, Next::Pieces(_) | Next::End) && self.take_news(reader, from) {
+                self.freshen(out);
+            }
+            match next {
+                Next::Wait => return false,
+                Next::End => return self.readers[reader].check == Check::Good,
+                Next::Boundary => {
+                    let joined = self.pipes[out].head;
+                    let boundaries = &mut self.head_join(id, port).boundaries;
+                    boundaries.drain(..boundaries.len().saturating_sub(INNER_BOUNDARIES_MAX));
+                    boundaries.push((from, joined));
+                    self.mark_boundary(out);
+                }
+                Next::Pieces(pieces) => {
+                    self.advance(reader, pieces[pieces.len() - 1].1);
+                    self.produce(out, pieces.into_iter().map(|(piece, _)| piece));
+                }
+            }
+        }
+    }
+
+    /// The head item took back some of what was joined.
+    fn retract_join(&mut self, id: NodeId, port: usize, offset: u64) {
+        let item_start = (Pos::START, self.each(id).head_outs[port]);
+        let join = self.head_join(id, port);
+        join.boundaries.retain(|(inside, _)| inside.offset <= offset);
+        let (reader, (inside, joined)) = (join.reader, join.boundaries.last().copied().unwrap_or(item_start));
+        self.seek(reader, inside);
+        self.retract(self.nodes[id].outs[port], joined);
+    }
+
+    pub(super) fn stop_joining(&mut self, id: NodeId) {
+        let joins = self.each(id).items.iter().flat_map(|item| &item.joins);
+        let readers: Vec<ReaderId> = joins.map(|join| join.reader).collect();
+        readers.into_iter().for_each(|reader| self.stop_reader(reader));
+    }
+
+    /// Drops a joined item. Says whether it saw the same outer connections as those before it.
+    fn retire(&mut self, id: NodeId, mut item: Item) -> bool {
+        let mark = item.done.take().expect("it is done");
+        let outer = &mark.ins[usize::from(item.body.is_some())..];
+        let agrees = outer.iter().enumerate().all(|(at, &seen)| self.witness(self.nodes[id].inputs()[1 + at], seen));
+        self.drop_item(id, item);
+        let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.pipes[out].head).collect();
+        let each = self.each(id);
+        (each.head, each.head_outs) = (each.head + 1, head_outs);
+        each.sinks.extend(mark.inner);
+        let stopping = each.stopping;
+        for port in 0..self.nodes[id].outs.len() {
+            if !stopping {
+                self.mark_boundary(self.nodes[id].outs[port]);
+            }
+            if !self.each(id).items.is_empty() {
+                let reader = self.head_join(id, port).reader;
+                self.pipes[self.readers[reader].pipe].eager = false;
+            }
+        }
+        let (start, node) = (self.head_start(id), &self.nodes[id]);
+        let moved = start.offset + node.outs.iter().map(|&out| self.pipes[out].head.offset).sum::<u64>();
+        let marked = node.marks.last().map_or(0, |mark| mark.progress() / 2);
+        if node.step().tainted || moved >= marked + self.settings.limits.mark_every_bytes {
+            self.mark_each(id);
+        }
+        self.note_dirty(id);
+        agrees
+    }
+
+    /// Records how a tainted outer connection ended for an item, so that the node hears if that is retracted.
+    fn witness(&mut self, reader: ReaderId, seen: Pos) -> bool {
+        if self.pipes[self.readers[reader].pipe].tainted {
+            if self.readers[reader].mode != Mode::Idle {
+                return self.readers[reader].pos == seen;
+            }
+            self.seek(reader, seen);
+            self.set_mode(reader, Mode::Stopped);
+        }
+        true
+    }
+}

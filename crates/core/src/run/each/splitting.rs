@@ -1,0 +1,131 @@
+//! Reads the stream of items, and starts a frame for each.
+
+use super::{Item, Join};
+use crate::Engine;
+use crate::flow::{Next, PipeId, Producer};
+use crate::marks::{self, End, Pos};
+use crate::plan::Contents;
+use crate::run::{NodeId, Parent};
+use offshoot_graph::{Piece, Value, item};
+
+/// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
+const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
+const ITEM_NODES_MIN: u64 = 1024;
+/// How many items start before other nodes get a turn.
+const STARTS_IN_A_ROW: usize = 64;
+
+impl Engine {
+    pub(super) fn split_items(&mut self, id: NodeId) {
+        for _ in 0..STARTS_IN_A_ROW {
+            let progress = match self.each(id).filling {
+                Some(body) => self.fill_body(id, body),
+                None => self.next_item(id),
+            };
+            if !progress {
+                return;
+            }
+        }
+        self.wake(id);
+    }
+
+    fn has_place(&mut self, id: NodeId) -> bool {
+        let crowded = self.item_nodes >= (self.settings.limits.buffer_bytes / BUFFER_BYTES_A_NODE).max(ITEM_NODES_MIN);
+        let each = self.each(id);
+        each.items.is_empty() || (each.running < each.width && !crowded)
+    }
+
+    fn next_item(&mut self, id: NodeId) -> bool {
+        let each = self.each(id);
+        each.exhausted |= each.stopping;
+        if each.exhausted {
+            return false;
+        }
+        let (reader, has_place) = (self.items_reader(id), self.has_place(id));
+        let start = self.readers[reader].pos;
+        let piece = match self.peek(reader, has_place.into()) {
+            Next::Wait => return false,
+            Next::Boundary => return true,
+            Next::End => {
+                self.each(id).exhausted = true;
+                return false;
+            }
+            Next::Pieces(mut pieces) => pieces.swap_remove(0).0,
+        };
+        let (value, piece) = match piece {
+            Piece::Data(batch) => {
+                let mut rest = batch.clone();
+                item::take(&mut rest);
+                // A copy, so that a waiting item doesn't hold a whole batch in memory.
+                let own = bytes::Bytes::copy_from_slice(&batch[..batch.len() - rest.len()]);
+                (item::take(&mut own.clone()), Piece::Data(own))
+            }
+            Piece::FileStart(header) => (item::take(&mut header.clone()), Piece::FileStart(header)),
+            Piece::FileEnd => unreachable!("a file ends only after it starts"),
+        };
+        self.advance(reader, start.after(&piece));
+        self.start_item(id, start, value, &piece);
+        true
+    }
+
+    fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
+        let tainted = self.pipes[self.readers[self.items_reader(id)].pipe].tainted;
+        let key = tainted.then(|| marks::key(Pos::START.after(piece).digest));
+        let restarts = self.nodes[id].step().contents.has(Contents::RESTARTS);
+        let each = self.each(id);
+        let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
+        let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
+        let plan = self.plans[&plan_id].clone();
+        let body = matches!(piece, Piece::FileStart(_)).then(|| {
+            let body = self.add_pipe(Producer::Item(id, number), &plan.wires[0]);
+            self.pipes[body].retained = restarts;
+            body
+        });
+        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.readers[reader].pipe);
+        let inputs: Vec<PipeId> = body.into_iter().chain(outer).collect();
+        let output = |&wire: &u32| self.add_pipe(Producer::Node(id), &plan.wires[wire as usize]);
+        let outputs: Vec<PipeId> = plan.outputs.iter().map(output).collect();
+        let join = |&output: &PipeId| {
+            self.pipes[output].eager = waits;
+            let reader = self.add_reader(output, Some(id));
+            self.seek(reader, Pos::START);
+            Join { reader, boundaries: Vec::new() }
+        };
+        let joins = outputs.iter().map(join).collect();
+        let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key }, args, &inputs, &outputs);
+        let each = self.each(id);
+        each.items.push_back(Item { start, frame, body, joins, done: None });
+        each.running += 1;
+        each.filling = body;
+        if !waits {
+            self.wake(id);
+        }
+    }
+
+    /// Moves the last item's body to its own pipe. While there is a place for another item that pipe runs ahead, or
+    /// the next item would wait behind this one's body.
+    fn fill_body(&mut self, id: NodeId, body: PipeId) -> bool {
+        let reader = self.items_reader(id);
+        self.pipes[body].eager = self.has_place(id) && !self.each(id).stopping;
+        let (from, room) = (self.readers[reader].pos, self.room(body));
+        let pieces = match self.peek(reader, room) {
+            Next::Wait => return false,
+            Next::Boundary => return true,
+            Next::End => unreachable!("a stream of files ends between files"),
+            Next::Pieces(pieces) => pieces,
+        };
+        if self.take_news(reader, from) {
+            self.freshen(body);
+        }
+        for (piece, pos) in pieces {
+            self.advance(reader, pos);
+            if piece == Piece::FileEnd {
+                self.end_pipe(body, End::Full);
+                self.each(id).filling = None;
+                self.wake(id);
+                break;
+            }
+            self.produce(body, [piece]);
+        }
+        true
+    }
+}

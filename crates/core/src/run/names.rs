@@ -1,0 +1,112 @@
+//! The names and paths of what is running. They are worked out when needed, so that starting an item is cheap.
+
+use super::{FrameId, NodeId, Parent};
+use crate::Engine;
+use crate::flow::{PipeId, Producer};
+use crate::marks::{self, Path};
+use crate::message::Place;
+use crate::plan::Contents;
+
+fn add_label(name: &mut String, label: &str) {
+    if !name.is_empty() && !label.is_empty() {
+        name.push('/');
+    }
+    name.push_str(label);
+}
+
+impl Engine {
+    /// The frame and those around it on this engine, innermost first.
+    pub(crate) fn ancestry(&self, id: FrameId) -> impl Iterator<Item = FrameId> {
+        std::iter::successors(Some(id), |&frame| match self.frames[frame].parent {
+            Parent::Scope { node, .. } | Parent::Item { node, .. } => Some(self.nodes[node].frame),
+            Parent::Run | Parent::Owner(_) => None,
+        })
+    }
+
+    pub(crate) fn frame_name(&self, id: FrameId) -> String {
+        match &self.frames[id].parent {
+            Parent::Run => String::new(),
+            Parent::Owner(hosted) => hosted.place.name.clone(),
+            Parent::Scope { node, .. } => self.node_name(*node),
+            Parent::Item { node, number, .. } => self.node_name(*node) + &format!("[{number}]"),
+        }
+    }
+
+    pub(crate) fn node_name(&self, id: NodeId) -> String {
+        let mut name = self.frame_name(self.nodes[id].frame);
+        add_label(&mut name, &self.nodes[id].step().node.label);
+        name
+    }
+
+    pub(crate) fn frame_path(&self, id: FrameId) -> Path {
+        let (mut path, more) = match &self.frames[id].parent {
+            Parent::Run => (Path::new(), [None, None]),
+            Parent::Owner(hosted) => (hosted.place.path.clone(), [None, None]),
+            Parent::Scope { node, branch } => (self.body_path(*node), [*branch, None]),
+            Parent::Item { node, number, key } => (self.body_path(*node), [Some(*number), *key]),
+        };
+        path.extend(more.into_iter().flatten());
+        path
+    }
+
+    pub(crate) fn node_path(&self, id: NodeId) -> Path {
+        let mut path = self.frame_path(self.nodes[id].frame);
+        path.push(self.nodes[id].index as u64);
+        path
+    }
+
+    /// The path under which the marks of what is inside a running node are kept.
+    pub(crate) fn body_path(&self, id: NodeId) -> Path {
+        let (node, mut path) = (&self.nodes[id], self.node_path(id));
+        if node.step().tainted_blocks {
+            let digests = node.readers[..node.blocks_ended].iter().map(|&reader| self.readers[reader].pos.digest);
+            path.push(marks::key(digests.fold(0, |all, digest| all.rotate_left(23).wrapping_mul(31) ^ digest)));
+        }
+        path
+    }
+
+    /// The numbers of the items that a node is in, outermost first.
+    pub(crate) fn item_numbers(&self, id: NodeId) -> Vec<u64> {
+        let mut numbers = Vec::new();
+        for frame in self.ancestry(self.nodes[id].frame) {
+            match &self.frames[frame].parent {
+                Parent::Item { number, .. } => numbers.push(*number),
+                Parent::Owner(hosted) => numbers.extend(hosted.place.items.iter().rev()),
+                Parent::Run | Parent::Scope { .. } => {}
+            }
+        }
+        numbers.reverse();
+        numbers
+    }
+
+    pub(crate) fn body_place(&self, id: NodeId) -> Place {
+        Place { path: self.body_path(id), name: self.node_name(id), items: self.item_numbers(id) }
+    }
+
+    /// A connection is named after its producer.
+    pub(crate) fn pipe_name(&self, id: PipeId) -> String {
+        match self.pipes[id].producer {
+            Producer::Node(node) => self.node_name(node),
+            Producer::Item(node, number) => format!("{}[{number}]", self.node_name(node)),
+            Producer::Port(frame, port) => format!("{} (input {port})", self.frame_name(frame)),
+        }
+    }
+
+    /// The name of the nearest command upstream of a pipe on this engine, or else of the pipe.
+    pub(crate) fn blame(&self, id: PipeId) -> String {
+        let (mut pipes, mut at) = (vec![id], 0);
+        while let Some(&pipe) = pipes.get(at) {
+            at += 1;
+            let (Producer::Node(node) | Producer::Item(node, _)) = self.pipes[pipe].producer else { continue };
+            if self.nodes[node].step().contents.has(Contents::COMMAND) {
+                return self.node_name(node);
+            }
+            for &reader in &self.nodes[node].readers {
+                if !pipes.contains(&self.readers[reader].pipe) {
+                    pipes.push(self.readers[reader].pipe);
+                }
+            }
+        }
+        self.pipe_name(id)
+    }
+}

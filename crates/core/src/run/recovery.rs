@@ -1,0 +1,182 @@
+//! Puts a node at a mark: one that it was started with, or an earlier one of its own.
+
+use super::{NodeId, State};
+use crate::Engine;
+use crate::flow::{Mode, PipeId};
+use crate::marks::{self, Mark, Pos};
+use std::sync::Arc;
+
+/// Why a node goes back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Going {
+    /// To give the same data again.
+    ToReplay,
+    /// What it gave since then is void.
+    ToRetract,
+}
+
+/// A sink always starts, to check what it staged. From its last state it only gives its result again.
+fn reopened(mark: &Arc<Mark>) -> Arc<Mark> {
+    Arc::new(Mark {
+        done: false,
+        outs: vec![Pos::START],
+        saved: Vec::new(),
+        sealed: mark.sealed && !mark.done,
+        ..(**mark).clone()
+    })
+}
+
+impl Engine {
+    /// Sets up a new node from the marks that were found for it.
+    pub(super) fn restore(&mut self, id: NodeId) {
+        if self.nodes[id].is_sink() {
+            let floor = self.acknowledged(id);
+            let node = &mut self.nodes[id];
+            for mark in std::mem::take(&mut node.marks).iter().map(reopened) {
+                if floor.as_ref().is_none_or(|floor| mark.ins[0].rank() > floor.ins[0].rank()) {
+                    marks::push(&mut node.marks, mark);
+                }
+            }
+            node.marks.splice(..0, floor);
+        }
+        if let Some(mark) = self.nodes[id].marks.pop_if(|mark| mark.done) {
+            for port in 0..mark.outs.len() {
+                self.make_local(self.nodes[id].outs[port]);
+                self.adopt_ending(self.nodes[id].outs[port], mark.ending(port));
+            }
+            return self.stand_in(id, &mark);
+        }
+        self.await_blocks(id);
+        if self.nodes[id].is_scope() {
+            return;
+        }
+        for port in 0..self.nodes[id].outs.len() {
+            let out = self.nodes[id].outs[port];
+            let start = self.nodes[id].marks.last().map_or(Pos::START, |mark| mark.outs[port]);
+            self.make_local(out);
+            if (self.pipes[out].head, start) != (Pos::START, Pos::START) {
+                self.restart_at(out, start);
+            }
+            let sealed = self.nodes[id].marks.iter().filter(|mark| mark.sealed);
+            sealed.for_each(|mark| self.pipes[out].add_boundary(mark.outs[port]));
+        }
+    }
+
+    /// Makes the node stand for work that finished earlier or elsewhere. It is done once its inputs agree.
+    pub(crate) fn stand_in(&mut self, id: NodeId, mark: &Mark) {
+        for (at, &pos) in mark.ins.iter().enumerate() {
+            let reader = self.nodes[id].readers[at];
+            self.seek(reader, pos);
+            self.set_mode(reader, Mode::Stopped);
+        }
+        self.nodes[id].state = State::Finished { state: mark.state.clone(), sinks: mark.inner.clone() };
+        self.wake(id);
+    }
+
+    /// The mark at which the root has acknowledged a sink.
+    pub(super) fn acknowledged(&self, id: NodeId) -> Option<Arc<Mark>> {
+        self.root.as_ref()?;
+        self.marks.floor(&self.node_path(id)).map(reopened)
+    }
+
+    fn await_blocks(&mut self, id: NodeId) {
+        let node = &mut self.nodes[id];
+        (node.values, node.blocks_ended) = (Vec::new(), 0);
+        (0..node.step().node.blocks.len()).for_each(|at| self.seek(self.nodes[id].readers[at], Pos::START));
+    }
+
+    /// Stops the node, to start again from its last mark.
+    pub(crate) fn reset(&mut self, id: NodeId) {
+        self.set_done(id, false);
+        self.halt(id);
+        self.await_blocks(id);
+        for at in 0..self.nodes[id].inputs().len() {
+            let reader = self.nodes[id].inputs()[at];
+            self.set_mode(reader, Mode::Unsought);
+            (self.readers[reader].pin, self.readers[reader].retracted) = (0, None);
+        }
+        let node = &mut self.nodes[id];
+        if node.is_scope() {
+            // Its marks are only cuts of what is inside it, which may now start from earlier ones.
+            node.marks.clear();
+        }
+        node.flushed = node.flushed.min(node.marks.last().map_or(0, |mark| mark.progress()));
+        self.note_dirty(id);
+        self.wake(id);
+    }
+
+    /// Takes the node back to the latest of its marks that is `usable`.
+    pub(super) fn go_back(&mut self, id: NodeId, going: Going, usable: impl Fn(&Mark) -> bool) {
+        if self.nodes[id].is_sink() && self.acknowledged(id).is_some_and(|floor| !usable(&floor)) {
+            return self.on_acknowledged_contradicted(id);
+        }
+        self.mark_each(id);
+        if matches!(self.nodes[id].state, State::Each(_)) {
+            self.flush_marks();
+        }
+        let floor = self.marks.floor(&self.node_path(id)).filter(|floor| !floor.done).cloned();
+        let node = &mut self.nodes[id];
+        if let Some(floor) =
+            floor.filter(|floor| node.marks.last().is_some_and(|last| floor.progress() < last.progress()))
+        {
+            marks::insert(&mut node.marks, floor);
+        }
+        while node.marks.pop_if(|mark| mark.done || !usable(mark)).is_some() {}
+        self.reset(id);
+        for port in 0..self.nodes[id].outs.len() {
+            let node = &self.nodes[id];
+            let (out, pos) = (node.outs[port], node.marks.last().map_or(Pos::START, |mark| mark.outs[port]));
+            if node.is_scope() {
+                self.make_local(self.nodes[id].outs[port]);
+            }
+            match going {
+                Going::ToReplay => self.truncate(out, pos),
+                Going::ToRetract => self.retract(out, pos),
+            }
+        }
+    }
+
+    /// A reader needs one of the node's outputs again from `offset`.
+    pub(crate) fn rewind_node(&mut self, id: NodeId, out: PipeId, offset: u64) {
+        let node = &self.nodes[id];
+        if node.is_scope() {
+            self.reset(id);
+            return self.restart_at(out, Pos::START);
+        }
+        let port = node.outs.iter().position(|&other| other == out).expect("it produces the pipe");
+        self.go_back(id, Going::ToReplay, |mark| mark.outs[port].offset <= offset);
+    }
+
+    pub(super) fn follow_retractions(&mut self, id: NodeId) {
+        let blocks = self.nodes[id].step().node.blocks.len();
+        let retraction = |(at, &reader): (usize, &_)| Some((at, self.readers[reader].retracted?));
+        let retracted: Vec<(usize, u64)> = self.nodes[id].readers.iter().enumerate().filter_map(retraction).collect();
+        match (&self.nodes[id].state, &retracted[..]) {
+            (_, []) => {}
+            (_, [(first, _), ..]) if *first < blocks => self.go_back(id, Going::ToRetract, |_| false),
+            // What is inside a scope finds out for itself how far it must go back.
+            _ if self.nodes[id].is_scope() => self.reset(id),
+            (State::Each(_), &[(at, offset)]) if at == blocks && self.spares_joined_items(id, offset) => {
+                self.retract_items(id, offset);
+            }
+            _ => self.go_back(id, Going::ToRetract, |mark| {
+                retracted.iter().all(|&(at, offset)| !mark.ins[at].is_past(offset))
+            }),
+        }
+    }
+
+    /// Goes back if the node's last mark was taken with other values of its blocks.
+    pub(super) fn drop_foreign_marks(&mut self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let blocks: Vec<Pos> =
+            node.readers[..node.blocks_ended].iter().map(|&reader| self.readers[reader].pos).collect();
+        let before = node.marks.len();
+        let foreign = node.marks.last().is_some_and(|mark| !mark.ins.starts_with(&blocks));
+        if foreign {
+            self.go_back(id, Going::ToRetract, |mark| mark.ins.starts_with(&blocks));
+        } else if before > 1 {
+            self.nodes[id].marks.retain(|mark| mark.ins.starts_with(&blocks));
+        }
+        foreign
+    }
+}
