@@ -248,7 +248,7 @@ impl Engine {
 
     /// Stream data now in memory, for checking the budget.
     pub fn buffered_bytes(&self) -> u64 {
-        self.usage.memory
+        self.pipes.values().map(Pipe::payload_bytes).sum()
     }
 
     /// A number that this engine has never used, higher than all that it has.

@@ -99,6 +99,18 @@ impl Buffer {
         self.loose_bytes + self.paged_bytes
     }
 
+    /// What is in memory alone, as far as its newest page.
+    pub fn unsaved_bytes(&self) -> u64 {
+        let unsaved = self.pages.back().filter(|page| !page.saved).and_then(|page| page.cells.as_ref());
+        self.loose_bytes + unsaved.map_or(0, weigh)
+    }
+
+    /// Its memory, less the overhead of its cells.
+    pub fn payload_bytes(&self) -> u64 {
+        let paged: usize = self.pages.iter().filter_map(|page| page.cells.as_ref()).map(VecDeque::len).sum();
+        self.memory() - (paged + self.cells.len()) as u64 * CELL_OVERHEAD_BYTES
+    }
+
     /// The lowest offset that it holds.
     pub fn base(&self) -> Option<u64> {
         self.pages.front().map(|page| page.start.offset).or(self.cells.front().map(|cell| cell.start.offset))

@@ -25,11 +25,11 @@ pub(crate) use spool::Spool;
 pub(crate) use stalls::Stall;
 pub(crate) use windows::Usage;
 
-use crate::Engine;
 use crate::agenda::Task;
 use crate::marks::{End, Ending, Pos};
 use crate::plan::Wire;
 use crate::run::{FrameId, NodeId};
+use crate::{Engine, Time};
 use buffer::Buffer;
 use offshoot_graph::{Piece, Shape, Type};
 use std::collections::VecDeque;
@@ -80,6 +80,8 @@ pub(crate) struct Pipe {
     redone: u64,
     /// The starts of the saved pages that are in memory.
     loaded: Vec<u64>,
+    /// When the last of them was read back.
+    loaded_at: Time,
     /// What it adds to the engine's totals.
     usage: Usage,
     stall: Stall,
@@ -152,6 +154,10 @@ impl Pipe {
         self.direct &= wire.direct;
     }
 
+    pub fn payload_bytes(&self) -> u64 {
+        self.buffer.payload_bytes()
+    }
+
     pub fn add_boundary(&mut self, pos: Pos) {
         if self.boundaries.back().map_or(0, |last| last.offset) < pos.offset {
             self.boundaries.push_back(pos.with_end(End::NotYet));
@@ -183,6 +189,7 @@ impl Engine {
             furthest: 0,
             redone: 0,
             loaded: Vec::new(),
+            loaded_at: Time::ZERO,
             usage: Usage::default(),
             stall: Stall::default(),
             queued: false,

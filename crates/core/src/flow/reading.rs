@@ -82,6 +82,7 @@ impl Engine {
         let reader = &mut self.readers[id];
         let (pipe_id, pos) = (reader.pipe, reader.pos);
         let pipe = &self.pipes[pipe_id];
+        reader.abandoned &= bytes_max == 0;
         if reader.mode != Mode::Active || reader.check != Check::Good {
             return self.wait(id, bytes_max > 0);
         }
@@ -107,7 +108,7 @@ impl Engine {
                 Next::Wait
             }
             Found::Cells(cells, first) => {
-                (reader.waiting, reader.abandoned) = (Waiting::No, false);
+                reader.waiting = Waiting::No;
                 let stop = pipe.boundary_after(pos.offset).map_or(u64::MAX, |boundary| boundary.offset);
                 let (mut pieces, mut at) = (Vec::new(), pos);
                 for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
@@ -137,8 +138,7 @@ impl Engine {
     fn wait(&mut self, id: ReaderId, hungry: bool) -> Next {
         let reader = &mut self.readers[id];
         let waiting = if hungry { Waiting::Data } else { Waiting::No };
-        let was_abandoned = reader.abandoned && hungry;
-        if std::mem::replace(&mut reader.waiting, waiting) != waiting && hungry || was_abandoned {
+        if std::mem::replace(&mut reader.waiting, waiting) != waiting && hungry {
             let pipe = reader.pipe;
             self.touch(pipe);
         }

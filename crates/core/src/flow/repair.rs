@@ -106,13 +106,12 @@ impl Engine {
             } else {
                 pipe.head.end == End::Short && (hungry || reader.check != Check::Good)
             };
-            reader.mode == Mode::Active && gone && (hungry || !reader.abandoned)
+            reader.mode == Mode::Active && gone && !reader.abandoned
         });
         let Some(reader) = lacking.min_by_key(|&reader| self.readers[reader].pos.offset) else { return };
         let offset = self.readers[reader].pos.offset.min(pipe.head.offset);
         let producer = pipe.producer;
         let hopeless = pipe.tainted || matches!(producer, Producer::Item(..));
-        self.readers[reader].abandoned = false;
         if self.pipes[id].stall.overflowed && hopeless {
             let message = format!(
                 "one reader of this connection fell behind another by more than the spool holds ({} bytes), and \

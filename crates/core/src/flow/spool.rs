@@ -13,6 +13,8 @@ use std::time::Duration;
 const WRITES_MAX: usize = 4;
 /// After a failed write the quota is what was in use, until it is worth trying for more.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
+/// A page that was read back stays this long under pressure, so that its reader can get room to use it.
+const LOADED_PATIENCE: Duration = Duration::from_millis(200);
 /// A reader that is further behind than this has no use for older boundaries.
 const PASSED_BOUNDARIES_MAX: usize = 64;
 
@@ -39,7 +41,7 @@ pub(crate) struct Spool {
     /// A lower quota, and when it was set.
     disk_full: Option<(u64, Time)>,
     /// The engine's memory when it last found nothing to spill.
-    fruitless_at: Option<u64>,
+    pub(super) fruitless_at: Option<u64>,
 }
 
 impl Spool {
@@ -113,7 +115,7 @@ impl Engine {
                 return;
             }
             let pressed = memory.saturating_sub(self.spool.writing_bytes) >= buffer / 8 * 7;
-            let progress = self.write_page(pressed) || (pressed && self.unload_some()) || self.evict();
+            let progress = self.write_page(pressed) || (pressed && self.unload_some(LOADED_PATIENCE)) || self.evict();
             self.spool.fruitless_at = (!progress).then_some(memory);
         }
     }
@@ -122,7 +124,7 @@ impl Engine {
         let limits = &self.settings.limits;
         let candidates = self.pipes.iter().filter(|(_, pipe)| {
             let waits_long = pipe.retained || pipe.eager || pipe.stall.draining || pipe.head.ended();
-            pipe.buffer.loose_bytes > limits.whole_bytes_max
+            pipe.buffer.loose_bytes > if pipe.stall.draining { 0 } else { limits.whole_bytes_max }
                 && (pressed || waits_long || pipe.usage.unread > pipe.window)
         });
         let Some((id, _)) = candidates.max_by_key(|(_, pipe)| pipe.buffer.loose_bytes) else { return false };
@@ -143,8 +145,10 @@ impl Engine {
         true
     }
 
-    fn unload_some(&mut self) -> bool {
-        let Some((id, _)) = self.pipes.iter().find(|(_, pipe)| !pipe.loaded.is_empty() && !pipe.queued) else {
+    /// Frees the saved pages of the pipe that has had them longest, if that is at least `age`.
+    fn unload_some(&mut self, age: Duration) -> bool {
+        let loaded = self.pipes.iter().filter(|(_, pipe)| !pipe.loaded.is_empty() && self.now >= pipe.loaded_at + age);
+        let Some((id, _)) = loaded.filter(|(_, pipe)| !pipe.queued).min_by_key(|(_, pipe)| pipe.loaded_at) else {
             return false;
         };
         self.unload_pages(id, true);
@@ -210,10 +214,13 @@ impl Engine {
     }
 
     pub(super) fn load_page(&mut self, id: PipeId, at: usize) {
-        let page = &mut self.pipes[id].buffer.pages[at];
-        if page.loading {
+        if self.pipes[id].buffer.pages[at].loading {
             return;
         }
+        let limits = &self.settings.limits;
+        let most = limits.buffer_bytes.saturating_sub(limits.page_bytes);
+        while self.spool.loading_bytes == 0 && self.usage.memory > most && self.unload_some(Duration::ZERO) {}
+        let page = &mut self.pipes[id].buffer.pages[at];
         let record = self.spool.pages.get_mut(&page.id).expect("a saved page has a record");
         let committed = self.usage.memory + self.spool.loading_bytes + record.bytes;
         if self.spool.loading_bytes > 0 && committed > self.settings.limits.buffer_bytes {
@@ -255,6 +262,7 @@ impl Engine {
         if end == page.end || end.offset > page.end.offset {
             clip(&mut cells, page.end);
             pipe.loaded.push(page.start.offset);
+            pipe.loaded_at = self.now;
             let weight = weigh(&cells);
             page.cells = Some(cells);
             pipe.buffer.paged_bytes += weight;

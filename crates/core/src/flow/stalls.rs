@@ -44,7 +44,10 @@ impl Engine {
         let (pipe, buffer) = (&self.pipes[id], self.settings.limits.buffer_bytes);
         let whole_quota = pipe.stall.stuck && pipe.stall.starving;
         let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
-        (pipe.eager || pipe.stall.draining) && self.usage.memory < buffer / 8 * 7 && self.usage.unread < allowed
+        // Others may fill the memory, but a starved reader can always be fed through the pipe's reserved share.
+        let reserved = pipe.stall.starving && pipe.buffer.unsaved_bytes() <= self.settings.limits.window_bytes_min;
+        let fits = self.usage.memory < buffer / 8 * 7 || reserved;
+        (pipe.eager || pipe.stall.draining) && fits && self.usage.unread < allowed
     }
 
     /// Whether pipes that would run ahead are held back by the spool's share.
@@ -61,6 +64,7 @@ impl Engine {
                 self.touch(id);
             }
         }
+        self.spool.fruitless_at = None;
         if !self.blocked.is_empty() {
             self.preempt_pools();
         }
