@@ -275,6 +275,10 @@ impl Engine {
             self.pull(id);
             self.check_readers(id);
             self.remake_missing(id);
+            // An item's body goes with the item, if that has to start again.
+            if !self.pipes.contains_key(id) {
+                return;
+            }
             for at in 0..self.pipes[id].readers.len() {
                 self.serve_reader(self.pipes[id].readers[at]);
             }

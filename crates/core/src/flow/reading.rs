@@ -82,6 +82,8 @@ impl Engine {
         let reader = &mut self.readers[id];
         let (pipe_id, pos) = (reader.pipe, reader.pos);
         let pipe = &self.pipes[pipe_id];
+        // The room that a reader had before it waited for the disk is still its own: the page itself may have used it up.
+        let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
         reader.abandoned &= bytes_max == 0;
         if reader.mode != Mode::Active || reader.check != Check::Good {
             return self.wait(id, bytes_max > 0);

@@ -58,6 +58,7 @@ impl Engine {
         let (cost, role) = (start.cost, start.role);
         if self.nodes[id].is_sink() {
             self.on_sink_starting(id);
+            self.raise_to_acknowledged(id);
         }
         let (generation, node) = (self.new_id(), &self.nodes[id]);
         // Only what touches the world outside needs to know who it is.

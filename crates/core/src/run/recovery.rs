@@ -30,14 +30,8 @@ impl Engine {
     /// Sets up a new node from the marks that were found for it.
     pub(super) fn restore(&mut self, id: NodeId) {
         if self.nodes[id].is_sink() {
-            let floor = self.acknowledged(id);
-            let node = &mut self.nodes[id];
-            for mark in std::mem::take(&mut node.marks).iter().map(reopened) {
-                if floor.as_ref().is_none_or(|floor| mark.ins[0].rank() > floor.ins[0].rank()) {
-                    marks::push(&mut node.marks, mark);
-                }
-            }
-            node.marks.splice(..0, floor);
+            let marks = &mut self.nodes[id].marks;
+            std::mem::take(marks).iter().for_each(|mark| marks::push(marks, reopened(mark)));
         }
         if let Some(mark) = self.nodes[id].marks.pop_if(|mark| mark.done) {
             for port in 0..mark.outs.len() {
@@ -77,6 +71,15 @@ impl Engine {
     pub(super) fn acknowledged(&self, id: NodeId) -> Option<Arc<Mark>> {
         self.root.as_ref()?;
         self.marks.floor(&self.node_path(id)).map(reopened)
+    }
+
+    /// Keeps a sink from starting below what is acknowledged.
+    pub(super) fn raise_to_acknowledged(&mut self, id: NodeId) {
+        if let Some(floor) = self.acknowledged(id) {
+            let marks = &mut self.nodes[id].marks;
+            marks.retain(|mark| mark.ins[0].rank() > floor.ins[0].rank());
+            marks.insert(0, floor);
+        }
     }
 
     fn await_blocks(&mut self, id: NodeId) {
