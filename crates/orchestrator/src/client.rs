@@ -10,10 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-const RECONNECT_WAIT_MIN: Duration = Duration::from_millis(50);
-const RECONNECT_WAIT_MAX: Duration = Duration::from_secs(1);
 /// Longer than a released engine's grace, and the removal of its folder.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(15);
 const ORDERS_PER_WRITE_MAX: usize = 1024;
@@ -88,11 +86,11 @@ impl Task {
         // A run that never wants an engine never connects.
         let Some(Some(first)) = self.orders.recv().await else { return };
         let mut backlog = vec![Some(first)];
-        let mut wait = RECONNECT_WAIT_MIN;
+        let mut failures = 0u32;
         loop {
             let error = match within(STEP_TIME_MAX, self.greet()).await {
                 Ok((reader, writer)) => {
-                    wait = RECONNECT_WAIT_MIN;
+                    failures = 0;
                     match self.exchange(reader, writer, std::mem::take(&mut backlog)).await {
                         Ok(()) => return,
                         Err(error) => error,
@@ -106,8 +104,8 @@ impl Task {
             if !self.refuse(std::mem::take(&mut backlog), &error) || self.orders.is_closed() {
                 return;
             }
-            sleep(wait.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
-            wait = (wait * 2).min(RECONNECT_WAIT_MAX);
+            transport::pause_before_reconnecting(failures).await;
+            failures = failures.saturating_add(1);
         }
     }
 
@@ -116,11 +114,8 @@ impl Task {
         let engines = self.engines.iter().map(|(&engine, needs)| Claim { engine, needs: needs.clone() }).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
-        match reader.receive().await? {
-            Reply::Welcome => self.welcomed = true,
-            Reply::Denied { reason } => return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
-            _ => return Err(io::Error::other("its first message is neither `welcome` nor `denied`")),
-        }
+        reader.welcome().await?;
+        self.welcomed = true;
         Ok((reader, writer))
     }
 

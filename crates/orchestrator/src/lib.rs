@@ -3,17 +3,34 @@
 //! An orchestrator carries no stream data and keeps nothing on disk. After a restart, its runs and back ends tell it
 //! what exists. `docs/orchestrator.md` describes the protocol.
 
+/// Tells the operator, on standard error. One that has gone away is no reason to stop.
+macro_rules! log {
+    ($($words:tt)*) => {{
+        let line = format!("offshoot: {}\n", format_args!($($words)*));
+        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    }};
+}
+
 pub mod backend;
 mod client;
+mod host;
 mod local;
 mod options;
 pub mod protocol;
 pub mod scheduler;
 mod server;
+mod service;
 mod ticket;
 mod transport;
 
 pub use client::Client;
+pub use host::{HostOptions, run_host};
 pub use local::Local;
 pub use options::{LocalOptions, Quota};
+pub use service::{Service, ServiceOptions};
 pub use ticket::Ticket;
+
+/// Where the command line looks for the token that runs give. Engines don't inherit it.
+pub const TOKEN_VARIABLE: &str = "OFFSHOOT_TOKEN";
+/// The same for the token that hosts give, if that is another.
+pub const HOST_TOKEN_VARIABLE: &str = "OFFSHOOT_HOST_TOKEN";

@@ -2,7 +2,7 @@
 
 use crate::backend::process::{LocalBackend, Processes};
 use crate::scheduler::Scheduler;
-use crate::server::{Server, serve_run};
+use crate::server::{Gate, Server};
 use crate::{LocalOptions, transport};
 use std::io;
 use std::net::Ipv4Addr;
@@ -26,14 +26,10 @@ impl Local {
         let url = format!("tcp://{}", socket.local_addr()?);
         let token = format!("{:016x}{:016x}", transport::random()?, transport::random()?);
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), sender)?;
+        let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), None, sender)?;
         let server = Server::new(Scheduler::new(&options, LocalBackend(processes)), true);
-        let expected = token.clone();
-        let serve = move |socket, inputs| {
-            let token = expected.clone();
-            async move { serve_run(transport::split(socket), &token, inputs).await }
-        };
-        let server = runtime.spawn(server.run(tokio::net::TcpListener::from_std(socket)?, reports, serve));
+        let gate = Gate { token: token.clone(), tls: None, hosts: None };
+        let server = runtime.spawn(server.run(tokio::net::TcpListener::from_std(socket)?, reports, gate));
         Ok(Self { url, token, server })
     }
 

@@ -37,6 +37,8 @@ impl TryFrom<String> for Session {
 /// The first line on every connection. The rest of it depends on who speaks.
 #[derive(Deserialize)]
 pub(crate) struct Credentials {
+    #[serde(rename = "type")]
+    pub kind: String,
     pub version: String,
     pub token: String,
 }

@@ -3,6 +3,7 @@
 //! The orchestrator's TLS key is derived from the token that its client holds. So there are no certificates to hand
 //! out, a restart changes nothing, and a client tells its token only to a server that has proved that it knows it.
 
+use crate::protocol::Reply;
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
 use serde::{Serialize, de::DeserializeOwned};
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
+use tokio::sync::mpsc;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Room for a greeting that lists tens of thousands of engines.
 const LINE_BYTES_MAX: u64 = 4 << 20;
@@ -23,6 +25,10 @@ pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(20);
 
 /// The name in the certificate that runs expect.
 pub(crate) const RUNS_NAME: &str = "runs.offshoot";
+pub(crate) const HOSTS_NAME: &str = "hosts.offshoot";
+const MESSAGES_PER_WRITE_MAX: usize = 1024;
+const RECONNECT_WAIT_MIN: Duration = Duration::from_millis(50);
+const RECONNECT_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -41,6 +47,15 @@ pub(crate) fn split(stream: impl Stream + 'static) -> (Reader, Writer) {
 }
 
 impl Reader {
+    /// Reads the answer to a greeting. A denial is `PermissionDenied`.
+    pub async fn welcome(&mut self) -> io::Result<()> {
+        match self.receive().await? {
+            Reply::Welcome => Ok(()),
+            Reply::Denied { reason } => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
+            _ => Err(io::Error::other("its first message is neither `welcome` nor `denied`")),
+        }
+    }
+
     /// Cancelling this loses nothing.
     pub async fn line(&mut self) -> io::Result<Vec<u8>> {
         let room = LINE_BYTES_MAX - self.line.len() as u64;
@@ -63,6 +78,16 @@ pub(crate) fn parse<T: DeserializeOwned>(line: &[u8]) -> io::Result<T> {
 }
 
 impl Writer {
+    /// Writes messages until their senders are gone.
+    pub async fn forward<T: Serialize>(&mut self, messages: &mut mpsc::Receiver<T>) -> io::Result<()> {
+        let mut batch = Vec::new();
+        while messages.recv_many(&mut batch, MESSAGES_PER_WRITE_MAX).await > 0 {
+            self.send(&batch).await?;
+            batch.clear();
+        }
+        Ok(())
+    }
+
     pub async fn send<T: Serialize>(&mut self, messages: &[T]) -> io::Result<()> {
         let mut lines = Vec::new();
         for message in messages {
@@ -83,6 +108,12 @@ pub(crate) async fn within<T>(time: Duration, work: impl Future<Output = io::Res
 
 pub(crate) fn silence(time: Duration) -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {time:?}"))
+}
+
+/// The jitter spreads out the clients of an orchestrator that has restarted.
+pub(crate) async fn pause_before_reconnecting(failures: u32) {
+    let wait = (RECONNECT_WAIT_MIN * (1 << failures.min(8))).min(RECONNECT_WAIT_MAX);
+    tokio::time::sleep(wait.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
 }
 
 /// How to reach an orchestrator.
@@ -141,6 +172,22 @@ fn connector(token: &str, name: &str) -> io::Result<TlsConnector> {
         .map_err(io::Error::other)?
         .with_root_certificates(roots)
         .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+/// Shows each client the certificate for the name that it asks for.
+pub(crate) fn acceptor(token: &str, host_token: &str) -> io::Result<TlsAcceptor> {
+    let mut certificates = rustls::server::ResolvesServerCertUsingSni::new();
+    for (token, name) in [(token, RUNS_NAME), (host_token, HOSTS_NAME)] {
+        let (certificate, key) = identity(token, name)?;
+        let certified = rustls::sign::CertifiedKey::from_der(vec![certificate], key.into(), &provider());
+        certified.and_then(|certified| certificates.add(name, certified)).map_err(io::Error::other)?;
+    }
+    let config = rustls::ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(io::Error::other)?
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(certificates));
     Ok(Arc::new(config).into())
 }
 

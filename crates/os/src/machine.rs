@@ -17,6 +17,11 @@ mod system {
         std::os::unix::process::CommandExt::process_group(command, 0);
     }
 
+    /// Whether it belongs to this process's user.
+    pub fn is_own_file(metadata: &std::fs::Metadata) -> bool {
+        std::os::unix::fs::MetadataExt::uid(metadata) == rustix::process::geteuid().as_raw()
+    }
+
     pub fn host_name() -> String {
         let mut name = [0u8; 256];
         // SAFETY: the length is one less than the buffer's, so the name always ends in a zero.
@@ -44,6 +49,11 @@ mod system {
 
     pub fn own_process_group(command: &mut Command) {
         std::os::windows::process::CommandExt::creation_flags(command, CREATE_NEW_PROCESS_GROUP);
+    }
+
+    /// Each user has a temporary folder of their own.
+    pub fn is_own_file(_metadata: &std::fs::Metadata) -> bool {
+        true
     }
 
     pub fn host_name() -> String {

@@ -1,13 +1,26 @@
 //! The ways to start an engine.
 
+pub(crate) mod command;
+mod folder;
+pub(crate) mod hosts;
+pub(crate) mod kubernetes;
 pub(crate) mod process;
+pub(crate) mod remote;
 
-use crate::protocol::Session;
+use crate::Ticket;
+use crate::protocol::{Session, VERSION};
 use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// How long a released engine has to end by itself. It isn't sent SIGTERM, which would tell it to drain.
+const GRACE: Duration = Duration::from_secs(6);
 
 /// An engine, among those of all runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +52,42 @@ pub struct Launch {
     pub bootstrap: Arc<[u8]>,
     /// How long to wait first, so as to imitate a cloud.
     pub delay: Duration,
+}
+
+impl Launch {
+    pub(crate) fn ticket(&self, scratch: PathBuf, listen: Option<IpAddr>) -> Ticket {
+        let version = Some(VERSION.to_owned());
+        Ticket { engine: self.key.engine, bootstrap: self.bootstrap.to_vec(), scratch, listen, version }
+    }
+}
+
+/// What the scheduler wants of an engine.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Wish {
+    Run,
+    End,
+    Kill,
+}
+
+impl Wish {
+    fn to_stop(at_once: bool) -> Self {
+        if at_once { Self::Kill } else { Self::End }
+    }
+
+    /// Waits out a launch's delay. False if it was stopped first.
+    async fn outlasts(wish: &mut watch::Receiver<Self>, delay: Duration) -> bool {
+        // The timer's resolution would add a millisecond to a start with no delay.
+        if !delay.is_zero() {
+            _ = timeout(delay, wish.wait_for(|wish| *wish != Self::Run)).await;
+        }
+        *wish.borrow() == Self::Run
+    }
+
+    /// Waits until the engine must be killed.
+    async fn time_up(wish: &mut watch::Receiver<Self>) {
+        _ = wish.wait_for(|wish| *wish != Self::Run).await;
+        _ = timeout(GRACE, wish.wait_for(|wish| *wish == Self::Kill)).await;
+    }
 }
 
 pub enum Placement {

@@ -141,12 +141,15 @@ impl<B: Backend> Scheduler<B> {
     pub fn report(&mut self, now: Duration, report: Report) {
         match report {
             Report::Found { key, needs } => self.found(now, key, needs),
-            Report::Unaccounted { key, reason } => {
-                if let Some(engine) = self.engine(key).filter(|engine| !engine.stopping) {
+            Report::Unaccounted { key, reason } => match self.engine(key) {
+                // The order to stop it may have been lost with its host.
+                Some(Engine { stopping: true, .. }) => self.backend.stop(key, false),
+                Some(engine) => {
                     engine.confirmed = false;
                     self.refuse(key, reason, false);
                 }
-            }
+                None => {}
+            },
             Report::Exited { key, reason } => {
                 if self.engine(key).is_some_and(|engine| !engine.stopping) {
                     self.reply(key.session, Reply::Exited { engine: key.engine, reason });

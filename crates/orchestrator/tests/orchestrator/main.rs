@@ -1,5 +1,10 @@
 //! Real orchestrators on loopback, with shell scripts for engines.
 #![cfg(unix)]
 
+mod cluster;
+mod command;
+mod hosts;
+mod kubernetes;
 mod local;
+mod service;
 mod support;

@@ -1,6 +1,6 @@
 use offshoot_fleet::{EngineId, Notice, Order, Priority};
 use offshoot_graph::Needs;
-use offshoot_orchestrator::{Client, Ticket};
+use offshoot_orchestrator::{Client, Service, ServiceOptions, Ticket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -110,4 +110,140 @@ impl Run {
 pub fn assert_refused(notice: Notice, because: &str, for_good: bool) {
     let Notice::Refused { reason, permanent, .. } = &notice else { panic!("{notice:?}") };
     assert!(reason.contains(because) && *permanent == for_good, "{notice:?}");
+}
+
+pub const TOKEN: &str = "a token for the runs";
+pub const HOST_TOKEN: &str = "a token for the hosts";
+
+/// Tasks that can be ended abruptly, as if their process had been killed.
+pub struct Process(Option<tokio::runtime::Runtime>);
+
+impl Process {
+    pub fn new() -> Self {
+        Self(Some(tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()))
+    }
+
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> tokio::task::JoinHandle<T> {
+        self.0.as_ref().unwrap().spawn(task)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        std::thread::spawn(move || drop(runtime)).join().unwrap();
+    }
+}
+
+pub fn parse<T: clap::Args>(words: &[String]) -> T {
+    let command = T::augment_args(clap::Command::new("test").no_binary_name(true));
+    T::from_arg_matches(&command.try_get_matches_from(words).unwrap()).unwrap()
+}
+
+pub fn words(line: &str, more: &[&std::path::Path]) -> Vec<String> {
+    line.split_whitespace().map(String::from).chain(more.iter().map(|path| path.to_str().unwrap().to_owned())).collect()
+}
+
+pub struct Orchestrator {
+    pub url: String,
+    options: ServiceOptions,
+    running: Option<(Process, Service)>,
+}
+
+impl Orchestrator {
+    pub async fn start(arguments: Vec<String>) -> Self {
+        // A loopback address of its own keeps its port free while it is down.
+        let ip = if cfg!(target_os = "linux") { [127, fastrand::u8(1..), fastrand::u8(..), 1] } else { [127, 0, 0, 1] };
+        let options = ServiceOptions { listen: (ip, 0).into(), ..parse(&arguments) };
+        let mut orchestrator = Self { url: String::new(), options, running: None };
+        orchestrator.restart().await;
+        orchestrator
+    }
+
+    pub fn kill(&mut self) {
+        self.running = None;
+    }
+
+    pub async fn restart(&mut self) {
+        self.kill();
+        let process = Process::new();
+        let service = process
+            .spawn(Service::start(self.options.clone(), TOKEN.into(), HOST_TOKEN.into()))
+            .await
+            .unwrap()
+            .unwrap();
+        self.options.listen = service.address();
+        self.url = format!("tls://{}", service.address());
+        self.running = Some((process, service));
+    }
+
+    pub fn run(&self) -> Run {
+        Run::connect(&self.url, TOKEN)
+    }
+
+    /// Starts an engine for a run that then dies without a word.
+    pub async fn abandon_engine(&self, stage: &Stage, engine: EngineId) -> Started {
+        let (root, url) = (Process::new(), self.url.clone());
+        let start = async move {
+            let mut run = Run::connect(&url, TOKEN);
+            run.start_eventually(engine, Needs::default()).await;
+            run
+        };
+        let run = root.spawn(start).await.unwrap();
+        let started = stage.started(engine).await;
+        drop(root);
+        drop(run);
+        started
+    }
+}
+
+impl Run {
+    /// Asks again after each refusal, and passes over notices about other engines, unless one has exited.
+    pub async fn start_eventually(&mut self, engine: EngineId, needs: Needs) -> Notice {
+        let began = std::time::Instant::now();
+        loop {
+            self.client.order(Order::Start { engine, needs: needs.clone(), priority: Priority::Wanted });
+            match self.next_about(engine).await {
+                Notice::Refused { reason, .. } => assert!(began.elapsed() < WAIT_MAX, "{reason}"),
+                notice => return notice,
+            }
+            self.release(engine);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    pub async fn next_about(&mut self, id: EngineId) -> Notice {
+        loop {
+            let notice = self.next().await;
+            let (Notice::Accepted { engine }
+            | Notice::Queued { engine, .. }
+            | Notice::Refused { engine, .. }
+            | Notice::Exited { engine, .. }) = notice
+            else {
+                continue;
+            };
+            if engine == id {
+                return notice;
+            }
+            assert!(!matches!(notice, Notice::Exited { .. }), "{notice:?}");
+        }
+    }
+
+    pub async fn expect_exit(&mut self, engine: EngineId) -> String {
+        loop {
+            if let Notice::Exited { reason, .. } = self.next_about(engine).await {
+                return reason;
+            }
+        }
+    }
+}
+
+impl Started {
+    /// Its supervisor removes its folder once it has ended.
+    pub async fn cleared_away(&self) {
+        eventually("an engine's folder to go", || (!self.ticket.scratch.exists()).then_some(())).await;
+    }
 }

@@ -1,0 +1,167 @@
+//! An engine's scratch folder, and what it tells of the engine after its supervisor has died.
+//!
+//! Two files in it are locked, and a lock ends with the processes that hold it. The engine holds `engine.lock`, as
+//! its standard output. Its supervisor holds `engine.json`, which says what it was started for.
+
+use super::Key;
+use offshoot_graph::Needs;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::time::Duration;
+
+const LOCK_FILE: &str = "engine.lock";
+const RECORD_FILE: &str = "engine.json";
+const RECORD_VERSION: u32 = 1;
+const RECORD_BYTES_MAX: u64 = 1 << 20;
+/// A younger folder may belong to an engine that is about to start.
+const ABANDONED_AGE_MIN: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Record {
+    version: u32,
+    /// Only a supervisor of the same name takes the engine over.
+    owner: String,
+    pub pid: u32,
+    pub needs: Needs,
+    pub devices: Vec<String>,
+}
+
+/// An engine that runs with no supervisor.
+pub(super) struct Orphan {
+    pub key: Key,
+    pub record: Record,
+    lock: File,
+    _supervised: File,
+}
+
+impl Orphan {
+    pub fn is_alive(&self) -> bool {
+        is_locked(&self.lock)
+    }
+}
+
+fn is_locked(file: &File) -> bool {
+    matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
+}
+
+/// Gives the locked file that the engine must inherit.
+pub(super) fn create(folder: &Path) -> io::Result<File> {
+    offshoot_os::create_private_dir(folder)?;
+    let lock = File::create_new(folder.join(LOCK_FILE))?;
+    lock.lock()?;
+    Ok(lock)
+}
+
+/// The engine counts as supervised until the result is dropped.
+pub(super) fn record(folder: &Path, owner: &str, pid: u32, needs: Needs, devices: Vec<String>) -> io::Result<File> {
+    let mut file = File::create_new(folder.join(RECORD_FILE))?;
+    file.lock()?;
+    file.write_all(&serde_json::to_vec(&Record {
+        version: RECORD_VERSION,
+        owner: owner.into(),
+        pid,
+        needs,
+        devices,
+    })?)?;
+    Ok(file)
+}
+
+pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
+    let orphan = |(key, folder): (Key, std::path::PathBuf)| {
+        let lock = open_plain(&folder.join(LOCK_FILE)).filter(is_locked)?;
+        let file = open_plain(&folder.join(RECORD_FILE))?;
+        let record: Record = serde_json::from_reader(io::BufReader::new((&file).take(RECORD_BYTES_MAX))).ok()?;
+        let ours = record.version == RECORD_VERSION && record.owner == owner && file.try_lock().is_ok();
+        ours.then_some(Orphan { key, record, lock, _supervised: file })
+    };
+    folders(scratch).filter_map(orphan).collect()
+}
+
+/// Removes the folders of engines that were killed along with their supervisor.
+pub(super) fn sweep(scratch: &Path) {
+    for (_, folder) in folders(scratch) {
+        let old = |lock: &File| Some(lock.metadata().ok()?.modified().ok()?.elapsed().ok()? >= ABANDONED_AGE_MIN);
+        if open_plain(&folder.join(LOCK_FILE)).is_some_and(|lock| old(&lock) == Some(true) && lock.try_lock().is_ok()) {
+            _ = remove(&folder);
+        }
+    }
+}
+
+/// Also removes the read-only folders that some build tools leave.
+pub(super) fn remove(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+        outcome => return outcome,
+    }
+    let mut folders = vec![folder.to_owned()];
+    while let Some(folder) = folders.pop() {
+        offshoot_os::set_file_mode(&folder, 0o700)?;
+        folders.extend(subfolders(&folder).map(|entry| entry.path()));
+    }
+    fs::remove_dir_all(folder)
+}
+
+/// This user's engine folders. The scratch folder is often one that anybody can write in.
+fn folders(scratch: &Path) -> impl Iterator<Item = (Key, std::path::PathBuf)> {
+    let named = subfolders(scratch).filter_map(|entry| Some((Key::from_name(entry.file_name().to_str()?)?, entry)));
+    named
+        .filter(|(_, entry)| entry.metadata().is_ok_and(|it| offshoot_os::is_own_file(&it)))
+        .map(|(key, entry)| (key, entry.path()))
+}
+
+fn subfolders(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()))
+}
+
+fn open_plain(path: &Path) -> Option<File> {
+    fs::symlink_metadata(path).ok().filter(fs::Metadata::is_file).and_then(|_| File::open(path).ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Session;
+
+    fn name(engine: u64) -> String {
+        Key { session: Session(1), engine }.to_string()
+    }
+
+    #[test]
+    fn sweeps_only_old_unlocked_engine_folders() {
+        let scratch = tempfile::tempdir().unwrap();
+        let old = 2 * ABANDONED_AGE_MIN;
+        let cases = [
+            (name(1), old, false),
+            (name(2), old, true),
+            (name(3), Duration::ZERO, false),
+            ("mine".into(), old, false),
+        ];
+        let folders = cases.map(|(name, age, alive)| {
+            let folder = scratch.path().join(name);
+            let lock = create(&folder).unwrap();
+            lock.set_modified(std::time::SystemTime::now() - age).unwrap();
+            (folder, alive.then_some(lock))
+        });
+        sweep(scratch.path());
+        assert_eq!(folders.map(|(folder, _)| folder.exists()), [false, true, true, true]);
+    }
+
+    #[test]
+    fn an_orphan_is_alive_unsupervised_and_ours() {
+        let scratch = tempfile::tempdir().unwrap();
+        let cases = [(1, true, false, "us"), (2, false, false, "us"), (3, true, true, "us"), (4, true, false, "them")];
+        let _locks = cases.map(|(engine, alive, supervised, owner)| {
+            let folder = scratch.path().join(name(engine));
+            let lock = create(&folder).unwrap();
+            let record = record(&folder, owner, 0, Needs::default(), Vec::new()).unwrap();
+            (alive.then_some(lock), supervised.then_some(record))
+        });
+        assert_eq!(orphans(scratch.path(), "us").iter().map(|orphan| orphan.key.engine).collect::<Vec<_>>(), [1]);
+    }
+}

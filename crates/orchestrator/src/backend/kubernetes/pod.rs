@@ -1,0 +1,141 @@
+//! An engine's pod and secret, and what a pod's status means.
+
+use crate::Ticket;
+use crate::backend::Launch;
+use offshoot_graph::Needs;
+use serde_json::{Value, json};
+use std::io;
+use std::net::IpAddr;
+
+pub(super) const SELECTOR: &str = "app.kubernetes.io/name=offshoot-engine";
+const NEEDS_ANNOTATION: &str = "offshoot/needs";
+const TICKET_FOLDER: &str = "/run/offshoot";
+const SCRATCH_FOLDER: &str = "/scratch";
+const MESSAGE_CHARS_MAX: usize = 1024;
+
+/// The template's first container is the engine's.
+pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str) -> Value {
+    let (name, needs) = (launch.key.to_string(), &launch.needs);
+    let mut pod = json!({"spec": {"automountServiceAccountToken": false, "enableServiceLinks": false}});
+    merge(&mut pod, template.clone());
+    let mut containers =
+        pod["spec"].get_mut("containers").and_then(Value::as_array_mut).map(std::mem::take).unwrap_or_default();
+    containers.resize(containers.len().max(1), json!({}));
+    let mut engine = json!({"name": "engine"});
+    merge(&mut engine, containers[0].take());
+    merge(&mut engine, container(needs, default_image));
+    if engine["command"].is_null() {
+        merge(&mut engine, json!({"command": ["offshoot", "engine"]}));
+    }
+    containers[0] = engine;
+    let own = json!({
+        "apiVersion": "v1",
+        "kind": "Pod",
+        "metadata": {
+            "name": name,
+            "labels": {"app.kubernetes.io/name": "offshoot-engine", "offshoot/session": launch.key.session},
+            "annotations": {NEEDS_ANNOTATION: json!(needs).to_string()},
+        },
+        "spec": {
+            // Only an engine's parent may have its work redone.
+            "restartPolicy": "Never",
+            "nodeSelector": node_selector(needs),
+            "containers": containers,
+            "volumes": [{"name": "ticket", "secret": {"secretName": name}}, {"name": "scratch", "emptyDir": {}}],
+        },
+    });
+    merge(&mut pod, own);
+    pod
+}
+
+fn container(needs: &Needs, default_image: &str) -> Value {
+    let amounts = |named: &[(&str, Option<u64>)]| -> Value {
+        named
+            .iter()
+            .filter_map(|&(name, amount)| Some((name, amount.filter(|amount| *amount > 0)?.to_string())))
+            .collect()
+    };
+    json!({
+        "image": needs.image.as_deref().unwrap_or(default_image),
+        "env": [{"name": Ticket::FILE_VARIABLE, "value": format!("{TICKET_FOLDER}/ticket")}],
+        "volumeMounts": [
+            {"name": "ticket", "mountPath": TICKET_FOLDER, "readOnly": true},
+            {"name": "scratch", "mountPath": SCRATCH_FOLDER},
+        ],
+        "resources": {
+            "requests": amounts(&[("cpu", needs.cpus), ("memory", needs.memory), ("ephemeral-storage", needs.disk)]),
+            "limits": amounts(&[("nvidia.com/gpu", needs.gpus)]),
+        },
+        "terminationMessagePolicy": "FallbackToLogsOnError",
+    })
+}
+
+/// A tag `KEY=VALUE` is that label. Any other is the label `offshoot/TAG=true`.
+fn node_selector(needs: &Needs) -> Value {
+    let tags = needs.tags.iter().map(|tag| match tag.split_once('=') {
+        Some((key, value)) => (key.to_owned(), value),
+        None => (format!("offshoot/{tag}"), "true"),
+    });
+    tags.chain(needs.os.as_deref().map(|os| ("kubernetes.io/os".to_owned(), os))).collect()
+}
+
+/// Objects are merged, lists are joined, and otherwise `more` wins.
+fn merge(base: &mut Value, more: Value) {
+    match (base, more) {
+        (Value::Object(base), Value::Object(more)) => {
+            more.into_iter().for_each(|(key, value)| merge(base.entry(key).or_insert(Value::Null), value));
+        }
+        (Value::Array(base), Value::Array(more)) => base.extend(more),
+        (_, Value::Null) => {}
+        (base, more) => *base = more,
+    }
+}
+
+pub(super) fn secret(launch: &Launch, listen: Option<IpAddr>, pod: &Value) -> io::Result<Value> {
+    let ticket = launch.ticket(format!("{SCRATCH_FOLDER}/engine").into(), listen);
+    let name = launch.key.to_string();
+    Ok(json!({
+        "apiVersion": "v1",
+        "kind": "Secret",
+        "metadata": {
+            "name": name,
+            "ownerReferences": [{"apiVersion": "v1", "kind": "Pod", "name": name, "uid": pod["metadata"]["uid"]}],
+        },
+        "immutable": true,
+        "stringData": {"ticket": String::from_utf8_lossy(&ticket.to_line()?)},
+    }))
+}
+
+pub(super) fn needs(pod: &Value) -> Needs {
+    let text = pod["metadata"]["annotations"][NEEDS_ANNOTATION].as_str();
+    text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
+}
+
+pub(super) enum Fate {
+    /// Or waiting for a node, which an autoscaler may be adding.
+    Alive,
+    CannotStart(String),
+    Ended(String),
+}
+
+pub(super) fn fate(pod: &Value) -> Fate {
+    let status = &pod["status"];
+    let mut containers = status["containerStatuses"].as_array().into_iter().flatten();
+    let engine = containers.find(|container| container["name"] == pod["spec"]["containers"][0]["name"]);
+    let state = engine.map_or(&Value::Null, |engine| &engine["state"]);
+    let why = |detail: &Value| {
+        let words: Vec<_> = ["reason", "message"].iter().filter_map(|key| detail[key].as_str()).collect();
+        words.join(": ").trim().chars().take(MESSAGE_CHARS_MAX).collect::<String>()
+    };
+    let stuck =
+        ["ErrImagePull", "ImagePullBackOff", "InvalidImageName", "CreateContainerConfigError", "CreateContainerError"];
+    if let Some(code) = state["terminated"]["exitCode"].as_i64() {
+        Fate::Ended(format!("its pod ended with status {code} ({})", why(&state["terminated"])))
+    } else if status["phase"] == "Failed" || status["phase"] == "Succeeded" {
+        Fate::Ended(format!("its pod ended ({})", why(status)))
+    } else if stuck.iter().any(|reason| state["waiting"]["reason"] == *reason) {
+        Fate::CannotStart(format!("its pod cannot start ({})", why(&state["waiting"])))
+    } else {
+        Fate::Alive
+    }
+}

@@ -1,0 +1,132 @@
+//! Engines that some other system runs: it is told to create and destroy them, and says which exist.
+
+use super::{Backend, Key, Launch, Placement, Report, Reports, Wish};
+use offshoot_graph::Needs;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep};
+
+/// For creating, and again for destroying.
+const CALLS_AT_ONCE_MAX: usize = 64;
+/// After that the engine is forgotten, until the provider's next listing brings it up again.
+const DESTROY_ATTEMPTS_MAX: u32 = 6;
+const DESTROY_PAUSE_MIN: Duration = Duration::from_secs(1);
+
+pub(crate) trait Provider: Send + Sync + 'static {
+    fn create(&self, launch: &Launch) -> impl Future<Output = Result<(), String>> + Send;
+
+    /// Also called after `create` has failed. It succeeds if there is no such engine.
+    fn destroy(&self, key: Key) -> impl Future<Output = Result<(), String>> + Send;
+}
+
+pub(crate) struct Remote<P> {
+    pub provider: P,
+    reports: Reports,
+    engines: Mutex<HashMap<Key, Tracked>>,
+    creations: Semaphore,
+    destructions: Semaphore,
+}
+
+struct Tracked {
+    wish: watch::Sender<Wish>,
+    /// Since when it has been known to exist.
+    exists_since: Option<Instant>,
+}
+
+impl<P: Provider> Remote<P> {
+    pub fn new(provider: P, reports: Reports) -> Arc<Self> {
+        let [creations, destructions] = [CALLS_AT_ONCE_MAX; 2].map(Semaphore::new);
+        Arc::new(Self { provider, reports, engines: Mutex::default(), creations, destructions })
+    }
+
+    /// The provider has this engine.
+    pub fn seen(self: &Arc<Self>, key: Key, needs: impl FnOnce() -> Needs) {
+        if self.track(key, Wish::Run, None) {
+            self.report(Report::Found { key, needs: needs() });
+        }
+    }
+
+    /// The engine has ended, or has been destroyed by somebody else.
+    pub fn ended(&self, key: Key, reason: String) {
+        if self.wish(key, Wish::Kill) == Some(Wish::Run) {
+            self.report(Report::Exited { key, reason });
+        }
+    }
+
+    /// A listing that shows all engines that existed at `time` had only these.
+    pub fn listed(&self, time: Instant, keys: &HashSet<Key>) {
+        let engines = self.engines.lock().unwrap();
+        let missing =
+            engines.iter().filter(|(key, it)| it.exists_since.is_some_and(|since| since < time) && !keys.contains(key));
+        let missing: Vec<_> = missing.map(|(key, _)| *key).collect();
+        drop(engines);
+        missing.into_iter().for_each(|key| self.ended(key, "it no longer exists".to_owned()));
+    }
+
+    pub fn report(&self, report: Report) {
+        _ = self.reports.send(report);
+    }
+
+    /// Gives the wish before, which is never made milder.
+    fn wish(&self, key: Key, wish: Wish) -> Option<Wish> {
+        let engines = self.engines.lock().unwrap();
+        let sender = &engines.get(&key)?.wish;
+        let before = *sender.borrow();
+        Some(sender.send_replace(wish.max(before)))
+    }
+
+    /// False if it is tracked already.
+    fn track(self: &Arc<Self>, key: Key, wish: Wish, launch: Option<Launch>) -> bool {
+        let mut engines = self.engines.lock().unwrap();
+        let std::collections::hash_map::Entry::Vacant(entry) = engines.entry(key) else { return false };
+        let (wish, receiver) = watch::channel(wish);
+        entry.insert(Tracked { wish, exists_since: launch.is_none().then(Instant::now) });
+        let this = self.clone();
+        tokio::spawn(async move {
+            this.supervise(key, launch, receiver).await;
+            this.engines.lock().unwrap().remove(&key);
+            this.report(Report::Gone { key });
+        });
+        true
+    }
+
+    async fn supervise(&self, key: Key, launch: Option<Launch>, mut wish: watch::Receiver<Wish>) {
+        if let Some(launch) = launch {
+            Wish::outlasts(&mut wish, launch.delay).await;
+            let _turn = self.creations.acquire().await;
+            if *wish.borrow() != Wish::Run {
+                return;
+            }
+            match self.provider.create(&launch).await {
+                Ok(()) => {
+                    _ = self.engines.lock().unwrap().entry(key).and_modify(|it| it.exists_since = Some(Instant::now()))
+                }
+                Err(reason) => self.report(Report::Unaccounted { key, reason }),
+            }
+        }
+        Wish::time_up(&mut wish).await;
+        for attempt in 0..DESTROY_ATTEMPTS_MAX {
+            let turn = self.destructions.acquire().await;
+            let Err(error) = self.provider.destroy(key).await else { return };
+            drop(turn);
+            log!("cannot stop {key}: {error}");
+            sleep(DESTROY_PAUSE_MIN * (1 << attempt)).await;
+        }
+    }
+}
+
+impl<P: Provider> Backend for Arc<Remote<P>> {
+    fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
+        self.track(launch.key, Wish::Run, Some(launch.clone()));
+        Placement::Started
+    }
+
+    fn stop(&mut self, key: Key, at_once: bool) {
+        // One that isn't tracked may have been started before a restart.
+        if !self.track(key, Wish::to_stop(at_once), None) {
+            self.wish(key, Wish::to_stop(at_once));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The agent that offers a machine to an orchestrator.
+
+use crate::backend::hosts::{FromHost, HOST_PING_PERIOD, HOST_SILENCE_MAX, Join, Offer, ToHost};
+use crate::backend::process::{Processes, Setting};
+use crate::backend::{Key, Launch, Report};
+use crate::protocol::VERSION;
+use crate::transport::{self, Dialer, HOSTS_NAME, Reader, STEP_TIME_MAX, Writer, within};
+use offshoot_graph::Needs;
+use offshoot_lang::parse_size;
+use std::collections::BTreeMap;
+use std::io;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::pin::{Pin, pin};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+/// An engine's default memory limit.
+const MEMORY_PER_ENGINE: u64 = 256 << 20;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct HostOptions {
+    /// The orchestrator to join, as in tls://HOST:7400
+    #[arg(value_name = "URL")]
+    pub url: String,
+    /// What to call this machine [default: its host name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// What programs can ask for by `tags`
+    #[arg(long, value_name = "TAG,...", value_delimiter = ',')]
+    pub tags: Vec<String>,
+    /// What programs can ask for by `os` [default: linux, macos or windows]
+    #[arg(long)]
+    pub os: Option<String>,
+    /// The cores that engines may reserve [default: all]
+    #[arg(long, value_name = "N")]
+    pub cpus: Option<u64>,
+    /// The memory that engines may reserve [default: all]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub memory: Option<u64>,
+    /// The scratch space that engines may reserve [default: what is free]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub disk: Option<u64>,
+    /// The GPUs to hand out, as CUDA_VISIBLE_DEVICES names them, such as 0,1
+    #[arg(long, value_name = "DEVICE,...", value_delimiter = ',')]
+    pub gpu_devices: Vec<String>,
+    /// The most engines at once [default: one for each 256 MiB of memory]
+    #[arg(long, value_name = "N")]
+    pub engines: Option<u64>,
+    /// Where engines accept connections [default: the address that reaches the orchestrator]
+    #[arg(long, value_name = "IP")]
+    pub listen: Option<IpAddr>,
+    /// Engines accept no connections, as behind a NAT. Their streams are relayed where need be
+    #[arg(long, conflicts_with = "listen")]
+    pub dial_out: bool,
+    /// Where engines get their folders, on a real disk [default: /var/tmp]
+    #[arg(long, value_name = "DIR", env = "OFFSHOOT_SCRATCH")]
+    pub scratch: Option<PathBuf>,
+    /// The command that starts an engine [default: this program, with `engine`]
+    #[arg(last = true, value_name = "COMMAND")]
+    pub engine_command: Vec<String>,
+}
+
+/// Serves the orchestrator, and rejoins it whenever it can, until `leave` ends. Then it drains its engines and returns
+/// when they are gone. It fails if the options are wrong, or if the orchestrator denies it the first time.
+pub async fn run_host(options: HostOptions, token: String, leave: impl Future<Output = ()>) -> io::Result<()> {
+    let dialer = Dialer::new(&options.url, &token, HOSTS_NAME)?;
+    let mut agent = Agent::new(options, token)?;
+    let mut leave = pin!(leave);
+    let (mut welcomed, mut failures) = (false, 0u32);
+    while !agent.is_done() {
+        let join = agent.join_message();
+        let attempt = async {
+            if welcomed || failures > 0 {
+                transport::pause_before_reconnecting(failures).await;
+            }
+            within(STEP_TIME_MAX, greet(&dialer, join)).await
+        };
+        let outcome = tokio::select! {
+            outcome = attempt => outcome,
+            () = &mut leave, if !agent.leaving => {
+                agent.leave();
+                continue;
+            }
+        };
+        match outcome {
+            Ok((reader, writer, address)) => {
+                log!("joined {}", agent.options.url);
+                (welcomed, failures) = (true, 0);
+                if let Err(error) = agent.exchange(reader, writer, address, leave.as_mut()).await {
+                    log!("lost the orchestrator, and will keep trying: {error}");
+                }
+                continue;
+            }
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !welcomed => return Err(error),
+            Err(error) if failures == 0 => log!("cannot join {}, and will keep trying: {error}", agent.options.url),
+            Err(_) => {}
+        }
+        failures = failures.saturating_add(1);
+        while let Ok(report) = agent.reports.try_recv() {
+            agent.note(&report);
+        }
+    }
+    Ok(())
+}
+
+async fn greet(dialer: &Dialer, join: Join) -> io::Result<(Reader, Writer, IpAddr)> {
+    let (mut reader, mut writer, address) = dialer.dial().await?;
+    writer.send(&[join]).await?;
+    reader.welcome().await?;
+    Ok((reader, writer, address))
+}
+
+struct Agent {
+    options: HostOptions,
+    join: Join,
+    processes: Processes,
+    reports: mpsc::UnboundedReceiver<Report>,
+    /// Each with its GPUs.
+    engines: BTreeMap<Key, (Needs, Vec<String>)>,
+    leaving: bool,
+}
+
+impl Agent {
+    fn new(mut options: HostOptions, token: String) -> io::Result<Self> {
+        let name = options.name.clone().unwrap_or_else(offshoot_os::host_name);
+        let (sender, reports) = mpsc::unbounded_channel();
+        let owner = Some(format!("host {name} of {}", options.url));
+        let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), owner, sender)?;
+        let scratch = processes.scratch();
+        let free_disk = offshoot_os::create_private_dir(scratch).and_then(|()| offshoot_os::free_disk_bytes(scratch));
+        let free_disk =
+            free_disk.map_err(|error| io::Error::other(format!("cannot use {}: {error}", scratch.display())))?;
+        options.gpu_devices.sort();
+        options.gpu_devices.dedup();
+        options.gpu_devices.retain(|device| !device.is_empty());
+        let memory = options.memory.unwrap_or_else(offshoot_os::total_memory_bytes);
+        let amounts = [
+            options.engines.unwrap_or((memory / MEMORY_PER_ENGINE).max(1)),
+            options.cpus.unwrap_or(std::thread::available_parallelism()?.get() as u64),
+            memory,
+            options.disk.unwrap_or(free_disk),
+            options.gpu_devices.len() as u64,
+        ];
+        let os = options.os.clone().unwrap_or_else(|| std::env::consts::OS.to_owned());
+        let offer = Offer { name, tags: options.tags.clone(), os, amounts };
+        let join = Join { version: VERSION.to_owned(), token, agent: transport::random()?, offer, engines: Vec::new() };
+        let engines =
+            processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
+        Ok(Self { options, join, processes, reports, engines, leaving: false })
+    }
+
+    fn join_message(&self) -> Join {
+        Join {
+            engines: self.engines.iter().map(|(&key, (needs, _))| (key, needs.clone())).collect(),
+            ..self.join.clone()
+        }
+    }
+
+    fn leave(&mut self) {
+        log!("leaving once {} engines have drained", self.engines.len());
+        self.leaving = true;
+        self.processes.drain();
+    }
+
+    fn is_done(&self) -> bool {
+        self.leaving && self.engines.is_empty()
+    }
+
+    fn note(&mut self, report: &Report) {
+        if let Report::Gone { key } = report {
+            self.engines.remove(key);
+        }
+    }
+
+    async fn exchange(
+        &mut self,
+        mut reader: Reader,
+        mut writer: Writer,
+        address: IpAddr,
+        mut leave: Pin<&mut impl Future<Output = ()>>,
+    ) -> io::Result<()> {
+        let listen = (!self.options.dial_out).then(|| self.options.listen.unwrap_or(address));
+        let mut pings = tokio::time::interval(HOST_PING_PERIOD);
+        let mut heard = Instant::now();
+        if self.leaving {
+            writer.send(&[FromHost::Leaving]).await?;
+        }
+        while !self.is_done() {
+            tokio::select! {
+                biased;
+                _ = pings.tick() => writer.send(&[FromHost::Ping]).await?,
+                () = &mut leave, if !self.leaving => {
+                    self.leave();
+                    writer.send(&[FromHost::Leaving]).await?;
+                }
+                Some(report) = self.reports.recv() => {
+                    self.note(&report);
+                    writer.send(&[FromHost::Report(report)]).await?;
+                }
+                order = reader.receive() => {
+                    heard = Instant::now();
+                    match order? {
+                        ToHost::Launch(launch) => self.launch(launch, listen),
+                        ToHost::Stop { key, at_once } => self.processes.stop(key, at_once),
+                        ToHost::Pong => {}
+                    }
+                }
+                () = sleep_until(heard + HOST_SILENCE_MAX) => return Err(transport::silence(HOST_SILENCE_MAX)),
+            }
+        }
+        Ok(())
+    }
+
+    fn launch(&mut self, launch: Launch, listen: Option<IpAddr>) {
+        let (key, wanted) = (launch.key, launch.needs.gpus.unwrap_or(0) as usize);
+        let is_free = |device: &&String| self.engines.values().all(|(_, taken)| !taken.contains(device));
+        let devices: Vec<_> = self.options.gpu_devices.iter().filter(is_free).take(wanted).cloned().collect();
+        if self.leaving || devices.len() < wanted {
+            self.processes.report(Report::Unaccounted {
+                key,
+                reason: format!("host {:?} can't take it now", self.join.offer.name),
+            });
+            return self.processes.report(Report::Gone { key });
+        }
+        self.engines.insert(key, (launch.needs.clone(), devices.clone()));
+        // On a host that hands GPUs out, an engine that asked for none must see none.
+        let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
+        self.processes.launch(launch, Setting { listen, devices });
+    }
+}

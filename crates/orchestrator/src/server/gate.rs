@@ -1,0 +1,105 @@
+//! Admits connections, and serves those of runs.
+
+use super::Input;
+use crate::backend::hosts::Hosts;
+use crate::protocol::{Credentials, Hello, Reply, VERSION};
+use crate::scheduler::ENGINES_PER_RUN_MAX;
+use crate::ticket::BOOTSTRAP_BYTES_MAX;
+use crate::transport::{self, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, parse, within};
+use std::io;
+use std::sync::Arc;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+/// A run that leaves more unread is disconnected, and catches up when it returns.
+const REPLIES_QUEUED_MAX: usize = 4 * ENGINES_PER_RUN_MAX;
+/// The first byte that a TLS client sends. No JSON starts with it.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+pub(crate) struct Gate {
+    /// The one that runs give.
+    pub token: String,
+    pub tls: Option<tokio_rustls::TlsAcceptor>,
+    /// Where hosts join, and the token that they give.
+    pub hosts: Option<(Hosts, String)>,
+}
+
+enum Visitor<'a> {
+    Run(Hello),
+    Host(&'a Hosts, crate::backend::hosts::Join),
+}
+
+impl Gate {
+    pub(super) async fn serve(self: Arc<Self>, socket: TcpStream, inputs: mpsc::Sender<Input>) -> io::Result<()> {
+        let (mut reader, mut writer, private) = within(STEP_TIME_MAX, self.open(socket)).await?;
+        let line = within(STEP_TIME_MAX, reader.line()).await?;
+        match self.identify(&line, private) {
+            Ok(Visitor::Run(hello)) => serve_run(reader, writer, hello, inputs).await,
+            Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
+            Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
+        }
+    }
+
+    /// Also says whether the connection is safe from the network.
+    async fn open(&self, socket: TcpStream) -> io::Result<(Reader, Writer, bool)> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        let (private, (reader, writer)) = match &self.tls {
+            Some(tls) if first == [TLS_HANDSHAKE] => (true, transport::split(tls.accept(socket).await?)),
+            _ => (socket.peer_addr()?.ip().to_canonical().is_loopback(), transport::split(socket)),
+        };
+        Ok((reader, writer, private))
+    }
+
+    fn identify(&self, line: &[u8], private: bool) -> io::Result<Visitor<'_>> {
+        let deny = |reason: &str| Err(io::Error::other(reason));
+        if !private {
+            return deny("a connection from another machine must use TLS");
+        }
+        let Credentials { kind, version, token } = parse(line)?;
+        let (who, hosts, expected) = match (kind.as_str(), &self.hosts) {
+            ("hello", _) => ("run", None, &self.token),
+            ("join", Some((hosts, token))) => ("host", Some(hosts), token),
+            ("join", None) => return deny("the orchestrator takes no hosts: start it with `--backend hosts`"),
+            _ => return deny("the first message must be `hello`"),
+        };
+        if !transport::same_token(&token, expected) {
+            return deny("the token is not the orchestrator's");
+        }
+        if version != VERSION {
+            return deny(&format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}"));
+        }
+        if let Some(hosts) = hosts {
+            return Ok(Visitor::Host(hosts, parse(line)?));
+        }
+        let hello: Hello = parse(line)?;
+        if hello.bootstrap.len() > BOOTSTRAP_BYTES_MAX {
+            return deny(&format!("the bootstrap is over {BOOTSTRAP_BYTES_MAX} bytes"));
+        }
+        Ok(Visitor::Run(hello))
+    }
+}
+
+async fn serve_run(
+    mut reader: Reader,
+    mut writer: Writer,
+    hello: Hello,
+    inputs: mpsc::Sender<Input>,
+) -> io::Result<()> {
+    let session = hello.session;
+    let (sender, mut replies) = mpsc::channel(REPLIES_QUEUED_MAX);
+    let connection = sender.downgrade();
+    _ = inputs.send(Input::Connected(Box::new(hello), sender)).await;
+    let read = async {
+        loop {
+            let request = within(SILENCE_MAX, reader.receive()).await?;
+            _ = inputs.send(Input::Request(session, connection.clone(), Some(request))).await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = read => outcome,
+        outcome = writer.forward(&mut replies) => outcome,
+    };
+    _ = inputs.send(Input::Request(session, connection, None)).await;
+    outcome
+}

@@ -1,0 +1,139 @@
+//! The orchestrator as a service that many runs share.
+
+use crate::backend::command::UserCommand;
+use crate::backend::hosts::Hosts;
+use crate::backend::kubernetes::{Kubernetes, KubernetesOptions};
+use crate::backend::process::{LocalBackend, Processes};
+use crate::backend::remote::Remote;
+use crate::backend::{Backend, Report, Reports};
+use crate::scheduler::Scheduler;
+use crate::server::{Gate, Server};
+use crate::{LocalOptions, transport};
+use offshoot_lang::parse_duration;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
+
+/// The TLS key comes from the token, and anybody can fetch its public half and guess at leisure.
+const TOKEN_BYTES_MIN: usize = 16;
+/// After a restart, every run and host connects within a second.
+const BACKLOG: u32 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum BackendKind {
+    /// Machines that join with `offshoot host`
+    Hosts,
+    /// Processes on this machine, for runs on this machine
+    Local,
+    /// One pod for each engine
+    Kubernetes,
+    /// A program of yours that starts, stops and lists engines
+    Command,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServiceOptions {
+    /// Where runs and hosts connect. Other machines must use TLS, which needs no setting up
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
+    pub listen: SocketAddr,
+    /// Where engines run
+    #[arg(long, value_enum, default_value = "hosts")]
+    pub backend: BackendKind,
+    /// How long engines are kept after their run's connection is lost
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
+    pub reap_after: Duration,
+    #[command(flatten)]
+    pub common: LocalOptions,
+    /// With `kubernetes` or `command`: engines accept no connections, and their streams are relayed where need be
+    #[arg(long)]
+    pub dial_out: bool,
+    /// With `command`: the program, which is run as `PROGRAM start NAME`, `PROGRAM stop NAME` and `PROGRAM list`
+    #[arg(long, value_name = "PROGRAM", required_if_eq("backend", "command"))]
+    pub program: Option<PathBuf>,
+    /// With `command`: how often to list the engines
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10s")]
+    pub list_every: Duration,
+    /// With `local`: the command that starts an engine [default: this program, with `engine`]
+    #[arg(last = true, value_name = "COMMAND")]
+    pub engine_command: Vec<String>,
+    #[command(flatten)]
+    pub kubernetes: KubernetesOptions,
+}
+
+/// Serves until it is dropped. Its engines carry on, and its successor takes them over.
+pub struct Service {
+    address: SocketAddr,
+    tasks: JoinSet<()>,
+}
+
+impl Service {
+    /// Returns once the back end has said which engines exist. Runs must give `token`, and hosts `host_token`.
+    pub async fn start(options: ServiceOptions, token: String, host_token: String) -> io::Result<Self> {
+        if token.len().min(host_token.len()) < TOKEN_BYTES_MIN {
+            let advice =
+                format!("a token needs at least {TOKEN_BYTES_MIN} characters: `openssl rand -hex 24` makes one");
+            return Err(io::Error::other(advice));
+        }
+        let listener = listen(options.listen)
+            .map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", options.listen)))?;
+        let mut service = Self { address: listener.local_addr()?, tasks: JoinSet::new() };
+        let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
+        let mut gate = Gate { tls: Some(transport::acceptor(&token, &host_token)?), token, hosts: None };
+        let backend: Box<dyn Backend + Send> = match options.backend {
+            BackendKind::Hosts => Box::new(gate.hosts.insert((Hosts::new(sender), host_token)).0.clone()),
+            BackendKind::Local => Box::new(service.local(&options, sender)?),
+            BackendKind::Kubernetes => Box::new(service.kubernetes(&options, sender).await?),
+            BackendKind::Command => Box::new(service.command(&options, sender).await?),
+        };
+        let mut scheduler = Scheduler::new(&options.common, backend);
+        scheduler.reap_after = options.reap_after;
+        service.tasks.spawn(Server::new(scheduler, options.backend == BackendKind::Local).run(listener, reports, gate));
+        Ok(service)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn local(&self, options: &ServiceOptions, reports: Reports) -> io::Result<LocalBackend> {
+        let owner = Some(format!("orchestrator at {}", self.address));
+        let processes = Processes::new(options.engine_command.clone(), options.common.scratch.clone(), owner, reports)?;
+        for (key, record) in processes.adopt() {
+            processes.report(Report::Found { key, needs: record.needs });
+        }
+        Ok(LocalBackend(processes))
+    }
+
+    async fn kubernetes(&mut self, options: &ServiceOptions, reports: Reports) -> io::Result<impl Backend + use<>> {
+        let remote = Remote::new(Kubernetes::new(&options.kubernetes, engine_address(options))?, reports);
+        let version = remote.list().await.map_err(|error| io::Error::other(format!("cannot list pods: {error}")))?;
+        self.tasks.spawn(remote.clone().keep_watching(version));
+        Ok(remote)
+    }
+
+    async fn command(&mut self, options: &ServiceOptions, reports: Reports) -> io::Result<impl Backend + use<>> {
+        let program =
+            options.program.clone().ok_or_else(|| io::Error::other("the command back end needs --program"))?;
+        let scratch = options.common.scratch.clone().unwrap_or_else(offshoot_os::disk_temp_dir);
+        let remote = Remote::new(UserCommand { program, scratch, listen: engine_address(options) }, reports);
+        remote.list(options.list_every).await.map_err(io::Error::other)?;
+        self.tasks.spawn(remote.clone().keep_listing(options.list_every));
+        Ok(remote)
+    }
+}
+
+/// A machine's address isn't known before it exists.
+fn engine_address(options: &ServiceOptions) -> Option<IpAddr> {
+    (!options.dial_out).then_some(Ipv4Addr::UNSPECIFIED.into())
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On Unix this lets a restart bind at once. On Windows it would let another process share the port.
+    socket.set_reuseaddr(cfg!(unix))?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}

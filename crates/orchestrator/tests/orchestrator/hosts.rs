@@ -1,0 +1,87 @@
+use crate::support::{HOST_TOKEN, Orchestrator, Process, Stage, TOKEN, assert_refused, parse, words};
+use offshoot_fleet::Notice;
+use offshoot_graph::Needs;
+use offshoot_orchestrator::{HostOptions, run_host};
+
+fn options(orchestrator: &Orchestrator, stage: &Stage, line: &str) -> HostOptions {
+    let arguments = words(&format!("{} {line} --scratch", orchestrator.url), &[&stage.scratch()]);
+    parse(&[arguments, vec!["--".into()], stage.engine_command()].concat())
+}
+
+fn join(orchestrator: &Orchestrator, stage: &Stage, line: &str) -> Process {
+    let host = Process::new();
+    host.spawn(run_host(options(orchestrator, stage, line), HOST_TOKEN.into(), std::future::pending()));
+    host
+}
+
+fn gpus(count: u64) -> Needs {
+    Needs { gpus: Some(count), ..Needs::default() }
+}
+
+#[tokio::test]
+async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
+    let mut run = orchestrator.run();
+    assert_refused(run.start(9, Needs::default()).await, "no host has joined", false);
+    let _plain = join(&orchestrator, &stage, "--name plain --os other --disk 1GiB --dial-out");
+    let _gpu = join(&orchestrator, &stage, "--name gpu --tags a,b --gpu-devices 0,1,2");
+
+    let other = Needs { os: Some("other".into()), disk: Some(1 << 30), ..Needs::default() };
+    for (engine, needs) in
+        [(1, gpus(2)), (2, gpus(1)), (3, Needs { tags: vec!["b".into()], ..gpus(0) }), (4, other.clone())]
+    {
+        assert_eq!(run.start_eventually(engine, needs).await, Notice::Accepted { engine });
+    }
+    let engines = [stage.started(1).await, stage.started(2).await, stage.started(3).await];
+    assert_eq!(engines.each_ref().map(|engine| engine.devices.as_str()), ["0,1", "2", ""]);
+    assert!(engines[0].ticket.listen.is_some() && stage.started(4).await.ticket.listen.is_none());
+
+    assert!(matches!(run.start(5, other).await, Notice::Queued { .. }));
+    assert!(matches!(run.start(6, gpus(1)).await, Notice::Queued { among, .. } if among == gpus(1)));
+    assert_refused(run.start(7, gpus(4)).await, "no host has what it needs", false);
+    stage.finish(2);
+    run.expect_exit(2).await;
+    assert_eq!(stage.started(6).await.devices, "2");
+}
+
+#[tokio::test]
+async fn a_host_needs_the_token_for_hosts() {
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
+    let error = run_host(options(&orchestrator, &stage, ""), TOKEN.into(), std::future::pending()).await.unwrap_err();
+    assert!(error.to_string().contains("token"), "{error}");
+}
+
+#[tokio::test]
+async fn engines_and_their_gpus_outlast_the_orchestrator_and_the_agent() {
+    let (stage, mut orchestrator) = (Stage::new(), Orchestrator::start(words("--reap-after 5s", &[])).await);
+    let host = join(&orchestrator, &stage, "--gpu-devices 0,1");
+    let mut run = orchestrator.run();
+    run.start_eventually(1, gpus(1)).await;
+    let kept = stage.started(1).await;
+    let orphan = orchestrator.abandon_engine(&stage, 9).await;
+
+    drop(host);
+    orchestrator.restart().await;
+    let _host = join(&orchestrator, &stage, "--gpu-devices 0,1");
+    run.start_eventually(2, gpus(1)).await;
+    assert_eq!(stage.started(2).await.devices, "1");
+    assert!(matches!(run.start_eventually(3, gpus(1)).await, Notice::Queued { .. }));
+    orphan.cleared_away().await;
+    assert!(kept.ticket.scratch.exists());
+    run.release(1);
+    assert_eq!(stage.started(3).await.devices, "0");
+}
+
+#[tokio::test]
+async fn a_host_that_leaves_tells_its_engines_to_drain() {
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
+    let (leave, left) = tokio::sync::oneshot::channel::<()>();
+    let host = tokio::spawn(run_host(options(&orchestrator, &stage, ""), HOST_TOKEN.into(), async { _ = left.await }));
+    let mut run = orchestrator.run();
+    run.start_eventually(1, Needs::default()).await;
+    stage.started(1).await;
+    drop(leave);
+    assert!(run.expect_exit(1).await.contains("SIGTERM"));
+    host.await.unwrap().unwrap();
+    assert_refused(run.start(2, Needs::default()).await, "no host", false);
+}

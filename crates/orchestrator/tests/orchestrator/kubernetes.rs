@@ -1,0 +1,79 @@
+use crate::cluster::{Cluster, PODS, SECRETS};
+use crate::support::{Orchestrator, Stage, assert_refused, words};
+use offshoot_fleet::Notice;
+use offshoot_graph::Needs;
+use serde_json::{Value, json};
+use std::time::Duration;
+
+async fn pods(cluster: &Cluster, count: usize) -> Vec<Value> {
+    for _ in 0..600 {
+        let pods = cluster.admin.pods().await;
+        if pods.len() == count {
+            return pods;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("there were never {count} pods");
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn engines_are_pods() {
+    let (stage, cluster) = (Stage::new(), Cluster::start().await);
+    tokio::spawn(cluster.kubelet(stage.engine_command()));
+    let template = stage.0.path().join("pod.json");
+    let spec = json!({"priorityClassName": "system-node-critical", "containers": [{"imagePullPolicy": "Always"}]});
+    std::fs::write(&template, format!("\u{feff}{}\r\n", json!({"spec": spec}))).unwrap();
+    let line =
+        format!("--backend kubernetes --reap-after 5s --image usual --kube-url {} --kube-account", cluster.admin.url);
+    let mut orchestrator =
+        Orchestrator::start(words(&line, &[&cluster.account(), "--pod-template".as_ref(), &template])).await;
+    let mut run = orchestrator.run();
+
+    let (tags, os, image) = (vec!["gpu".into(), "zone=a".into()], Some("linux".into()), Some("special".into()));
+    let needs =
+        Needs { tags, os, image, cpus: Some(2), memory: Some(1 << 30), disk: Some(5_000_000_000), gpus: Some(1) };
+    assert_eq!(run.start(1, needs).await, Notice::Accepted { engine: 1 });
+    let kept = stage.started(1).await;
+    assert_eq!(kept.ticket.bootstrap, b"keys");
+    let pod = pods(&cluster, 1).await.remove(0);
+    let container = &pod["spec"]["containers"][0];
+    assert_eq!(pod["spec"]["nodeSelector"], json!({"offshoot/gpu": "true", "zone": "a", "kubernetes.io/os": "linux"}));
+    let requests = json!({"cpu": "2", "memory": "1073741824", "ephemeral-storage": "5G", "nvidia.com/gpu": "1"});
+    assert_eq!(container["resources"], json!({"requests": requests, "limits": {"nvidia.com/gpu": "1"}}));
+    assert_eq!([&container["image"], &container["imagePullPolicy"]], ["special", "Always"]);
+    assert_eq!(container["command"], json!(["offshoot", "engine"]));
+    assert_eq!(pod["spec"]["priorityClassName"], "system-node-critical");
+    assert!(!pod.to_string().contains("a2V5cw"), "the run's keys are in the pod");
+    let secret = cluster.admin.get(SECRETS).await.unwrap()["items"][0].take();
+    assert_eq!(secret["metadata"]["ownerReferences"][0]["uid"], pod["metadata"]["uid"]);
+
+    let missing = Needs { image: Some("missing".into()), ..Needs::default() };
+    let misspelt = Needs { tags: vec!["not a label".into()], ..Needs::default() };
+    for (engine, needs, why) in [(2, missing, "ErrImagePull"), (3, misspelt, "not a label")] {
+        run.start_eventually(engine, needs).await;
+        assert_refused(run.next_about(engine).await, why, false);
+        run.release(engine);
+    }
+
+    orchestrator.abandon_engine(&stage, 9).await;
+    orchestrator.restart().await;
+    assert_eq!(pods(&cluster, 1).await[0]["metadata"]["uid"], pod["metadata"]["uid"]);
+    assert!(kept.is_alive());
+    kept.signal("KILL");
+    assert!(run.expect_exit(1).await.contains("status 137"));
+    pods(&cluster, 0).await;
+
+    run.start_eventually(4, Needs::default()).await;
+    stage.started(4).await;
+    let pod = pods(&cluster, 1).await.remove(0);
+    assert_eq!(pod["spec"]["containers"][0]["image"], "usual");
+    let path = format!("{PODS}/{}", pod["metadata"]["name"].as_str().unwrap());
+    cluster.admin.try_call(reqwest::Method::DELETE, &path, "application/json", String::new()).await.unwrap();
+    run.expect_exit(4).await;
+
+    run.start_eventually(5, Needs::default()).await;
+    pods(&cluster, 1).await;
+    run.client.close().await;
+    pods(&cluster, 0).await;
+}

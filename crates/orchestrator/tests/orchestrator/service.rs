@@ -1,0 +1,70 @@
+use crate::support::{HOST_TOKEN, Orchestrator, Run, Stage, TOKEN, assert_refused, parse, words};
+use offshoot_fleet::Notice;
+use offshoot_graph::Needs;
+use offshoot_orchestrator::Service;
+
+async fn start(stage: &Stage, more: &str) -> Orchestrator {
+    let arguments = words(&format!("--backend local {more} --scratch"), &[&stage.scratch()]);
+    Orchestrator::start([arguments, vec!["--".into()], stage.engine_command()].concat()).await
+}
+
+#[tokio::test]
+async fn only_the_token_for_runs_admits_a_run() {
+    let stage = Stage::new();
+    let orchestrator = start(&stage, "--refuse 1").await;
+    for url in [orchestrator.url.clone(), orchestrator.url.replace("tls:", "tcp:")] {
+        assert_refused(Run::connect(&url, HOST_TOKEN).start(1, Needs::default()).await, "token", true);
+        assert_refused(Run::connect(&url, TOKEN).start(1, Needs::default()).await, "--refuse", false);
+    }
+    let weak = Service::start(parse(&words("--listen 127.0.0.1:0", &[])), "secret".into(), HOST_TOKEN.into()).await;
+    assert!(weak.err().unwrap().to_string().contains("at least 16"));
+}
+
+#[tokio::test]
+async fn a_restart_ends_no_engine_and_forgets_none() {
+    let stage = Stage::new();
+    let mut orchestrator = start(&stage, "--capacity 2").await;
+    let mut run = orchestrator.run();
+    run.start(1, Needs::default()).await;
+    run.start(2, Needs::default()).await;
+    let (kept, released) = (stage.started(1).await, stage.started(2).await);
+
+    orchestrator.kill();
+    run.release(2);
+    orchestrator.restart().await;
+    released.cleared_away().await;
+    if run.start_eventually(3, Needs::default()).await != (Notice::Accepted { engine: 3 }) {
+        assert_eq!(run.next_about(3).await, Notice::Accepted { engine: 3 });
+    }
+    assert!(matches!(run.start_eventually(4, Needs::default()).await, Notice::Queued { .. }));
+    assert!(kept.is_alive());
+    stage.finish(1);
+    run.expect_exit(1).await;
+    assert_eq!(run.next_about(4).await, Notice::Accepted { engine: 4 });
+    [3, 4].into_iter().for_each(|engine| run.release(engine));
+    run.client.close().await;
+    assert_eq!(stage.scratch().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn engines_whose_run_is_gone_are_reaped_even_after_a_restart() {
+    let stage = Stage::new();
+    let mut orchestrator = start(&stage, "--reap-after 1s").await;
+    orchestrator.abandon_engine(&stage, 1).await.cleared_away().await;
+    let orphan = orchestrator.abandon_engine(&stage, 2).await;
+    orchestrator.restart().await;
+    orphan.cleared_away().await;
+}
+
+#[tokio::test]
+async fn starts_are_refused_while_there_is_no_orchestrator() {
+    let stage = Stage::new();
+    let mut orchestrator = start(&stage, "").await;
+    orchestrator.kill();
+    let mut run = orchestrator.run();
+    assert_refused(run.start(1, Needs::default()).await, "cannot use the orchestrator", false);
+    orchestrator.restart().await;
+    assert_eq!(run.start_eventually(2, Needs::default()).await, Notice::Accepted { engine: 2 });
+    run.release(2);
+    run.client.close().await;
+}

@@ -1,0 +1,12 @@
+# The image for the orchestrator, and the default one for engines. From the repository's root:
+#   docker build -f deploy/Dockerfile -t offshoot:0.1.0 .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked -p offshoot
+
+FROM debian:bookworm-slim
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
+COPY --from=build /source/target/release/offshoot /usr/local/bin/offshoot
+USER 65532:65532
+ENTRYPOINT ["offshoot"]
