@@ -10,7 +10,6 @@ use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use std::path::{Path, PathBuf};
 
-const TOKEN_VARIABLE: &str = "OFFSHOOT_TOKEN";
 /// How much of a failed step's log is shown again.
 const TAIL_LINES_MAX: usize = 20;
 const TAIL_BYTES_MAX: usize = 8 << 10;
@@ -63,15 +62,8 @@ fn orchestrator(options: &Options) -> Result<Orchestrator> {
     if (LocalOptions { scratch: None, seed: None, ..options.local.clone() }) != LocalOptions::default() {
         say!("the options for local engines don't apply to {}", options.orchestrator);
     }
-    let token = match &options.token_file {
-        Some(path) => std::fs::read_to_string(path)
-            .map_err(|error| Error::invalid(format!("cannot read the token in `{}`: {error}", path.display())))?,
-        None => std::env::var(TOKEN_VARIABLE).unwrap_or_default(),
-    };
-    match token.trim_start_matches('\u{feff}').trim() {
-        "" => Err(Error::invalid(format!("--orchestrator needs a token: set {TOKEN_VARIABLE} or give --token-file"))),
-        token => Ok(Orchestrator::Remote { url: options.orchestrator.clone(), token: token.into() }),
-    }
+    let token = crate::token::require(options.token_file.as_deref(), "--orchestrator")?;
+    Ok(Orchestrator::Remote { url: options.orchestrator.clone(), token })
 }
 
 /// Ends the events of a run that never began, unless a live run is writing them.

@@ -12,6 +12,7 @@ mod options;
 mod program;
 mod record;
 mod state;
+mod token;
 
 pub use offshoot_graph as graph;
 pub use offshoot_treatment::{self as treatment, Registry};

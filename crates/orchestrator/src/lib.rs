@@ -13,6 +13,7 @@ macro_rules! log {
 
 pub mod backend;
 mod client;
+mod daemon;
 mod host;
 mod local;
 mod options;
@@ -24,6 +25,7 @@ mod ticket;
 mod transport;
 
 pub use client::Client;
+pub use daemon::{host_main, service_main};
 pub use host::{HostOptions, run_host};
 pub use local::Local;
 pub use options::{LocalOptions, Quota};

@@ -59,7 +59,11 @@ impl Reader {
     /// Cancelling this loses nothing.
     pub async fn line(&mut self) -> io::Result<Vec<u8>> {
         let room = LINE_BYTES_MAX - self.line.len() as u64;
-        (&mut self.input).take(room).read_until(b'\n', &mut self.line).await?;
+        match (&mut self.input).take(room).read_until(b'\n', &mut self.line).await {
+            // Lines show where they end, so TLS needn't be closed politely.
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+            _ => {}
+        }
         match self.line.last() {
             Some(b'\n') => Ok(std::mem::take(&mut self.line)),
             _ if self.line.len() as u64 == LINE_BYTES_MAX => Err(io::Error::other("a message is over 4 MiB")),

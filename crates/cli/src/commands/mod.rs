@@ -8,8 +8,10 @@ mod engine;
 mod fmt;
 mod graph;
 mod hand_off;
+mod host;
 mod logs;
 mod new;
+mod orchestrator;
 mod resume;
 mod run;
 mod status;
@@ -30,6 +32,8 @@ pub enum Command {
     Graph(graph::Args),
     Fmt(fmt::Args),
     New(new::Args),
+    Orchestrator(orchestrator::Args),
+    Host(host::Args),
     Completions(completions::Args),
     #[command(hide = true)]
     Engine(engine::Args),
@@ -52,6 +56,8 @@ impl Command {
             Self::Graph(args) => graph::run(args, treatments),
             Self::Fmt(args) => fmt::run(args),
             Self::New(args) => new::run(args),
+            Self::Orchestrator(args) => orchestrator::run(args),
+            Self::Host(args) => host::run(args),
             Self::Completions(args) => completions::run(args),
             Self::Engine(_) => engine::run(treatments),
             Self::Guard => offshoot_commands::guard_main(),

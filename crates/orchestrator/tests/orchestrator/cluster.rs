@@ -60,11 +60,18 @@ impl Admin {
 impl Cluster {
     pub async fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let key = BASE64_STANDARD.encode(rcgen::KeyPair::generate().unwrap().serialize_der());
-        let pem = format!("-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n");
-        std::fs::write(folder.path().join("key"), pem).unwrap();
+        let key = rcgen::KeyPair::generate().unwrap();
+        for (kind, der) in
+            [("PRIVATE", key.serialize_der()), ("PUBLIC", rcgen::PublicKeyData::subject_public_key_info(&key))]
+        {
+            let pem =
+                format!("-----BEGIN {kind} KEY-----\n{}\n-----END {kind} KEY-----\n", BASE64_STANDARD.encode(der));
+            std::fs::write(folder.path().join(kind), pem).unwrap();
+        }
         std::fs::write(folder.path().join("tokens"), format!("{ADMIN_TOKEN},admin,admin,system:masters\n")).unwrap();
-        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let sockets = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [port, store, peer] = sockets.map(|socket| socket.local_addr().unwrap().port());
+        let [store, peer] = [store, peer].map(|port| format!("http://127.0.0.1:{port}"));
         let serve = |line: &str| {
             let mut words = line.split_whitespace();
             let mut command = Command::new(words.next().unwrap());
@@ -72,11 +79,15 @@ impl Cluster {
             command.kill_on_drop(true).spawn().expect("etcd and kube-apiserver must be on the PATH")
         };
         let servers = [
-            serve("etcd --listen-client-urls unix://etcd:1 --advertise-client-urls unix://etcd:1 --listen-peer-urls unix://etcd:2"),
             serve(&format!(
-                "kube-apiserver --etcd-servers unix://etcd:1 --cert-dir certs --secure-port {port} --bind-address 127.0.0.1
+                "etcd --listen-client-urls {store} --advertise-client-urls {store} --listen-peer-urls {peer}
+                --initial-advertise-peer-urls {peer} --initial-cluster default={peer}"
+            )),
+            serve(&format!(
+                "kube-apiserver --etcd-servers {store} --cert-dir certs --secure-port {port} --bind-address 127.0.0.1
                 --advertise-address 127.0.0.1 --endpoint-reconciler-type none --service-cluster-ip-range 10.0.0.0/24
-                --service-account-key-file key --service-account-signing-key-file key --service-account-issuer test
+                --service-account-key-file PUBLIC --service-account-signing-key-file PRIVATE
+                --service-account-issuer test
                 --token-auth-file tokens --authorization-mode RBAC --disable-admission-plugins ServiceAccount"
             )),
         ];
