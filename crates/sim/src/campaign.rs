@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 /// Seeds for one worker process.
 const BATCH_MAX: u64 = 500;
 /// A seed that takes longer is stuck inside one call.
-const SEED_TIME_MAX: Duration = Duration::from_secs(60);
+const SEED_TIME_MAX: Duration = Duration::from_secs(10);
 const EXAMPLES_MAX: usize = 6;
 const KINDS_SHOWN_MAX: usize = 25;
 const DETAIL_LINES_MAX: usize = 20;

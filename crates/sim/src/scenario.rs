@@ -171,7 +171,7 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
         whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
     };
     // The cost of a run follows the number of chunks, not of bytes.
-    let input_bytes_max = (chunk * dice.magnitude(2..=100)).min(INPUT_BYTES_MAX);
+    let input_bytes_max = (chunk.min(window_bytes_min * 2) * dice.magnitude(2..=100)).min(INPUT_BYTES_MAX);
     (limits, generate(seed, &Recipe { input_bytes_max, real_commands: false, ..options.recipe.clone() }))
 }
 
@@ -181,13 +181,18 @@ fn draw_timing(dice: &mut Dice, lease: Duration) -> Timing {
     Timing {
         control,
         bulk: control * dice.one_of([1, 3, 10]),
-        job: lease / dice.one_of([20, 1000, 100_000]),
-        disk: lease / dice.one_of([4, 100, 1000, 10_000]),
-        command: lease / dice.one_of([10, 100, 10_000]),
+        job: draw_pace(dice, lease),
+        disk: draw_pace(dice, lease),
+        command: draw_pace(dice, lease),
         boot: lease * 2 / dice.one_of([1, 20, 1000]),
         batch_percent: dice.one_of([0, 0, 20, 70]),
         release_kills: dice.percent(40),
     }
+}
+
+/// Very slow parts are rare, since the engines tick all the while that they wait.
+fn draw_pace(dice: &mut Dice, lease: Duration) -> Duration {
+    if dice.percent(1) { lease / 4 } else { Duration::from_micros(dice.one_of([100, 100, 3000, 3000, 60_000])) }
 }
 
 /// The faults of one run.

@@ -19,7 +19,6 @@ impl Drop for Running {
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn every_promise_holds_while_faults_hit() {
     let (options, mut tally) = (Options::default(), Tally::new());
     for seed in 0..SEEDS {
@@ -35,7 +34,6 @@ fn every_promise_holds_while_faults_hit() {
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
         let lines = RefCell::new(Vec::new());
@@ -45,7 +43,7 @@ fn a_seed_replays_exactly() {
     for seed in 0..40 {
         let _running = Running(seed);
         let (lines, verdict) = trace_of(seed);
-        assert!(lines.iter().any(|line| line.contains("Finish")));
+        assert!(lines.iter().any(|line| line.contains("#0 > ")));
         assert_eq!(verdict, simulate(seed, &Options::default(), None), "tracing changed the run");
         assert!((lines, verdict) == trace_of(seed));
     }
@@ -53,7 +51,8 @@ fn a_seed_replays_exactly() {
 
 /// Some seed that passes without the bug must fail this check with it.
 fn assert_caught(plant: Plant, hazards: &[Hazard], check: Check) {
-    let sound = Options { hazards: hazards.iter().copied().collect(), ..Options::default() };
+    let mut sound = Options { hazards: hazards.iter().copied().collect(), ..Options::default() };
+    sound.recipe.steps_max = 6;
     let planted = Options { plant: Some(plant), ..sound.clone() };
     let caught = |seed| {
         simulate(seed, &planted, None).failure.is_some_and(|failure| failure.check == check)
@@ -63,31 +62,26 @@ fn assert_caught(plant: Plant, hazards: &[Hazard], check: Check) {
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn swapped_payloads_break_promise_1() {
     assert_caught(Plant::SwappedPayloads, &[], Check::Outputs);
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn an_unsynced_commit_breaks_promise_2() {
     assert_caught(Plant::UnsyncedCommit, &[Hazard::PowerLoss], Check::Acknowledged);
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn lying_limits_break_promise_3() {
     assert_caught(Plant::LyingLimits, &[], Check::Memory);
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn a_hidden_deadline_breaks_promise_4() {
     assert_caught(Plant::HiddenDeadline, &[Hazard::Starve], Check::Deadline);
 }
 
 #[test]
-#[ignore = "needs the body of the core"]
 fn a_stretched_lease_breaks_promise_5() {
     assert_caught(Plant::StretchedLease, &[Hazard::Partition], Check::Lease);
 }

@@ -88,10 +88,13 @@ pub fn outputs(scenario: &Scenario, history: &History, disk: &Disk, succeeded: b
     Ok(judgement.reference)
 }
 
+/// What the core charges to its buffer for each piece, on top of the piece's bytes.
+const BOOKKEEPING_BYTES: u64 = 128;
+
 /// Beyond the shared buffer, a connection may hold its reserved share, one page on its way to or from the disk, one
 /// message or whole connection on its way in, and what one step emits.
 pub fn memory(limits: &Limits, reference: &Reference, peak_bytes: u64) -> Result<(), Failure> {
-    let piece = limits.chunk_bytes_max + reference.item_bytes_max;
+    let piece = limits.chunk_bytes_max + reference.item_bytes_max + BOOKKEEPING_BYTES;
     let slack = limits.window_bytes_min + limits.page_bytes + piece.max(limits.whole_bytes_max) + piece;
     let (buffer, connections) = (limits.buffer_bytes, reference.connections);
     let detail = format_args!("{peak_bytes} bytes, over {buffer} + {connections} connections * {slack}");

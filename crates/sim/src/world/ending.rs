@@ -9,7 +9,9 @@ use offshoot_core::{Engine, EngineReport, Outcome, Request, Run, Status, Time};
 /// The ids of each incarnation's engines start this far from the last one's.
 const IDS_PER_INCARNATION: u64 = 1_000_000_000;
 /// A run that takes more steps is going round in circles. Ordinary runs take a few thousand.
-const STEPS_MAX: u64 = 2_000_000;
+const STEPS_MAX: u64 = 600_000;
+/// More than this, with nothing else between them, means that an engine spins.
+const TIMERS_IN_A_ROW_MAX: u64 = 100_000;
 /// A run hangs if nothing moves for this many leases, and for [`RETRY_PATIENCE`] more.
 const PATIENCE_LEASES: u32 = 10;
 /// Longer than the pause before asking again for a refused engine.
@@ -102,11 +104,11 @@ impl World<'_> {
         match &self.phase {
             Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
             Phase::Lingering if idle > lease * LINGER_LEASES => return self.check_leaks().map(|()| true),
-            _ if self.steps + self.timers > STEPS_MAX => {
+            _ if self.steps > STEPS_MAX || self.timers_in_a_row > TIMERS_IN_A_ROW_MAX => {
                 return Err(self.examine(Check::Liveness, "the run goes round in circles"));
             }
             _ if idle > self.weather.deadline.unwrap_or_default() + lease * PATIENCE_LEASES + RETRY_PATIENCE => {
-                return Err(if self.orchestrator.starving && self.orchestrator.has_denied {
+                return Err(if self.weather.deadline.is_some() && self.orchestrator.has_denied {
                     self.examine(Check::Deadline, "the run waits past the deadline")
                 } else {
                     self.examine(Check::Liveness, "the run hangs")
@@ -152,11 +154,10 @@ impl World<'_> {
         self.trace(format_args!("!! {summary}: nothing has moved since {:.6?}", self.progress_at));
         let mut detail = format!("nothing has moved since {:.6?}", self.progress_at);
         self.phase = Phase::Examined(None);
-        let (until, last_step) =
-            (self.now + self.scenario.settings.lease * 2, self.steps + self.timers + STEPS_MAX / 10);
+        let (until, last_step) = (self.now + self.scenario.settings.lease * 2, self.scheduled + STEPS_MAX);
         let mut going = self.ask(Request::Status).is_ok();
         while going && matches!(self.phase, Phase::Examined(None)) {
-            going = self.step().unwrap_or(false) && self.now < until && self.steps + self.timers < last_step;
+            going = self.step().unwrap_or(false) && self.now < until && self.scheduled < last_step;
         }
         let Phase::Examined(Some(reports)) = &self.phase else {
             return Failure::new(check, summary, detail + ", and the root gives no status");

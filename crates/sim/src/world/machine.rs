@@ -68,6 +68,7 @@ impl World<'_> {
             Some(Plant::LyingLimits) => {
                 settings.limits.buffer_bytes *= u64::from(LIE);
                 settings.limits.window_bytes_max *= u64::from(LIE);
+                settings.limits.window_bytes_min *= u64::from(LIE);
             }
             Some(Plant::HiddenDeadline) => settings.policy.deadline *= LIE,
             Some(Plant::StretchedLease) => settings.lease += settings.lease / 10,

@@ -52,7 +52,7 @@ pub struct World<'a> {
     now: Time,
     /// Everything that has come due but timers, so that strikes fall where there is work and not where it waits.
     steps: u64,
-    timers: u64,
+    timers_in_a_row: u64,
     /// By time, and then in the order of scheduling.
     agenda: BTreeMap<(Time, u64), Box<Due>>,
     scheduled: u64,
@@ -89,7 +89,7 @@ impl<'a> World<'a> {
             dice: Dice::new(scenario.seed, "world"),
             now: Time::ZERO,
             steps: 0,
-            timers: 0,
+            timers_in_a_row: 0,
             agenda: BTreeMap::new(),
             scheduled: 0,
             machines: BTreeMap::new(),
@@ -116,7 +116,6 @@ impl<'a> World<'a> {
         self.count(&format!("{name} runs"));
         let result = self.run_to_end();
         *self.tally.entry("steps".into()).or_default() += self.steps;
-        *self.tally.entry("timers".into()).or_default() += self.timers;
         result.map(|()| self.length.unwrap_or(self.steps)).map_err(|failure| {
             let detail = format!("in the {name} run at {:.6?}: {}", self.now, failure.detail);
             Failure { detail, ..failure }
@@ -138,7 +137,11 @@ impl<'a> World<'a> {
     fn step(&mut self) -> Result<bool, Failure> {
         let Some(((time, _), due)) = self.agenda.pop_first() else { return Ok(false) };
         self.now = time;
-        *if matches!(*due, Due::On(_, Task::Timer(_))) { &mut self.timers } else { &mut self.steps } += 1;
+        if matches!(*due, Due::On(_, Task::Timer(_))) {
+            self.timers_in_a_row += 1;
+        } else {
+            (self.steps, self.timers_in_a_row) = (self.steps + 1, 0);
+        }
         match *due {
             Due::On(engine, task) => self.perform(engine, task)?,
             Due::Deliver(letter) => self.deliver(letter)?,

@@ -1,5 +1,6 @@
 //! Starts engines after a delay, unless it refuses or is full.
 
+use super::ending::Phase;
 use super::machine::{Task, peer};
 use super::{Checked, Due, World};
 use offshoot_core::{Engine, EngineId, Input, Time};
@@ -43,7 +44,7 @@ impl World<'_> {
 
     pub(super) fn take_order(&mut self, root: EngineId, order: Order) {
         match order {
-            _ if root != self.root => {}
+            _ if root != self.root || matches!(self.phase, Phase::Down) => {}
             Order::Start { engine, priority, .. } if self.orchestrator.seen.insert(engine) => {
                 self.request(engine, priority)
             }
