@@ -257,7 +257,12 @@ impl Engine {
 
     /// Makes the pipe end as a finished producer says that it did.
     pub(crate) fn adopt_ending(&mut self, id: PipeId, ending: Ending) {
-        if self.pipes[id].head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
+        let pipe = &self.pipes[id];
+        // A replay may be stopped short precisely because this engine already has all of it.
+        if !pipe.tainted && (pipe.head.end, ending.pos.end) == (End::Full, End::Short) {
+            return;
+        }
+        if pipe.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
             return;
         }
         self.restart_at(id, Pos::START);

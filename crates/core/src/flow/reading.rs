@@ -85,7 +85,8 @@ impl Engine {
         // The room that a reader had before it waited for the disk is still its own: the page itself may have used it up.
         let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
         reader.abandoned &= bytes_max == 0;
-        if reader.mode != Mode::Active || reader.check != Check::Good {
+        let trusted = reader.check == Check::Good || (pos.ended() && !pipe.tainted);
+        if reader.mode != Mode::Active || !trusted {
             return self.wait(id, bytes_max > 0);
         }
         if pos.ended() {

@@ -44,7 +44,7 @@ impl Engine {
 
     fn judge(&mut self, id: ReaderId) -> Verdict {
         let reader = &self.readers[id];
-        let (pipe_id, pos, stopped) = (reader.pipe, reader.pos, reader.mode == Mode::Stopped);
+        let (pipe_id, pos, stopped) = (reader.pipe, reader.pos, reader.mode == Mode::Stopped || reader.pos.ended());
         let pipe = &self.pipes[pipe_id];
         let head = pipe.head;
         let verdict = |agrees| if agrees { Verdict::Agrees } else { Verdict::Differs };
@@ -102,11 +102,11 @@ impl Engine {
             let reader = &self.readers[reader];
             let hungry = reader.waiting == Waiting::Data;
             let gone = if reader.pos.offset < pipe.head.offset {
-                !reader.pos.ended() && matches!(pipe.buffer.find(reader.pos.offset), Found::Missing)
+                matches!(pipe.buffer.find(reader.pos.offset), Found::Missing)
             } else {
                 pipe.head.end == End::Short && (hungry || reader.check != Check::Good)
             };
-            reader.mode == Mode::Active && gone && !reader.abandoned
+            reader.mode == Mode::Active && gone && !reader.abandoned && !reader.pos.ended()
         });
         let Some(reader) = lacking.min_by_key(|&reader| self.readers[reader].pos.offset) else { return };
         let offset = self.readers[reader].pos.offset.min(pipe.head.offset);
@@ -123,7 +123,7 @@ impl Engine {
         match producer {
             _ if self.pipes[id].inbound.is_some() => self.refetch(id),
             Producer::Node(node) => self.rewind_node(node, id, offset),
-            Producer::Item(node, number) => self.redo_items(node, number),
+            Producer::Item(node, number) => self.reread_item(node, number),
             Producer::Port(..) => unreachable!("a port is inbound"),
         }
     }

@@ -94,7 +94,8 @@ impl Engine {
         for at in 0..self.pipes[id].readers.len() {
             let reader = self.pipes[id].readers[at];
             let Some(slot) = &self.readers[reader].slot else { continue };
-            let (port, settled) = (slot.port, slot.channel.is_some());
+            let known = matches!(slot.announced, Source::At { engine, slot: number, .. } if (engine, number) == (self.me, slot.id));
+            let (port, settled) = (slot.port, known && slot.channel.is_some());
             if !settled && !std::mem::replace(&mut self.pipes[id].announcing, true) {
                 self.agenda.defer(Errand::Announce(id));
             }

@@ -13,6 +13,8 @@ use std::time::Duration;
 pub(super) const STALL_TICK: Duration = Duration::from_millis(20);
 /// How long a stuck reader may hold a full spool, in case the input that it waits for is merely late.
 const OVERFLOW_PATIENCE: Duration = Duration::from_secs(2);
+/// An engine that a reader waits for may only come once those that it starves have finished and freed their places.
+const ENGINE_PATIENCE: Duration = Duration::from_secs(30);
 /// A chain of blocked steps longer than this is taken to be stuck, which at worst spools more.
 const CHAIN_LENGTH_MAX: u32 = 64;
 
@@ -22,6 +24,7 @@ pub(crate) struct Stall {
     listed: bool,
     /// The hindmost reader's offset at the last tick.
     pin: Option<u64>,
+    moved_at: Time,
     pub(super) draining: bool,
     /// Whether another reader is starved meanwhile.
     starving: bool,
@@ -79,9 +82,15 @@ impl Engine {
             return;
         };
         let (pin, unheard_of) = (reader.pin, reader.mode == Mode::Unsought && reader.slot.is_some());
+        let unsought = reader.mode == Mode::Unsought;
         let (stuck, starving) = (self.is_stuck(slow, 0), self.starves_another(id));
         let pipe = &mut self.pipes[id];
         let still = pipe.stall.pin.replace(pin) == Some(pin);
+        if !still {
+            pipe.stall.moved_at = self.now;
+        }
+        let stuck =
+            stuck || (unsought && !pipe.tainted && starving && self.now >= pipe.stall.moved_at + ENGINE_PATIENCE);
         // A command needn't wait for a reader that is waiting for something else.
         let wanted = starving || (pipe.costly && stuck && !unheard_of);
         let draining = wanted && (still || pipe.stall.draining || lag > 4 * window.max(pipe.window));

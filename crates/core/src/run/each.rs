@@ -7,13 +7,16 @@ mod joining;
 mod splitting;
 
 use super::{FrameId, NodeId, State};
-use crate::Engine;
 use crate::flow::{Mode, PipeId, Producer, ReaderId};
 use crate::marks::{Cut, End, Mark, Pos, Update};
 use crate::plan::{Contents, PlanId};
+use crate::{Engine, Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::Value;
 use std::collections::VecDeque;
+
+/// Faults seldom cause this many in a row. An item that can't finish in the spool's quota would go on for ever.
+const REREADS_MAX: u32 = 20;
 
 pub(crate) struct Each {
     body: PlanId,
@@ -38,6 +41,8 @@ pub(crate) struct Each {
     sinks: Cut,
     /// The head at the last mark.
     marked: u64,
+    /// How often an item's body has been read again since an item was last joined.
+    rereads: u32,
 }
 
 struct Item {
@@ -92,6 +97,7 @@ impl Engine {
             keepers,
             sinks: Cut::new(),
             marked: head,
+            rereads: 0,
         }));
         self.run_each(id);
     }
@@ -208,8 +214,19 @@ impl Engine {
         self.redo_items(id, number);
     }
 
+    /// An item needs its body again, which the spool no longer holds.
+    pub(crate) fn reread_item(&mut self, id: NodeId, number: u64) {
+        let each = self.each(id);
+        each.rereads += 1;
+        if each.rereads <= REREADS_MAX {
+            return self.redo_items(id, number);
+        }
+        let message = "this item keeps needing its file again, and the spool is too small to hold it";
+        self.fail(Outcome::of(&format!("{}[{number}]", self.node_name(id)), Status::OverLimit, message));
+    }
+
     /// Drops the items from this one on, to read and run them again.
-    pub(crate) fn redo_items(&mut self, id: NodeId, number: u64) {
+    fn redo_items(&mut self, id: NodeId, number: u64) {
         self.flush_marks();
         let reader = self.items_reader(id);
         let read = self.readers[reader].pos.with_end(End::NotYet);

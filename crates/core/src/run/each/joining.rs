@@ -2,7 +2,7 @@
 
 use super::{Item, Join};
 use crate::Engine;
-use crate::flow::{Check, Mode, Next, ReaderId};
+use crate::flow::{Mode, Next, ReaderId};
 use crate::marks::Pos;
 use crate::run::NodeId;
 use crate::run::recovery::Going;
@@ -51,7 +51,7 @@ impl Engine {
             }
             match next {
                 Next::Wait => return false,
-                Next::End => return self.readers[reader].check == Check::Good,
+                Next::End => return true,
                 Next::Boundary => {
                     let joined = self.pipes[out].head;
                     let boundaries = &mut self.head_join(id, port).boundaries;
@@ -91,7 +91,7 @@ impl Engine {
         self.drop_item(id, item);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.pipes[out].head).collect();
         let each = self.each(id);
-        (each.head, each.head_outs) = (each.head + 1, head_outs);
+        (each.head, each.head_outs, each.rereads) = (each.head + 1, head_outs, 0);
         each.sinks.extend(mark.inner);
         let stopping = each.stopping;
         for port in 0..self.nodes[id].outs.len() {
