@@ -1,0 +1,1 @@
+"""Runs the product, watches it from outside, checks its outputs and prints the table."""
