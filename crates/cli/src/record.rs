@@ -63,7 +63,7 @@ impl Record {
     }
 
     fn options_path(&self, state: &Path) -> PathBuf {
-        state.join(format!("{OPTIONS_FILE_STEM}-{}.json", self.id))
+        offshoot_engine::local_folder(state).join(format!("{OPTIONS_FILE_STEM}-{}.json", self.id))
     }
 }
 

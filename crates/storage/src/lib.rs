@@ -25,5 +25,6 @@ mod table;
 
 pub use builtins::register;
 pub use error::Error;
-pub use status::{OutputStatus, outputs};
+pub use remote::is_object;
+pub use status::{OutputStatus, outputs, recorded_run};
 pub use store::{Observer, OutputEvent, Recovered, Store};

@@ -17,10 +17,18 @@ pub struct OutputStatus {
     pub staging: Option<PathBuf>,
 }
 
+/// What the run was created with, or `None` if nothing of a run was ever saved. The run may be live.
+pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
+    if is_object(path_bytes(dir)) {
+        return Mirror::peek(dir)?.map_or(Ok(None), |copy| recorded_run(copy.path()));
+    }
+    Ok(journal::read_if_begun(dir, |_| {})?.map(|(header, _)| header.run))
+}
+
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
 pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     if is_object(path_bytes(dir)) {
-        return outputs(Mirror::peek(dir)?.path());
+        return outputs(Mirror::peek(dir)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
     }
     let mut outputs = Vec::new();
     let (header, summary) = journal::read(dir, |entry| {

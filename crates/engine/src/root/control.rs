@@ -116,7 +116,7 @@ async fn answer(
 
 /// The endpoint's file, if a root holds it.
 fn open_live(state: &Path) -> io::Result<Option<File>> {
-    let file = match File::open(state.join(FILE_NAME)) {
+    let file = match File::open(super::state::local_folder(state).join(FILE_NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other?,
     };

@@ -67,19 +67,22 @@ impl Root {
     pub fn create(state: &Path, record: &[u8], base: &Path) -> Result<Self, String> {
         let (process, events) = (start_process()?, Events::default());
         let store = Store::create(state, record, base, observer(events.clone())).map_err(|error| error.0)?;
-        Ok(Self { process, state: state.into(), store, events, records: Vec::new() })
+        Ok(Self { process, state: make_local_folder(state)?, store, events, records: Vec::new() })
     }
 
     /// Becomes the next root of a run.
     pub fn open(state: &Path) -> Result<(Self, Vec<u8>), String> {
         let (process, events) = (start_process()?, Events::default());
         let (store, recovered) = Store::open(state, observer(events.clone())).map_err(|error| error.0)?;
-        Ok((Self { process, state: state.into(), store, events, records: recovered.records }, recovered.run))
+        Ok((
+            Self { process, state: make_local_folder(state)?, store, events, records: recovered.records },
+            recovered.run,
+        ))
     }
 
     /// Where the state folder keeps its own copy of the events.
     pub fn events_path(state: &Path) -> PathBuf {
-        state.join(events::FILE_NAME)
+        state::local_folder(state).join(events::FILE_NAME)
     }
 
     pub fn store(&self) -> Arc<Store> {
@@ -97,6 +100,12 @@ impl Root {
         let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| remove_scratch())?;
         Ok(live.run(&mut self, parts, remove_scratch))
     }
+}
+
+fn make_local_folder(state: &Path) -> Result<PathBuf, String> {
+    let folder = state::local_folder(state);
+    offshoot_os::create_private_dir(&folder).map_err(|error| format!("cannot make `{}`: {error}", folder.display()))?;
+    Ok(folder)
 }
 
 fn start_process() -> Result<Process, String> {

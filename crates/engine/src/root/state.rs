@@ -5,7 +5,7 @@ use offshoot_core::Outcome;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const OUTCOME: &str = "outcome.json";
 const OUTCOME_VERSION: u32 = 1;
@@ -21,14 +21,28 @@ struct SavedOutcome {
     outcome: Outcome,
 }
 
+/// Names the local folder of a run whose state is in object storage.
+pub const LOCAL_STATE_VARIABLE: &str = "OFFSHOOT_LOCAL_STATE";
+
+/// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
+pub fn local_folder(state: &Path) -> PathBuf {
+    let name = offshoot_os::path_bytes(state);
+    if !offshoot_storage::is_object(name) {
+        return state.into();
+    }
+    let digest = blake3::hash(name.strip_suffix(b"/").unwrap_or(name)).to_hex();
+    let default = || Path::new(".offshoot/runs").join(&digest[..16]);
+    std::env::var_os(LOCAL_STATE_VARIABLE).map_or_else(default, PathBuf::from)
+}
+
 /// A name in the folder that a new run would need for itself.
 pub fn taken_name(state: &Path) -> Option<&'static str> {
-    NAMES.into_iter().find(|name| state.join(name).symlink_metadata().is_ok())
+    NAMES.into_iter().find(|name| local_folder(state).join(name).symlink_metadata().is_ok())
 }
 
 /// Removes what a run keeps in the folder, and nothing else.
 pub fn remove_run(state: &Path) {
-    for path in NAMES.into_iter().chain([events::FILE_NAME]).map(|name| state.join(name)) {
+    for path in NAMES.into_iter().chain([events::FILE_NAME]).map(|name| local_folder(state).join(name)) {
         _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
     }
 }
@@ -36,7 +50,7 @@ pub fn remove_run(state: &Path) {
 /// How the run ended. `None` while it runs, and if its root died. It isn't synced: the journal is the record, and
 /// resuming a run that had finished only finds that nothing is left to do.
 pub fn last_outcome(state: &Path) -> Option<Outcome> {
-    let saved: SavedOutcome = serde_json::from_slice(&fs::read(state.join(OUTCOME)).ok()?).ok()?;
+    let saved: SavedOutcome = serde_json::from_slice(&fs::read(local_folder(state).join(OUTCOME)).ok()?).ok()?;
     (saved.version == OUTCOME_VERSION).then_some(saved.outcome)
 }
 

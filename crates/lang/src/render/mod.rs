@@ -5,7 +5,7 @@
 mod picture;
 
 use offshoot_graph::Program;
-use picture::{Cluster, Line, Part, Picture};
+pub use picture::{Cluster, Edge, Line, Part, Picture};
 
 /// A Mermaid flowchart.
 pub fn mermaid(program: &Program) -> String {
@@ -27,8 +27,8 @@ fn mermaid_parts(parts: &[Part], level: usize, lines: &mut Vec<String>) {
     let indent = "    ".repeat(level);
     for part in parts {
         match part {
-            Part::Step { id, label } => lines.push(format!("{indent}n{id}(\"{}\")", mermaid_text(label))),
-            Part::Cluster(Cluster { id, label, cut, parts }) => {
+            Part::Step { id, label, .. } => lines.push(format!("{indent}n{id}(\"{}\")", mermaid_text(label))),
+            Part::Cluster(Cluster { id, label, cut, parts, .. }) => {
                 lines.push(format!("{indent}subgraph n{id}[\"{}\"]", mermaid_text(label)));
                 mermaid_parts(parts, level + 1, lines);
                 let style = if *cut { "stroke-width:3px" } else { "fill:none,stroke-dasharray:4" };
@@ -64,8 +64,8 @@ fn dot_parts(parts: &[Part], level: usize, lines: &mut Vec<String>) {
     let indent = "    ".repeat(level);
     for part in parts {
         match part {
-            Part::Step { id, label } => lines.push(format!("{indent}n{id} [label=\"{}\"]", dot_text(label))),
-            Part::Cluster(Cluster { id, label, cut, parts }) => {
+            Part::Step { id, label, .. } => lines.push(format!("{indent}n{id} [label=\"{}\"]", dot_text(label))),
+            Part::Cluster(Cluster { id, label, cut, parts, .. }) => {
                 let style = if *cut { "bold" } else { "dotted" };
                 lines.push(format!("{indent}subgraph cluster_{id} {{"));
                 lines.push(format!("{indent}    graph [label=\"{}\", style={style}]", dot_text(label)));

@@ -7,14 +7,16 @@ use offshoot_graph::{Expr, GraphId, NeedsExpr, Node, Op, Place, Program, Shape, 
 /// Calls of calls can multiply without end. Past this many parts, a subgraph is drawn as one step.
 const PARTS_MAX: usize = 2_000;
 
+/// A `name` is the subgraph's, as events give it, without the numbers of items.
 pub enum Part {
-    Step { id: usize, label: String },
+    Step { id: usize, label: String, name: String },
     Cluster(Cluster),
 }
 
 pub struct Cluster {
     pub id: usize,
     pub label: String,
+    pub name: String,
     /// Whether it runs on another engine.
     pub cut: bool,
     pub parts: Vec<Part>,
@@ -47,11 +49,13 @@ struct Painter<'p> {
     edges: Vec<Edge>,
     /// The graphs being drawn, each with the first step drawn in it.
     open: Vec<(GraphId, Option<usize>)>,
+    /// The labels of the nodes being drawn.
+    labels: Vec<&'p str>,
 }
 
 impl Picture {
     pub fn of(program: &Program) -> Self {
-        let mut painter = Painter { program, next_id: 0, edges: Vec::new(), open: Vec::new() };
+        let mut painter = Painter { program, next_id: 0, edges: Vec::new(), open: Vec::new(), labels: Vec::new() };
         let (parts, _) = painter.graph(program.main, Vec::new());
         Self { parts, edges: painter.edges }
     }
@@ -61,6 +65,10 @@ impl Painter<'_> {
     fn id(&mut self) -> usize {
         self.next_id += 1;
         self.next_id
+    }
+
+    fn name(&self) -> String {
+        self.labels.iter().copied().filter(|label| !label.is_empty()).collect::<Vec<_>>().join("/")
     }
 
     /// Gives its parts, and what feeds its outputs.
@@ -73,7 +81,9 @@ impl Painter<'_> {
             let read = |wires: &[u32]| wires.iter().map(|&w| (feeders[w as usize], &graph.wires[w as usize])).collect();
             let (blocks, inputs): (Vec<_>, Vec<_>) = (read(&node.blocks), read(&node.inputs));
             let shapes: Vec<_> = node.outputs.iter().map(|&wire| &graph.wires[wire as usize]).collect();
+            self.labels.push(&node.label);
             let (part, outputs) = self.node(node, &blocks, &inputs, &shapes);
+            self.labels.pop();
             parts.push(part);
             node.outputs.iter().zip(outputs).for_each(|(&wire, feeder)| feeders[wire as usize] = feeder);
         }
@@ -91,11 +101,11 @@ impl Painter<'_> {
             };
             self.edges.push(Edge { from, to: id, line, label });
         }
-        (Part::Step { id, label: label.into() }, Some(id))
+        (Part::Step { id, label: label.into(), name: self.name() }, Some(id))
     }
 
     fn cluster(&mut self, label: String, cut: bool, parts: Vec<Part>) -> Part {
-        Part::Cluster(Cluster { id: self.id(), label, cut, parts })
+        Part::Cluster(Cluster { id: self.id(), label, name: self.name(), cut, parts })
     }
 
     fn node(

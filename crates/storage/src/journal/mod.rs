@@ -79,7 +79,11 @@ impl Journal {
 }
 
 /// Reads a run's record without changing it, so the run may be live.
-pub fn read(folder: &Path, mut visit: impl FnMut(&Entry)) -> Result<(Header, Summary)> {
+pub fn read(folder: &Path, visit: impl FnMut(&Entry)) -> Result<(Header, Summary)> {
+    read_if_begun(folder, visit)?.map_or_else(|| no_run(folder), Ok)
+}
+
+pub fn read_if_begun(folder: &Path, mut visit: impl FnMut(&Entry)) -> Result<Option<(Header, Summary)>> {
     let (path, ledger_path) = (folder.join(JOURNAL), folder.join(LEDGER));
     let mut summary = Summary::default();
     if let Some(file) = found(File::open(&path)).cant("read", &path)? {
@@ -97,10 +101,7 @@ pub fn read(folder: &Path, mut visit: impl FnMut(&Entry)) -> Result<(Header, Sum
             Ok(())
         })?;
     }
-    match summary.header.take() {
-        Some(header) => Ok((header, summary)),
-        None => no_run(folder),
-    }
+    Ok(summary.header.take().map(|header| (header, summary)))
 }
 
 pub fn no_run<T>(folder: &Path) -> Result<T> {

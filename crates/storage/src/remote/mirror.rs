@@ -91,14 +91,14 @@ impl Mirror {
     }
 
     /// Fetches the journal and the ledger, and changes nothing.
-    pub fn peek(url: &Path) -> Result<TempDir> {
+    pub fn peek(url: &Path) -> Result<Option<TempDir>> {
         for _ in 0..TRIES_MAX {
             let mirror = Self::new(url)?;
             let numbers = wait(mirror.list())?;
             if numbers.is_empty() {
-                return no_run(url);
+                return Ok(None);
             } else if wait(mirror.fetch(&numbers, false))? {
-                return Ok(mirror.copy);
+                return Ok(Some(mirror.copy));
             }
         }
         fail(format!("can't read the run in `{}`: it changes too fast", url.display()))

@@ -19,7 +19,8 @@ pub struct LogReader {
 impl LogReader {
     /// Reads the commands that are named `prefix` or lie within it. An empty one gives all.
     pub fn open(state: &Path, prefix: &str) -> io::Result<Self> {
-        Ok(Self { records: Records::open(state)?, next: Records::START, prefix: prefix.trim_end_matches('/').into() })
+        let records = Records::open(&crate::local_folder(state))?;
+        Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into() })
     }
 
     /// Visits what has been logged since the last call: the commands in the order in which they first printed, and
