@@ -5,6 +5,9 @@ use super::{Check, Mode, PipeId, Producer, ReaderId, Waiting};
 use crate::marks::{End, Pos};
 use crate::{Engine, Outcome, Status};
 
+/// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
+const RERUNS_FOR_ROOM_MAX: u32 = 4;
+
 enum Verdict {
     Agrees,
     Differs,
@@ -111,8 +114,13 @@ impl Engine {
         let Some(reader) = lacking.min_by_key(|&reader| self.readers[reader].pos.offset) else { return };
         let offset = self.readers[reader].pos.offset.min(pipe.head.offset);
         let producer = pipe.producer;
-        let hopeless = pipe.tainted || matches!(producer, Producer::Item(..));
-        if self.pipes[id].stall.overflowed && hopeless {
+        let overflows_max = match producer {
+            _ if pipe.tainted => 0,
+            Producer::Item(..) => 0,
+            _ if pipe.costly => RERUNS_FOR_ROOM_MAX,
+            _ => u32::MAX,
+        };
+        if pipe.stall.overflows > overflows_max {
             let message = format!(
                 "one reader of this connection fell behind another by more than the spool holds ({} bytes), and \
                  the data can't be made again",

@@ -121,6 +121,7 @@ impl Engine {
         self.readers[id].pin = credit.received.offset.min(pos.offset);
         batch.fresh = pos != from && self.take_news(id, from);
         batch.limited = pos.offset >= credit.limit;
+        let window = window.min(self.window(pipe));
         let channel = self.channel(id)?;
         batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > window / 4;
         if batch.confirm {

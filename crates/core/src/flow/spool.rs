@@ -60,7 +60,7 @@ impl Engine {
     pub(super) fn trim(&mut self, id: PipeId) {
         let pin = self.pin(id);
         let pipe = &mut self.pipes[id];
-        let kept = pipe.retained && !pipe.stall.overflowed;
+        let kept = pipe.retained && pipe.stall.overflows == 0;
         if !kept && pipe.head.offset > self.settings.limits.whole_bytes_max {
             pipe.buffer.trim(pin, &mut self.spool.dropped);
         }

@@ -30,8 +30,8 @@ pub(crate) struct Stall {
     starving: bool,
     pub(super) stuck: bool,
     full_since: Option<Time>,
-    /// Whether data that a reader needed was ever dropped.
-    pub(super) overflowed: bool,
+    /// How often data that a reader needed was dropped.
+    pub(super) overflows: u32,
 }
 
 impl Engine {
@@ -78,7 +78,7 @@ impl Engine {
         let hindmost = self.hindmost(id).filter(|_| lag >= window && !self.pipes[id].head.ended());
         let Some((slow, reader)) = hindmost else {
             let stall = &mut self.pipes[id].stall;
-            *stall = Stall { overflowed: stall.overflowed, ..Stall::default() };
+            *stall = Stall { overflows: stall.overflows, ..Stall::default() };
             return;
         };
         let (pin, unheard_of) = (reader.pin, reader.mode == Mode::Unsought && reader.slot.is_some());
@@ -100,7 +100,7 @@ impl Engine {
         let stall = &mut self.pipes[id].stall;
         stall.full_since = full.then(|| stall.full_since.unwrap_or(self.now));
         if stall.full_since.take_if(|since| self.now >= *since + OVERFLOW_PATIENCE).is_some() {
-            stall.overflowed = true;
+            stall.overflows += 1;
             self.readers[slow].abandoned = true;
         }
     }

@@ -182,7 +182,7 @@ impl Engine {
         self.stop_keeping_idle(engine);
         self.drop_hosted_for(engine);
         self.unfreeze(|owner, _| owner == engine);
-        if member.subgraph.is_some() {
+        if member.subgraph.is_some() || (lost.is_some() && member.parent.is_some()) {
             self.act(Action::Event(match lost.clone() {
                 Some(reason) => Event::EngineLost { engine, reason },
                 None => Event::EngineFinished { engine },

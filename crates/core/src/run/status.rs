@@ -19,6 +19,11 @@ impl Engine {
         }
     }
 
+    /// Whether a command is running that waits for neither input nor a reader.
+    pub(crate) fn has_working_command(&self) -> bool {
+        self.commands.values().any(|&id| self.wait_of(id) == Some(Wait::Nothing))
+    }
+
     pub(crate) fn parts(&self) -> Vec<Part> {
         let unfinished = self.nodes.iter().filter(|(_, node)| !node.done);
         let parts = unfinished.filter_map(|(id, node)| {

@@ -43,7 +43,7 @@ impl Engine {
             engine
         });
         let working: Vec<EngineId> = working.collect();
-        let busy = std::mem::take(&mut self.working) || !self.commands.is_empty() || !working.is_empty();
+        let busy = std::mem::take(&mut self.working) || self.has_working_command() || !working.is_empty();
         if !working.is_empty() {
             self.tell_root(ToRoot::Working(working));
         }
