@@ -31,7 +31,8 @@ pub(super) struct Object {
 
 impl Object {
     pub fn new(location: Location, etag: Option<String>, len: u64, buffer_bytes_max: usize) -> Self {
-        let range_bytes = (buffer_bytes_max / (RANGES_AHEAD + 2)).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
+        // A range is in memory twice while its chunks are joined.
+        let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 2))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
         let (held, ahead) = Default::default();
         Self { location, etag, len, range_bytes, asked: 0..0, held, ahead }
     }
