@@ -155,6 +155,11 @@ impl Engine {
         self.wake(id);
     }
 
+    pub(crate) fn width_of(&self, id: NodeId) -> u64 {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        each.width
+    }
+
     /// If no more items will start, how many are running.
     pub(crate) fn last_items(&self, id: NodeId) -> Option<u64> {
         let State::Each(each) = &self.nodes[id].state else { return None };

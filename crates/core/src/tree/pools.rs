@@ -27,6 +27,8 @@ enum Tenure {
 #[derive(Debug, Default)]
 struct Member {
     running: Vec<NodeId>,
+    /// The pool's count of items when it was last given one.
+    used: usize,
     /// It takes no more items, and is let go once they have moved.
     leaving: bool,
 }
@@ -44,6 +46,9 @@ pub(super) struct Pool {
     waiting: BTreeSet<(Vec<u64>, NodeId)>,
     /// Each with whether it is optional.
     wants: Vec<(u64, bool)>,
+    /// How many items have come, and the most that their `each` runs at once.
+    items: usize,
+    width: usize,
     queued: bool,
 }
 
@@ -52,9 +57,9 @@ impl Pool {
         self.members.iter().filter(|(_, member)| !member.leaving)
     }
 
-    /// The least busy member that has a free slot.
+    /// The least busy member that has a free slot. Equals take turns.
     fn free_member(&self) -> Option<EngineId> {
-        let (&engine, member) = self.staying().min_by_key(|(_, member)| member.running.len())?;
+        let (&engine, member) = self.staying().min_by_key(|(_, member)| (member.running.len(), member.used))?;
         (member.running.len() < self.slots).then_some(engine)
     }
 
@@ -66,10 +71,13 @@ impl Pool {
 impl Engine {
     pub(crate) fn pool_for(&mut self, id: NodeId, needs: Needs, size: usize, slots: usize) -> PoolId {
         let node = &self.nodes[id];
-        let mut tenure = Tenure::Item;
+        let (mut tenure, mut width) = (Tenure::Item, 1_usize);
         for frame in self.ancestry(node.frame) {
             match &self.frames[frame].parent {
-                Parent::Item { node, .. } => tenure = Tenure::Each { node: *node, innermost: tenure == Tenure::Item },
+                &Parent::Item { node, .. } => {
+                    tenure = Tenure::Each { node, innermost: tenure == Tenure::Item };
+                    width = width.saturating_mul(self.width_of(node) as usize);
+                }
                 Parent::Owner(hosted) if hosted.pooled => tenure = Tenure::Engine,
                 _ => {}
             }
@@ -77,12 +85,25 @@ impl Engine {
         let step = (self.frames[node.frame].plan_id, node.index);
         let same = |pool: &Pool| (pool.step, pool.tenure, &pool.needs) == (step, tenure, &needs);
         let found = self.family.pools.iter().find(|(_, pool)| same(pool)).map(|(id, _)| id);
-        let pool = found.unwrap_or_else(|| {
-            let (members, waiting, wants) = Default::default();
-            self.family.pools.insert(Pool { step, tenure, needs, size, slots, members, waiting, wants, queued: false })
+        let id = found.unwrap_or_else(|| {
+            let (members, waiting, wants, items, queued) = Default::default();
+            self.family.pools.insert(Pool {
+                step,
+                tenure,
+                needs,
+                size,
+                slots,
+                members,
+                waiting,
+                wants,
+                items,
+                width,
+                queued,
+            })
         });
-        (self.family.pools[pool].size, self.family.pools[pool].slots) = (size, slots);
-        pool
+        let pool = &mut self.family.pools[id];
+        (pool.size, pool.slots, pool.items) = (size, slots, pool.items + 1);
+        id
     }
 
     fn review_pool(&mut self, id: PoolId) {
@@ -153,16 +174,19 @@ impl Engine {
     pub(crate) fn serve_pool(&mut self, id: PoolId) {
         let Some(pool) = self.family.pools.get_mut(id) else { return };
         pool.queued = false;
+        // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
+        self.grow_pool(id);
         while let Some(engine) = self.family.pools[id].free_member() {
             if let Some(&scope) = self.stranded(id).first() {
                 self.requeue(scope);
             }
             let pool = &mut self.family.pools[id];
             let Some((_, scope)) = pool.waiting.pop_first() else { break };
-            pool.members.get_mut(&engine).expect("it is a member").running.push(scope);
+            let member = pool.members.get_mut(&engine).expect("it is a member");
+            member.running.push(scope);
+            member.used = pool.items;
             self.start_job(scope, self.family.children[&engine].peer);
         }
-        self.grow_pool(id);
         self.shrink_pool(id);
     }
 
@@ -181,7 +205,7 @@ impl Engine {
         self.find_host(scope);
     }
 
-    /// Asks for an engine for each item that waits, up to the pool's size. The run can't do without the first.
+    /// Asks for engines while there are items to place, up to the pool's size. The run can't do without the first.
     fn grow_pool(&mut self, id: PoolId) {
         let stranded = self.stranded(id);
         let pool = &mut self.family.pools[id];
@@ -189,7 +213,10 @@ impl Engine {
         let staying = pool.staying().count();
         let mut essential =
             staying == 0 && !pool.waiting.is_empty() && pool.wants.iter().all(|&(_, optional)| optional);
-        let goal = (pool.waiting.len() + stranded.len()).min(pool.size.saturating_sub(staying));
+        let free: usize = pool.staying().map(|(_, member)| pool.slots.saturating_sub(member.running.len())).sum();
+        let placeless = (pool.waiting.len() + stranded.len()).saturating_sub(free);
+        let foreseen = pool.items.min(pool.width).saturating_sub(staying);
+        let goal = placeless.max(foreseen).min(pool.size.saturating_sub(staying));
         let replaced = pool.wants.pop_if(|_| essential);
         while self.family.pools[id].wants.len() < goal || essential {
             let optional = !std::mem::take(&mut essential);
