@@ -133,3 +133,21 @@ fn an_optional_want_never_fails_the_run() {
         matches!(decision, Decision::NoEngine { want: 2, message } if message.contains("`step2`") && message.contains("never"))
     }));
 }
+
+#[test]
+fn a_later_item_gives_way_at_any_step_but_another_each_does_not() {
+    for (name, evicted) in [("part[1]/build", true), ("other[1]/build", false)] {
+        let mut story = Story::new();
+        let later = story.place(Want { subgraph: name.into(), ..item(1, ROOT, 1) });
+        story.queue(Want { subgraph: "part[0]/test".into(), ..item(2, ROOT, 0) });
+        assert_eq!(story.wait(10), Vec::from_iter(evicted.then_some(Decision::Evict { engine: later })));
+    }
+}
+
+#[test]
+fn waiting_for_an_earlier_item_is_not_counted() {
+    let mut story = Story::new();
+    story.place(Want { subgraph: "part[0]/test".into(), ..item(1, ROOT, 0) });
+    story.queue(Want { subgraph: "part[1]/build".into(), ..item(2, ROOT, 1) });
+    assert_eq!(story.wait(1000), []);
+}

@@ -139,3 +139,22 @@ impl Reply {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_manuals_examples_are_understood() {
+        let lines = |prefix| {
+            include_str!("../../../docs/orchestrator.md").lines().filter_map(move |line| line.strip_prefix(prefix))
+        };
+        let mut sent = lines("> ");
+        assert_eq!(serde_json::from_str::<Hello>(sent.next().unwrap()).unwrap().version, VERSION);
+        let requests: Vec<Request> = sent.map(|line| serde_json::from_str(line).unwrap()).collect();
+        let replies: Vec<Reply> = lines("< ").map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert_eq!((requests.last(), replies.last()), (Some(&Request::Close), Some(&Reply::Closed)));
+        let ticket = format!("{{\"engine\"{}", lines("{\"engine\"").next().unwrap());
+        assert_eq!(crate::Ticket::read(ticket.as_bytes()).unwrap().bootstrap, b"keys");
+    }
+}

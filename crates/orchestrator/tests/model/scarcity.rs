@@ -128,3 +128,15 @@ fn starts_keep_to_their_rate() {
     assert!((seconds(9.9)..seconds(10.5)).contains(&world.succeed()));
     assert_eq!(world.cloud().starts, 100);
 }
+
+#[test]
+fn a_pool_engine_with_no_room_for_its_child_is_seldom_tried_again() {
+    let pool = Each {
+        pool: Some(2),
+        width: 2,
+        ..each("parent", 600, 0.0, &[Each { pool: Some(1), ..each("child", 1, 1.0, &[]) }])
+    };
+    let mut world = World::new(0, with_capacity(3)).with_run(NOW, &pool, &Policy::default());
+    assert!(world.succeed() < seconds(610.0));
+    assert!((1..10).contains(&world.runs[0].evictions), "{} evictions", world.runs[0].evictions);
+}
