@@ -1,8 +1,12 @@
 """The rows, by group."""
 
-from groups import data, latency, memory, storms
+from groups import builtins, data, latency, memory, moves, recovery, storms, tools, waits
 
 GROUPS = {
+    "waits": waits.ROWS,
     "data": data.ROWS + latency.ROWS,
     "memory": storms.ROWS + memory.ROWS,
+    "recovery": recovery.ROWS + moves.ROWS,
+    "builtins": builtins.ROWS,
+    "tools": tools.ROWS,
 }

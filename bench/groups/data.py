@@ -11,7 +11,7 @@ from harness.run import Run, start, timed
 from harness.settings import GB, GIB, KIB, MIB
 from harness.trial import Trial, temporary_folder
 
-MASKS = {"relay": 15, "nested": 1 ^ 2 ^ 3 ^ 4, "relay_command": 15, "through_cat": 0}
+MASKS = {"relay": 15, "nested": 1 ^ 2 ^ 3 ^ 4, "relay_command": 15, "relay_from_stdin": 15, "through_cat": 0}
 SPEED = [rate("GB/s"), Figure("CPU-s/GB")]
 
 
@@ -56,8 +56,7 @@ def relay_kill(trial: Trial) -> Samples:
         with start(trial, "relay", source=source) as run:
             if losses:
                 run.wait_for_bytes(0.3 * size)
-                second = next(engine for engine in run.engines() if engine["subgraph"].endswith("#2"))
-                run.signal_engine(second, signal.SIGKILL)
+                run.signal_engine(run.engine_named("xor#2"), signal.SIGKILL)
             run.finish(losses)
             checks.check_xor(source, run.out, MASKS["relay"])
             seconds.append(run.seconds)

@@ -41,7 +41,7 @@ def freeze(run: Run) -> None:
 
 
 def kill_last_stage(run: Run) -> None:
-    run.signal_engine(next(engine for engine in run.engines() if engine["subgraph"] == "last"), signal.SIGKILL)
+    run.signal_engine(run.engine_named("last"), signal.SIGKILL)
     run.finish(losses=1)
 
 
@@ -90,7 +90,7 @@ def live_cut(trial: Trial) -> Run:
 
 def storm(trial: Trial) -> Run:
     count, size = 300, trial.scaled(16 * MIB, 2 * MIB)
-    expected = seeded_digests(trial, count, size)
+    expected = trial.once(seeded_digests, trial, count, size)
     with limited(trial, "storm", count=count, size=size) as run:
         run.finish()
         checks.check_bytes(run.out, expected)

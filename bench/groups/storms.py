@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
 from harness import blake3, checks
 from harness.failure import require
@@ -28,24 +27,17 @@ class Storm:
 
 def seeded_digests(trial: Trial, count: int, size: int) -> bytes:
     """What storm.flow must give. BLAKE3 in Python is too slow for all of it, so it vouches for a run on one engine."""
-
-    def compute() -> bytes:
-        with start(trial, "storm", "--single", count=count, size=size) as run:
-            run.finish()
-            digests = run.out.read_text().split()
-        require(len(set(digests)) == count, "wrong number of digests on one engine")
-        for seed in random.sample(range(count), SAMPLED_DIGESTS):
-            require(digests[seed] == checks.sha256(blake3.random_bytes(seed, size)), "wrong answer on one engine")
-        return checks.as_lines(digests)
-
-    key = (seeded_digests, count, size)
-    if key not in trial.made:
-        trial.made[key] = compute()
-    return bytes(trial.made[key])
+    with start(trial, "storm", "--single", count=count, size=size) as run:
+        run.finish()
+        digests = run.out.read_text().split()
+    require(len(set(digests)) == count, "wrong number of digests on one engine")
+    for seed in random.sample(range(count), SAMPLED_DIGESTS):
+        require(digests[seed] == checks.sha256(blake3.random_bytes(seed, size)), "wrong answer on one engine")
+    return checks.as_lines(digests)
 
 
 def seeded(trial: Trial, count: int, size: int, program: str = "storm", depth: int = 0) -> Storm:
-    return Storm(program, {"count": count, "size": size}, seeded_digests(trial, count, size), depth)
+    return Storm(program, {"count": count, "size": size}, trial.once(seeded_digests, trial, count, size), depth)
 
 
 def from_one_file(trial: Trial, count: int, size: int, program: str) -> Storm:
@@ -54,7 +46,7 @@ def from_one_file(trial: Trial, count: int, size: int, program: str) -> Storm:
 
 
 def in_chunks(trial: Trial, count: int, size: int) -> Storm:
-    source: Path = trial.random_file(count * size)
+    source = trial.random_file(count * size)
     expected = trial.once(checks.chunk_digests, source, size)
     return Storm("storm_chunks", {"count": count, "size": size, "source": source}, expected)
 
@@ -80,6 +72,7 @@ def waiting(trial: Trial, prepare: Callable[[Trial, int, int], Storm], count: in
         return {
             "hand-offs not requested at once": count - requested,
             "parent's MiB while waiting": while_waiting,
+            "parent's peak MiB": run.memory.peak_mib(parent),
             "peak MiB": run.memory.highest_mib(),
         }
 
@@ -93,7 +86,12 @@ def scarce(trial: Trial) -> Samples:
         return {"peak MiB": run.memory.highest_mib(), "s": run.seconds}
 
 
-FIGURES = [limit("hand-offs not requested at once", 0), limit("parent's MiB while waiting", 64), limit("peak MiB", 256)]
+FIGURES = [
+    limit("hand-offs not requested at once", 0),
+    limit("parent's MiB while waiting", 64),
+    limit("parent's peak MiB", 256),
+    limit("peak MiB", 256),
+]
 ROWS = [
     Row("storm-30", "storm.flow, 30 hand-offs, --delay 20..20", partial(waiting, prepare=seeded, count=30), FIGURES),
     Row("storm-300", "The same with 300", partial(waiting, prepare=seeded), FIGURES),

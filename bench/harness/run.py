@@ -99,6 +99,11 @@ class Run:
     def engines(self, depth: int | None = None) -> list[Event]:
         return [event for event in self.events("engine_started") if event["depth"] and depth in (None, event["depth"])]
 
+    def engine_named(self, name: str) -> Event:
+        found = [engine for engine in self.engines() if name in engine["subgraph"].split("/")]
+        require(found, f"no engine runs `{name}`")
+        return found[-1]
+
     def received_bytes(self) -> int:
         return sum({event["path"]: event["bytes"] for event in self.events("output_progress")}.values())
 

@@ -23,7 +23,7 @@ def temporary_folder(parent: Path) -> Iterator[Path]:
         shutil.rmtree(folder)
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Trial:
     settings: Settings
     binary: Path

@@ -1,0 +1,154 @@
+"""What it costs when engines are slow to start, over many seeds."""
+
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from statistics import median
+from typing import TypeVar
+
+from groups.data import MASKS
+from harness import checks, inputs
+from harness.rows import Figure, Row, Samples, limit
+from harness.run import start
+from harness.settings import GIB, MIB
+from harness.trial import Trial
+
+T = TypeVar("T")
+# The smallest input for which tree.flow needs all its 80 engines: 6 pieces of 64 MiB in each of 4 files.
+FULL_TREE_BYTES = 4 * 6 * 64 * MIB
+LEAVES = 48
+LEAF_BYTES = 8 * MIB
+SETTLE_SECONDS = 1
+ONE_WAIT_SECONDS = 21
+
+
+@dataclass(frozen=True)
+class Cost:
+    seconds: float
+    engine_seconds: float
+
+
+def slow_starts(trial: Trial, seed: int) -> list[str]:
+    return ["--delay", trial.scaled("0.5..20", "0.1..4"), "--refuse", "0.1", "--seed", str(seed)]
+
+
+def over_seeds(trial: Trial, work: Callable[[list[str]], T], busy_seconds: float, size: int) -> list[T]:
+    """Does the work with each seed's flags. Seeds wait side by side, but start far enough apart to work in turn."""
+    settings = trial.settings
+    at_once = max(1, min(settings.at_once, settings.room // size - 1))
+    with ThreadPoolExecutor(at_once) as threads:
+        try:
+            started = []
+            for seed in range(1, settings.seeds + 1):
+                started.append(threads.submit(work, slow_starts(trial, seed)))
+                time.sleep(1.5 * busy_seconds)
+                for finished in filter(lambda run: run.done(), started):
+                    finished.result()
+            return [run.result() for run in started]
+        finally:
+            threads.shutdown(cancel_futures=True)
+
+
+def run_once(trial: Trial, program: str, size: int, flags: list[str]) -> Cost:
+    is_tree = program.startswith("tree")
+    source = trial.once(inputs.tree_folder, trial.fast / "tree", size) if is_tree else trial.random_file(size)
+    with start(trial, program, *flags, state_on_disk=True, source=source) as run:
+        end = run.finish()
+        if is_tree:
+            checks.check_tree(source, run.out)
+        else:
+            checks.check_xor(source, run.out, MASKS["nested"])
+        return Cost(run.seconds, end["engine_seconds"])
+
+
+def paid_once(trial: Trial, program: str, size: int) -> Samples:
+    work = partial(run_once, trial, program, size)
+    undelayed = median(work([]).seconds for _ in range(3))
+    costs = over_seeds(trial, work, undelayed, size)
+    return {"s with no delay": undelayed, "s added": [cost.seconds - undelayed for cost in costs]}
+
+
+def policies(trial: Trial, program: str) -> Samples:
+    size = trial.settings.long_size
+    work = partial(run_once, trial, program, size)
+    variants = [[], ["--no-ask-ahead"], ["--extra", "0", "--spares", "0"]]
+    undelayed = work([]).seconds
+    by_seed = over_seeds(trial, lambda flags: [work(flags + variant) for variant in variants], undelayed, size)
+    seconds, level_by_level, frugal = ([costs[place].seconds for costs in by_seed] for place in range(3))
+    used, frugal_used = ([costs[place].engine_seconds for costs in by_seed] for place in (0, 2))
+    return {
+        "s with no delay": undelayed,
+        "s": seconds,
+        "s with --no-ask-ahead": level_by_level,
+        "median ÷ that of --no-ask-ahead": median(seconds) / median(level_by_level),
+        "slowest ÷ that of --no-ask-ahead": max(seconds) / max(level_by_level),
+        "s with no extras or spares": frugal,
+        "engine-seconds": used,
+        "engine-seconds with no extras or spares": frugal_used,
+        "median engine-seconds ÷ those": median(used) / median(frugal_used),
+    }
+
+
+def second_half(trial: Trial, commands: bool, victim_depth: int | None, flags: list[str]) -> float:
+    """Feeds every leaf half of its stream, kills the last engine to start at a depth, and times the rest.
+
+    Holding the stream puts the kill mid-stream for certain, and keeps the first wait for engines out of the figure.
+    """
+    source = trial.random_file(LEAF_BYTES)
+    data = source.read_bytes()
+    with start(trial, "leaves", *flags, piped=True, state_on_disk=True, commands=str(commands).lower()) as run:
+        run.stdin.write(data[: LEAF_BYTES // 2])
+        run.stdin.flush()
+        run.wait_for("all its leaves started", lambda: len(run.engines(4)) >= LEAVES)
+        time.sleep(SETTLE_SECONDS)
+        resumed = time.monotonic()
+        if victim_depth:
+            run.signal_engine(run.engines(victim_depth)[-1], signal.SIGKILL)
+        run.stdin.write(data[LEAF_BYTES // 2 :])
+        run.stdin.close()
+        run.finish(losses=1 if victim_depth else 0)
+        digests = (trial.once(checks.file_sha256, source, mask) for mask in range(LEAVES))
+        checks.check_bytes(run.out, checks.as_lines(digests))
+        return run.began + run.seconds - resumed
+
+
+def death(trial: Trial, commands: bool, depth: int) -> Samples:
+    unharmed = median(second_half(trial, commands, None, []) for _ in range(3))
+    harmed = over_seeds(trial, partial(second_half, trial, commands, depth), 2 * unharmed, LEAF_BYTES)
+    return {"s added": [seconds - unharmed for seconds in harmed]}
+
+
+PAID_ONCE = [Figure("s with no delay"), limit("s added", ONE_WAIT_SECONDS)]
+POLICIES = [
+    Figure("s with no delay"),
+    Figure("s"),
+    Figure("s with --no-ask-ahead"),
+    Figure("median ÷ that of --no-ask-ahead", target=0.5),
+    Figure("slowest ÷ that of --no-ask-ahead", target=0.5),
+    Figure("s with no extras or spares"),
+    Figure("engine-seconds"),
+    Figure("engine-seconds with no extras or spares"),
+    Figure("median engine-seconds ÷ those", target=1.2),
+]
+
+
+def rows(commands: bool) -> list[Row]:
+    nested, tree = ("nested_commands", "tree_commands") if commands else ("nested", "tree")
+    suffix, leaves = ("-commands", ", with commands at the leaves") if commands else ("", "")
+    table = [
+        ("nested", "nested.flow, 256 MiB", partial(paid_once, program=nested, size=GIB // 4), PAID_ONCE),
+        ("tree", "tree.flow, 1.5 GiB", partial(paid_once, program=tree, size=FULL_TREE_BYTES), PAID_ONCE),
+        ("leaf-death", "One leaf of 48 killed", partial(death, commands=commands, depth=4), [limit("s added", 2)]),
+        ("branch-death", "A level-2 engine killed, with 18 below it", partial(death, commands=commands, depth=2),
+         [limit("s added", ONE_WAIT_SECONDS)]),
+        ("policies", "tree.flow, 20 GB, three ways to ask", partial(policies, program=tree), POLICIES),
+    ]  # fmt: skip
+    return [
+        Row(f"wait-{name}{suffix}", about + leaves, work, figures, seeded=True) for name, about, work, figures in table
+    ]
+
+
+ROWS = rows(commands=False) + rows(commands=True)
