@@ -107,9 +107,8 @@ impl Engine {
     /// Makes room in memory, if it is filling up.
     pub(crate) fn spill(&mut self) {
         let (buffer, page_bytes) = (self.settings.limits.buffer_bytes, self.settings.limits.page_bytes);
-        while self.usage.memory.saturating_sub(self.spool.writing_bytes) > buffer / 8 * 5
-            && self.spool.writes < WRITES_MAX
-        {
+        let threshold = self.spill_memory();
+        while self.usage.memory.saturating_sub(self.spool.writing_bytes) > threshold && self.spool.writes < WRITES_MAX {
             let memory = self.usage.memory;
             if self.spool.fruitless_at.is_some_and(|at| memory.abs_diff(at) < page_bytes) {
                 return;

@@ -49,14 +49,14 @@ impl Engine {
         let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
         // Others may fill the memory, but a starved reader can always be fed through the pipe's reserved share.
         let reserved = pipe.stall.starving && pipe.buffer.unsaved_bytes() <= self.settings.limits.window_bytes_min;
-        let fits = self.usage.memory < buffer / 8 * 7 || reserved;
+        let fits = self.usage.memory < self.run_ahead_memory() || reserved;
         (pipe.eager || pipe.stall.draining) && fits && self.usage.unread < allowed
     }
 
     /// Whether pipes that would run ahead are held back by the spool's share.
     pub(crate) fn is_share_used(&self) -> bool {
         let buffer = self.settings.limits.buffer_bytes;
-        let memory_stays_full = self.usage.memory >= buffer / 8 * 7 && self.spool.is_idle();
+        let memory_stays_full = self.usage.memory >= self.run_ahead_memory() && self.spool.is_idle();
         memory_stays_full || self.usage.unread >= buffer / 2 + self.spool_quota() / 2
     }
 

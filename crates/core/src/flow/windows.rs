@@ -10,6 +10,10 @@ use crate::Engine;
 /// A window that fits in a processor's cache, and is enough unless a round trip is long.
 const FIRST_WINDOW_CHUNKS: u64 = 8;
 
+/// Hand-offs that wait for an engine count as flowing, or the first to start would take windows that can't be taken
+/// back. Many more than this must be waiting for capacity, and won't start together.
+const PENDING_SHARES_MAX: u64 = 512;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Usage {
     /// Bytes in memory.
@@ -33,7 +37,9 @@ impl Engine {
     pub(super) fn account(&mut self, id: PipeId) {
         let pipe = &self.pipes[id];
         let pulling = pipe.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
-        let started = pulling || (pipe.inbound.is_none() && pipe.head.offset > self.settings.limits.window_bytes_min);
+        let serving = || !pipe.block && pipe.readers.iter().any(|&reader| self.readers[reader].slot.is_some());
+        let started = pulling
+            || (pipe.inbound.is_none() && (pipe.head.offset > self.settings.limits.window_bytes_min || serving()));
         let flowing = u64::from(started && !pipe.head.ended());
         let usage = Usage { memory: pipe.buffer.memory(), unread: self.lag(id), flowing };
         self.usage.replace(std::mem::replace(&mut self.pipes[id].usage, usage), usage);
@@ -61,6 +67,17 @@ impl Engine {
         pipe.buffer.base().map_or(0, |base| pipe.head.offset.saturating_sub(self.pin(id).max(base)))
     }
 
+    /// Above this, data that will wait goes to the spool. If it waits for an engine that will take seconds, so there
+    /// is less point in keeping it at hand.
+    pub(super) fn spill_memory(&self) -> u64 {
+        self.settings.limits.buffer_bytes / 8 * if self.family.pending() > 0 { 2 } else { 5 }
+    }
+
+    /// Above this, pipes that run ahead wait for the spool.
+    pub(super) fn run_ahead_memory(&self) -> u64 {
+        self.spill_memory() + self.settings.limits.buffer_bytes / 8
+    }
+
     pub(super) fn first_window(&self) -> u64 {
         FIRST_WINDOW_CHUNKS * self.settings.limits.chunk_bytes_max
     }
@@ -69,7 +86,8 @@ impl Engine {
     pub(super) fn shared_window(&self, id: PipeId) -> u64 {
         let limits = &self.settings.limits;
         let full = self.usage.memory >= limits.buffer_bytes;
-        let share = if full { 0 } else { limits.buffer_bytes / 2 / self.usage.flowing.max(1) };
+        let sharers = self.usage.flowing + self.family.pending().min(PENDING_SHARES_MAX);
+        let share = if full { 0 } else { limits.buffer_bytes / 2 / sharers.max(1) };
         share.min(self.pipes[id].window).min(limits.window_bytes_max).max(limits.window_bytes_min)
     }
 

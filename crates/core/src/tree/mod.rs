@@ -85,6 +85,11 @@ impl Family {
         }
     }
 
+    /// How many engines it has asked for and not got.
+    pub fn pending(&self) -> u64 {
+        self.wants.len() as u64
+    }
+
     pub fn note_peer(&mut self, peer: Peer) {
         self.peers.insert(peer.id);
     }
