@@ -1,0 +1,43 @@
+"""Runs the product under faults, and checks what clients see against its promises."""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+from campaign import HERE, Campaign
+from claims import CLAIMS
+from selftest import self_test
+from workloads import WORKLOADS
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 checks/history", description=__doc__)
+    parser.add_argument("--runs", type=int, default=200, help="how many runs (default: 200)")
+    parser.add_argument("--seed", type=int, default=1, help="the first run's seed; the others count up from it")
+    parser.add_argument("--jobs", type=int, default=4, help="runs at once (default: 4)")
+    parser.add_argument("--binary", type=Path, default=HERE.parents[1] / "target/release/offshoot")
+    parser.add_argument("--only", nargs="+", default=[], choices=WORKLOADS, metavar="PROGRAM", help="only these")
+    parser.add_argument("--claims", action="store_true", help="list the claims")
+    parser.add_argument("--self-test", action="store_true", help="show that each checker can fail")
+    arguments = parser.parse_args()
+
+    if arguments.claims:
+        for claim in CLAIMS:
+            print(f"{claim.__name__}: {claim.__doc__}")
+        return 0
+    if arguments.self_test:
+        return 0 if self_test() else 1
+    if arguments.runs < 1 or arguments.jobs < 1:
+        parser.error("--runs and --jobs must be at least 1")
+    if not arguments.binary.is_file():
+        parser.error(f"{arguments.binary} doesn't exist: run `cargo build --release -p offshoot`, or give --binary")
+    folder = Path(tempfile.mkdtemp(prefix="offshoot-history-")).resolve()
+    seeds = range(arguments.seed, arguments.seed + arguments.runs)
+    if not Campaign(arguments.binary.resolve(), seeds, arguments.jobs, folder, arguments.only).run():
+        return 1
+    folder.rmdir()
+    return 0
+
+
+sys.exit(main())

@@ -1,0 +1,128 @@
+"""Checks how each root ended and what it left: promise 4, the exit codes, the events and cancelling."""
+
+import signal
+from collections.abc import Iterator
+
+from kinds import CANCELS, HARMFUL, MOVES, REWINDS, ROOT_KILLS
+from record import History, Json, Root
+
+STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
+FIELDS = {
+    "engine_requested": {"subgraph", "parent", "attempt"},
+    "engine_started": {"engine", "parent", "depth", "pid", "subgraph", "attempt"},
+    "engine_lost": {"engine", "reason"},
+    "engine_finished": {"engine"},
+    "output_progress": {"path", "bytes"},
+    "output_acknowledged": {"path", "bytes", "complete"},
+    "run_finished": {"status", "message", "engine_seconds", "bytes_redone"},
+}
+# Time for a root to start, notice and shut down on a loaded machine.
+ENDING_SLACK_SECONDS = 3.0
+# Time for the root to store a `once` command's output after its exit.
+STORING_SLACK_SECONDS = 1.0
+
+
+def no_hang(history: History) -> Iterator[str]:
+    """Every root ends once the faults stop."""
+    for index, root in enumerate(history.roots):
+        if root.hung:
+            yield f"root {index} was still running after {root.ended - root.started:.0f} s"
+
+
+def survives(history: History) -> Iterator[str]:
+    """Faults cost time only: a run ends without success only for a cause that the contract names."""
+    for index, root in enumerate(history.roots):
+        if not root.hung and root.exit_code not in _allowed_exits(history, index):
+            yield f"root {index} exited with {root.exit_code}: {_finish(root).get('message')}"
+
+
+def deadline_kept(history: History) -> Iterator[str]:
+    """With no engine to be had, the run ends at the deadline as `no_engine`, and names the subgraph."""
+    for root in history.roots:
+        if root.starved_deadline is not None and root.exit_code == 3:
+            finish = _finish(root)
+            took = finish.get("time", root.ended) - root.started
+            if not root.starved_deadline <= took <= root.starved_deadline + ENDING_SLACK_SECONDS:
+                yield f"no_engine came after {took:.2f} s, with a deadline of {root.starved_deadline} s"
+            if not finish.get("subgraph"):
+                yield "no_engine names no subgraph"
+
+
+def attempts_bounded(history: History) -> Iterator[str]:
+    """A step that kills every engine that it lands on ends the run after `--attempts`."""
+    lost = len(history.events("engine_lost"))
+    starts = sum(trace.what == "start" for trace in history.traces)
+    if "poison" in history.traits and not starts <= history.settings.attempts <= lost:
+        yield f"{starts} starts and {lost} lost engines, with --attempts {history.settings.attempts}"
+
+
+def events_are_well_formed(history: History) -> Iterator[str]:
+    """Events have their fields, and `run_finished` comes once, last, and agrees with the exit code."""
+    for index, root in enumerate(history.roots):
+        for event in root.events:
+            fields = FIELDS.get(event.get("event", ""), set()) | {"time", "event"}
+            if not fields <= event.keys():
+                yield f"malformed event {event}"
+        # A root with nothing to do, or one that can't read its options, has nowhere to write.
+        silent = index > 0 and not root.events and root.exit_code in (0, 2)
+        if root.exit_code in STATUSES and not silent:
+            finishes = [event for event in root.events if event.get("event") == "run_finished"]
+            if finishes != root.events[-1:] or _finish(root).get("status") != STATUSES[root.exit_code]:
+                yield f"root {index} exited with {root.exit_code}, and its events end with {root.events[-1:]}"
+
+
+def one_root(history: History) -> Iterator[str]:
+    """A second root on a live state folder is refused as `invalid`."""
+    for fault in history.faults_of(frozenset({"second_root"})):
+        if fault.exit_code != 2:
+            yield f"a second root exited with {fault.exit_code}"
+
+
+def cancel_is_prompt(history: History) -> Iterator[str]:
+    """A cancelled run ends within a lease, even when some engine doesn't answer."""
+    for fault in history.faults_of(CANCELS):
+        took = history.roots[fault.root].ended - fault.time
+        if took > history.settings.lease + ENDING_SLACK_SECONDS:
+            yield f"{fault.kind} took {took:.1f} s"
+
+
+def nothing_left(history: History) -> Iterator[str]:
+    """No process outlives the run. Success and cancelling remove scratch data, and logs survive a cancel."""
+    for remains in history.remains:
+        exit_code = history.roots[remains.root].exit_code
+        if remains.processes:
+            yield f"still alive after root {remains.root}: {remains.processes}"
+        if remains.scratch and exit_code in (0, 130) and history.roots[remains.root].events:
+            yield f"scratch data after root {remains.root} exited with {exit_code}: {remains.scratch[:3]}"
+        if remains.lost_log_lines:
+            yield f"the log lost {remains.lost_log_lines[:3]}"
+
+
+def _finish(root: Root) -> Json:
+    return next((event for event in root.events if event.get("event") == "run_finished"), {})
+
+
+def _allowed_exits(history: History, index: int) -> set[int]:
+    root = history.roots[index]
+    during = {fault.kind for fault in history.faults if fault.root == index}
+    before = {fault.kind for fault in history.faults if fault.root < index}
+    causes = [
+        (during & ROOT_KILLS, {-signal.SIGKILL}),
+        (during & CANCELS, {130}),
+        (root.starved_deadline, {3}),
+        (before & REWINDS, {1, 2, 4}),
+        ("changed_source" in before, {1}),
+        ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _finish(root).get("subgraph"), {4}),
+        ("once" in history.traits and _once_was_lost(history, root), {1}),
+    ]
+    plain = {1} if "poison" in history.traits else {0}
+    return plain.union(*(codes for cause, codes in causes if cause))
+
+
+def _once_was_lost(history: History, root: Root) -> bool:
+    """Whether the run blames its `once` command, and a fault did strike before that command's output was stored."""
+    ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
+    stored = min(ends, default=root.ended) + STORING_SLACK_SECONDS
+    was_shown = any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
+    struck = any(fault.time < stored for fault in history.faults_of(HARMFUL))
+    return struck and not was_shown and "once" in _finish(root).get("message", "")

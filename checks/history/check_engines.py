@@ -1,0 +1,122 @@
+"""Checks what engines and commands did: promises 3 and 5, and how much work was redone."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from check_outputs import first_rewind
+from kinds import ENGINE_LOSSES, GENTLE, HARMFUL, MOVES, ROOT_KILLS
+from record import Fault, History, Json
+
+# Time for a guard to be scheduled and kill its commands on a loaded machine.
+KILL_SLACK_SECONDS = 0.25
+# An engine that has stopped working may take this much longer to exit.
+EXIT_SLACK_SECONDS = 2.0
+_CUTS = ENGINE_LOSSES | ROOT_KILLS | {"freeze_root"}
+
+
+def memory_bounded(history: History) -> Iterator[str]:
+    """No engine's peak resident memory passes `--memory`."""
+    for process in history.processes.values():
+        if process.role in ("root", "engine") and process.peak_rss > history.settings.memory:
+            yield f"{process.role} {process.pid} reached {process.peak_rss >> 20} MiB, over its limit"
+
+
+def orphans_stop(history: History) -> Iterator[str]:
+    """Below an engine that is killed, frozen or cut off, commands stop writing within the lease, and engines exit."""
+    for fault in history.faults_of(_CUTS):
+        doomed = _pids_below(history, fault)
+        expiry = fault.time + history.settings.lease
+        for trace in history.traces:
+            writer = history.processes.get(trace.pid)
+            if writer and writer.engine in doomed and trace.time > expiry + KILL_SLACK_SECONDS:
+                yield f"command {trace.pid} wrote {trace.time - fault.time:.2f} s after {fault.kind} {fault.engines}"
+        thawed = max(other.until for other in history.faults)
+        for pid in doomed & history.processes.keys():
+            if history.processes[pid].last_seen > max(expiry, thawed) + EXIT_SLACK_SECONDS:
+                yield f"engine with pid {pid} outlived {fault.kind} {fault.engines}"
+
+
+def redone_through_parent(history: History) -> Iterator[str]:
+    """An engine starts only under a parent that asked for one and isn't lost. A lost engine gets no more work."""
+    for root in history.roots:
+        lost: set[int] = set()
+        asked: set[int] = set()
+        for event in root.events:
+            if event.get("event") == "engine_requested":
+                asked.add(event["parent"])
+            elif event.get("event") == "engine_lost":
+                lost.add(event["engine"])
+            elif event.get("event") == "engine_started" and (
+                event["parent"] not in asked or lost & {event["parent"], event["engine"]}
+            ):
+                yield f"started without a live parent's request: {event}"
+
+
+def no_false_death(history: History) -> Iterator[str]:
+    """Resets, short pauses, short partitions and moves lose no engine. Without moves, no command restarts."""
+    kinds = {fault.kind for fault in history.faults}
+    if not kinds <= GENTLE | MOVES or "poison" in history.traits:
+        return
+    for event in history.events("engine_lost"):
+        yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}"
+    if not kinds & MOVES and "flaky" not in history.traits:
+        for name in _restarted(history):
+            yield f"{name} restarted under only {sorted(kinds)}"
+
+
+def once_runs_once(history: History) -> Iterator[str]:
+    """A `once` command never starts twice, and what runs `after` it starts only once it has ended."""
+    if "deploy" in _restarted(history):
+        yield "the once command started twice"
+    ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
+    for trace in history.traces:
+        if trace.name == "smoke" and not any(end <= trace.time for end in ends):
+            yield "a command started before the one that it runs after had ended"
+
+
+def saved_work_stays_done(history: History) -> Iterator[str]:
+    """A command whose output has been shown never starts again, on `resume` either."""
+    if "liar" in history.traits:
+        return
+    for name, stamp in history.expected.stamps.items():
+        places = {path: data.find(f"{name} {stamp}".encode()) for path, data in history.expected.files.items()}
+        shown = [sample.time for sample in history.samples if 0 <= places.get(sample.path, -1) < sample.length]
+        for trace in history.traces:
+            if (
+                shown
+                and (trace.name, trace.what) == (name, "start")
+                and min(shown) < trace.time < first_rewind(history)
+            ):
+                yield f"{name} started again {trace.time - min(shown):.2f} s after its output was saved"
+
+
+def items_fail_alone(history: History) -> Iterator[str]:
+    """Losing an item's engine redoes that engine's items only, and never the build that feeds them."""
+    others = (HARMFUL - ENGINE_LOSSES) | MOVES | {"starve"}
+    if "isolated_items" not in history.traits or history.settings.small_spool or history.faults_of(others):
+        return
+    victims = {engine for fault in history.faults_of(ENGINE_LOSSES) for engine in fault.engines}
+    victims |= {event["engine"] for event in history.events("engine_lost")}
+    hit = {event["subgraph"].split("/")[0] for event in history.events("engine_started") if event["engine"] in victims}
+    if "build" not in hit:
+        for name in sorted(set(_restarted(history)) - hit):
+            yield f"{name} restarted, though only the engines of {sorted(hit)} were lost"
+
+
+def _restarted(history: History) -> list[str]:
+    starts = Counter(trace.name for trace in history.traces if trace.what == "start")
+    return [name for name, count in starts.items() if count > 1]
+
+
+def _pids_below(history: History, fault: Fault) -> set[int]:
+    """The victims and their descendants at the time of the fault. A frozen root itself carries on."""
+    events = history.roots[fault.root].events
+    starts: dict[int, Json] = {event["engine"]: event for event in events if event.get("event") == "engine_started"}
+    earlier = {engine: start for engine, start in starts.items() if start["time"] < fault.time}
+    if fault.kind not in ENGINE_LOSSES:
+        return {start["pid"] for start in earlier.values()}
+    doomed = set(fault.engines)
+    for engine, start in sorted(earlier.items(), key=lambda item: item[1]["depth"]):
+        if start["parent"] in doomed:
+            doomed.add(engine)
+    return {starts[engine]["pid"] for engine in doomed & starts.keys()}

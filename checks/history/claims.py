@@ -1,0 +1,41 @@
+"""Every claim that is checked. A checker's name is the claim's, and its docstring states it."""
+
+from collections.abc import Callable, Iterator
+
+import check_endings
+import check_engines
+import check_outputs
+from record import History
+
+CLAIMS: list[Callable[[History], Iterator[str]]] = [
+    check_outputs.right_outputs,
+    check_outputs.finished_attempts,
+    check_outputs.right_stdout,
+    check_outputs.shown_bytes_are_final,
+    check_outputs.nothing_retracted,
+    check_outputs.staged_bytes_are_saved,
+    check_outputs.acknowledgements_are_true,
+    check_outputs.acknowledgements_stand,
+    check_outputs.status_is_exact,
+    check_engines.memory_bounded,
+    check_engines.orphans_stop,
+    check_engines.redone_through_parent,
+    check_engines.no_false_death,
+    check_engines.once_runs_once,
+    check_engines.saved_work_stays_done,
+    check_engines.items_fail_alone,
+    check_endings.no_hang,
+    check_endings.survives,
+    check_endings.deadline_kept,
+    check_endings.attempts_bounded,
+    check_endings.events_are_well_formed,
+    check_endings.one_root,
+    check_endings.cancel_is_prompt,
+    check_endings.nothing_left,
+]
+
+
+def violations(history: History) -> dict[str, str]:
+    """The first violation of each claim that the history breaks."""
+    firsts = {claim.__name__: next(claim(history), None) for claim in CLAIMS}
+    return {name: first for name, first in firsts.items() if first}

@@ -1,0 +1,92 @@
+"""Turns a seed into a workload, its options and a schedule of faults."""
+
+from dataclasses import dataclass
+from random import Random
+
+from kinds import GENTLE, MOVES, NETWORK, REWINDS
+from record import Settings
+from workloads import MIB, WORKLOADS, Workload
+
+_ENGINE_FAULTS = ["kill", "kill", "kill", "wave", "kill_replacement", "freeze", "partition", "kill_guard"]
+_ROOT_FAULTS = [
+    *["kill_root", "kill_root", "power_loss", "power_loss", "torn_journal", "freeze_root"],
+    *["cancel", "interrupt", "starve", "changed_source", *sorted(REWINDS)],
+]
+# Runs with one family of faults can be held to stricter claims than mixed ones.
+_THEMES = {
+    "gentle": (sorted(GENTLE), 2),
+    "moves": (sorted(MOVES), 2),
+    "engines": (_ENGINE_FAULTS, 5),
+    "root": (_ROOT_FAULTS, 4),
+    "mixed": (sorted(GENTLE | MOVES) + _ENGINE_FAULTS + _ROOT_FAULTS, 6),
+}
+
+
+@dataclass
+class Step:
+    kind: str
+    # Seconds after the previous step, or after the root got its first engine.
+    wait: float
+
+
+@dataclass
+class Plan:
+    name: str
+    workload: Workload
+    settings: Settings
+    options: list[str]
+    refuse: float
+    starts_starved: bool
+    steps: list[Step]
+
+
+def make_plan(seed: int, only: list[str], has_network: bool) -> Plan:
+    random = Random(seed)
+    names = only or list(WORKLOADS)
+    name = random.choices(names, [WORKLOADS[name][1] for name in names])[0]
+    workload = WORKLOADS[name][0](random)
+    theme = random.choices(list(_THEMES), [weight for _, weight in _THEMES.values()])[0]
+    settings = Settings(
+        lease=2.0 if theme in ("gentle", "moves") else random.choice([1.0, 1.0, 1.5]),
+        memory=random.choice([64, 64, 256]) * MIB,
+        attempts=3 if name == "poison" else 50,
+        small_spool=random.random() < 0.25,
+    )
+    kinds = [kind for kind in _THEMES[theme][0] if _applies(kind, workload, has_network)]
+    count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0
+    steps = [
+        Step(random.choice(kinds), random.uniform(0, workload.seconds / (3 if index else 1))) for index in range(count)
+    ]
+    refuse = random.choice([0, 0, 0, 0, 0.2])
+    starts_starved = theme == "root" and name != "poison" and random.random() < 0.1
+    return Plan(name, workload, settings, _options(random, workload, settings), refuse, starts_starved, steps)
+
+
+def _applies(kind: str, workload: Workload, has_network: bool) -> bool:
+    if "poison" in workload.traits:
+        return False
+    if kind in REWINDS:
+        # A folder that has forgotten an outside effect can't know that it happened.
+        return "once" not in workload.traits
+    if kind == "changed_source":
+        return "source" in workload.inputs
+    return has_network or kind not in NETWORK
+
+
+def _options(random: Random, workload: Workload, settings: Settings) -> list[str]:
+    options = [
+        f"--lease={settings.lease * 1000:.0f}ms",
+        f"--memory={settings.memory // MIB}MiB",
+        f"--attempts={settings.attempts}",
+        f"--seed={random.randrange(1 << 30)}",
+    ]
+    chances = {
+        "--delay=0.02..0.3": 0.2,
+        f"--capacity={workload.engines + random.randrange(3)}": 0.2,
+        "--relay": 0.15,
+        "--no-ask-ahead": 0.1,
+    }
+    options += [option for option, chance in chances.items() if random.random() < chance]
+    if settings.small_spool:
+        options.append(f"--spool={workload.small_spool // MIB}MiB")
+    return options

@@ -1,0 +1,82 @@
+"""Finds and signals this process's own descendants, and no others."""
+
+import contextlib
+import ctypes
+import os
+import re
+import signal
+from dataclasses import dataclass
+from pathlib import Path
+
+_PR_SET_CHILD_SUBREAPER = 36
+_PEAK_RSS = re.compile(r"VmHWM:\s+(\d+) kB")
+_ROLES = {"run": "root", "resume": "root", "engine": "engine", "guard": "guard"}
+
+
+@dataclass
+class Live:
+    pid: int
+    parent: int
+    role: str
+    peak_rss: int
+    command: str
+
+
+def adopt_orphans() -> None:
+    """Keeps whatever outlives its parent among our descendants, where it can be seen."""
+    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
+        raise OSError(ctypes.get_errno(), "can't adopt orphans")
+
+
+def descendants(binary: str) -> list[Live]:
+    """Parents come before their children. Zombies are left out."""
+    found: list[Live] = []
+    parents = [os.getpid()]
+    while parents:
+        parent = parents.pop()
+        for pid in _children(parent):
+            with contextlib.suppress(OSError):
+                peak = _PEAK_RSS.search(Path(f"/proc/{pid}/status").read_text())
+                words = Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
+                if peak:
+                    role = _ROLES.get(words[1], "client") if words[0] == binary else "command"
+                    found.append(Live(pid, parent, role, int(peak[1]) << 10, " ".join(words)[:100]))
+                    parents.append(pid)
+    return found
+
+
+def send(pid: int, number: signal.Signals) -> bool:
+    """Signals `pid` if it is a live descendant. The descriptor pins it, so a reused pid is never hit."""
+    try:
+        descriptor = os.pidfd_open(pid)
+    except OSError:
+        return False
+    try:
+        if not _is_ours(pid):
+            return False
+        signal.pidfd_send_signal(descriptor, number)
+    except OSError:
+        return False
+    finally:
+        os.close(descriptor)
+    return True
+
+
+def _is_ours(pid: int) -> bool:
+    while pid > 1:
+        state, parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+        if state == "Z":
+            return False
+        pid = int(parent)
+        if pid == os.getpid():
+            return True
+    return False
+
+
+def _children(pid: int) -> list[int]:
+    children: list[int] = []
+    with contextlib.suppress(OSError):
+        for task in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError), open(f"/proc/{pid}/task/{task}/children", "rb") as listing:
+                children += map(int, listing.read().split())
+    return children

@@ -1,0 +1,169 @@
+"""What a client saw of one run. Times are Unix seconds, and paths are relative to the run's folder."""
+
+import dataclasses
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+STDOUT = "stdout"
+ABSENT = -1
+
+
+@dataclass
+class Settings:
+    """The limits that the run was given."""
+
+    lease: float = 1.0
+    memory: int = 256 << 20
+    attempts: int = 50
+    small_spool: bool = False
+
+
+@dataclass
+class Root:
+    """One `run` or `resume`, from its start to its exit."""
+
+    pid: int
+    started: float
+    # Set when every request for an engine is refused.
+    starved_deadline: float | None = None
+    ended: float = 0.0
+    exit_code: int | None = None
+    hung: bool = False
+    events: list[Json] = field(default_factory=list)
+    stdout: bytes = b""
+    stdout_offset: int = 0
+
+
+@dataclass
+class Fault:
+    """A fault that reached a live run."""
+
+    kind: str
+    time: float
+    root: int
+    until: float = 0.0
+    engines: list[int] = field(default_factory=list)
+    exit_code: int | None = None
+
+
+@dataclass
+class Sample:
+    """A file under its final name whenever it changed, or the acknowledged part of a staging file."""
+
+    time: float
+    path: str
+    length: int
+    crc: int
+    # For a staging file, the bytes that `status` had just called acknowledged.
+    promised: int | None = None
+
+
+@dataclass
+class Acknowledgement:
+    """An `output_acknowledged` event, and how much had its final name just after."""
+
+    seen: float
+    path: str
+    length: int
+    complete: bool
+    visible: int
+
+
+@dataclass
+class Status:
+    """An answer of `status --json`."""
+
+    asked: float
+    root: int
+    answer: Json | None
+    # When no root was alive, the bytes under each sink's final name.
+    visible: dict[str, int] | None = None
+
+
+@dataclass
+class Process:
+    """A descendant of the run. `engine` is the pid of the nearest engine at or above it."""
+
+    pid: int
+    role: str
+    engine: int
+    last_seen: float
+    peak_rss: int = 0
+
+
+@dataclass
+class Trace:
+    """A line that a command wrote outside the run's outputs."""
+
+    pid: int
+    time: float
+    name: str = ""
+    stamp: str = ""
+    what: str = "tick"
+
+
+@dataclass
+class Remains:
+    """What was left once a root had ended by itself and a lease had passed."""
+
+    root: int
+    processes: list[str]
+    scratch: list[str]
+    lost_log_lines: list[str]
+
+
+@dataclass
+class Expected:
+    """The one right result, given the attempts whose stamps the outputs show."""
+
+    files: dict[str, bytes]
+    # The stamp that each named command must have finished with.
+    stamps: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass
+class History:
+    """Everything that the checkers may look at."""
+
+    workload: str
+    settings: Settings
+    # Each sink's path, and its built-in: write, write_files, append or stdout.
+    sinks: dict[str, str]
+    # What is special about the program: once, liar, poison or isolated_items.
+    traits: list[str] = field(default_factory=list)
+    command: list[str] = field(default_factory=list)
+    roots: list[Root] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    samples: list[Sample] = field(default_factory=list)
+    acknowledgements: list[Acknowledgement] = field(default_factory=list)
+    statuses: list[Status] = field(default_factory=list)
+    processes: dict[int, Process] = field(default_factory=dict)
+    traces: list[Trace] = field(default_factory=list)
+    remains: list[Remains] = field(default_factory=list)
+    found: dict[str, bytes] = field(default_factory=dict)
+    expected: Expected = field(default_factory=lambda: Expected({}))
+
+    @property
+    def succeeded(self) -> bool:
+        return self.roots[-1].exit_code == 0
+
+    def events(self, name: str) -> list[Json]:
+        return [event for root in self.roots for event in root.events if event.get("event") == name]
+
+    def faults_of(self, kinds: frozenset[str]) -> list[Fault]:
+        return [fault for fault in self.faults if fault.kind in kinds]
+
+    def sink_of(self, path: str) -> str:
+        return next((sink for sink in self.sinks if is_under(path, sink)), path)
+
+    def save(self, path: Path) -> None:
+        text = json.dumps(dataclasses.asdict(self), indent=1, default=lambda data: f"{len(data)} bytes")
+        path.write_text(text)
+
+
+def is_under(path: str, sink: str) -> bool:
+    return path == sink or path.startswith(sink + "/")

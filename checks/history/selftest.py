@@ -1,0 +1,164 @@
+"""Shows that each checker passes a sound history, and fails one that is doctored against it."""
+
+import zlib
+from collections.abc import Callable
+from random import Random
+
+import workloads
+from claims import CLAIMS, violations
+from oracle import emitted
+from record import Acknowledgement, Fault, History, Json, Process, Remains, Root, Sample, Settings, Status, Trace
+
+SAVED, OTHER = "a" * 16, "b" * 16
+ARTIFACT = "out/artifact"
+MASKED = "out/masked"
+ENGINE_PID, COMMAND_PID = 102, 200
+
+
+def _event(name: str, time: float, **fields: object) -> Json:
+    return {"event": name, "time": time, **fields}
+
+
+def _started(engine: int, parent: int, depth: int, subgraph: str) -> Json:
+    place = {"parent": parent, "depth": depth, "subgraph": subgraph}
+    return _event("engine_started", 0.1, engine=engine, pid=100 + engine, attempt=1, **place)
+
+
+def _sample(time: float, path: str, data: bytes, promised: int | None = None) -> Sample:
+    return Sample(time, path, len(data), zlib.crc32(data), promised)
+
+
+def _sound() -> History:
+    """A fault-free run of stamped.flow that takes nine seconds."""
+    workload = workloads.stamped(Random(0))
+    expected = workload.oracle([emitted("build", SAVED, 1, 1)])
+    found = dict(expected.files)
+    events = [
+        _event("engine_requested", 0, subgraph="work[0]", parent=0, attempt=1),
+        _started(1, 0, 1, "work[0]"),
+        _event("engine_requested", 0.1, subgraph="work[0]/sh", parent=1, attempt=1),
+        _started(2, 1, 2, "work[0]/sh"),
+        _event("run_finished", 9, status="succeeded", message="", engine_seconds=18, bytes_redone=0),
+    ]
+    history = History("stamped", Settings(), workload.sinks, found=found, expected=expected)
+    history.roots = [Root(100, 0, None, 9, 0, events=events, stdout=found.pop("stdout"))]
+    history.samples = [_sample(8, path, data) for path, data in found.items()]
+    history.processes = {
+        ENGINE_PID: Process(ENGINE_PID, "engine", ENGINE_PID, 1, 10 << 20),
+        COMMAND_PID: Process(COMMAND_PID, "command", ENGINE_PID, 1),
+    }
+    history.traces = [
+        Trace(COMMAND_PID, time, name, SAVED, what)
+        for name in ("build", "test")
+        for time, what in ((0.2, "start"), (1, "end"))
+    ]
+    sizes = {history.sink_of(path): len(data) for path, data in expected.files.items()}
+    history.acknowledgements = [Acknowledgement(8, sink, size, True, size) for sink, size in sizes.items()]
+    outputs = [{"path": sink, "acknowledged_bytes": size, "complete": True} for sink, size in sizes.items()]
+    history.statuses = [Status(9.5, 0, {"status": "succeeded", "outputs": outputs}, sizes)]
+    history.remains = [Remains(0, [], [], [])]
+    return history
+
+
+def _listed(history: History) -> Json:
+    """What the last `status` says of the artifact."""
+    output: Json = (history.statuses[-1].answer or {})["outputs"][0]
+    return output
+
+
+def _strike(history: History, kind: str, engine: int = 1) -> None:
+    history.faults.append(Fault(kind, 0.5, 0, 0.5, [engine]))
+
+
+def _restart(history: History, name: str, time: float = 0.6) -> None:
+    history.traces += [Trace(201, time, name, OTHER, "start")] * 2
+
+
+def _lose(history: History, engine: int, place: int) -> None:
+    history.roots[0].events.insert(place, _event("engine_lost", 0.1, engine=engine, reason="silent"))
+
+
+def _end(history: History, exit_code: int, **fields: object) -> None:
+    history.roots[0].exit_code = exit_code
+    history.roots[0].events[-1].update(fields)
+
+
+def _starve(history: History, deadline: float, subgraph: str) -> None:
+    history.roots[0].starved_deadline = deadline
+    _end(history, 3, status="no_engine", subgraph=subgraph)
+
+
+def _mixture(history: History) -> bytes:
+    """An artifact whose last line comes from another attempt."""
+    head, _, tail = history.found[ARTIFACT].rpartition(SAVED.encode())
+    return head + OTHER.encode() + tail
+
+
+# Each doctoring is a list of edits, after the claim that it must break.
+_DOCTORINGS: list[tuple[str, list[Callable[[History], object]]]] = [
+    ("right_outputs", [lambda h: h.found.update({ARTIFACT: _mixture(h)})]),
+    ("right_outputs", [lambda h: h.found.update({ARTIFACT: h.found[ARTIFACT][:-1]})]),
+    ("right_outputs", [lambda h: h.found.pop(MASKED)]),
+    ("right_outputs", [lambda h: h.found.update({"out/stray": b""})]),
+    ("finished_attempts", [lambda h: setattr(h.traces[-1], "stamp", OTHER)]),
+    ("right_stdout", [lambda h: setattr(h.roots[0], "stdout", h.roots[0].stdout * 2)]),
+    ("right_stdout", [lambda h: setattr(h.roots[0], "stdout", h.roots[0].stdout[:-1])]),
+    ("right_stdout", [lambda h: vars(h.roots[0]).update(stdout=h.roots[0].stdout[5:], stdout_offset=5)]),
+    ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, ARTIFACT, h.found[ARTIFACT][:9]))]),
+    ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, ARTIFACT, _mixture(h)))]),
+    ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, MASKED, b"other"))]),
+    ("nothing_retracted", [lambda h: h.samples.append(_sample(8.5, MASKED, h.found[MASKED][:9]))]),
+    ("nothing_retracted", [lambda h: h.samples.append(Sample(8.5, ARTIFACT, -1, 0))]),
+    ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, h.found[ARTIFACT][:9], 10))]),
+    ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, b"other", 5))]),
+    ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "length", 9)]),
+    ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "visible", -1)]),
+    ("acknowledgements_stand", [lambda h: h.acknowledgements.append(Acknowledgement(8.5, MASKED, 9, False, 9))]),
+    ("acknowledgements_stand", [lambda h: _listed(h).update(acknowledged_bytes=9)]),
+    ("status_is_exact", [lambda h: _end(h, 130), lambda h: _listed(h).update(complete=False)]),
+    ("status_is_exact", [lambda h: setattr(h.statuses[-1], "answer", None)]),
+    ("memory_bounded", [lambda h: setattr(h.processes[ENGINE_PID], "peak_rss", h.settings.memory + 1)]),
+    ("orphans_stop", [lambda h: _strike(h, "kill"), lambda h: h.traces.append(Trace(COMMAND_PID, 1.8))]),
+    ("orphans_stop", [lambda h: _strike(h, "kill_root"), lambda h: setattr(h.processes[ENGINE_PID], "last_seen", 4)]),
+    ("redone_through_parent", [lambda h: _lose(h, 1, 3)]),
+    ("redone_through_parent", [lambda h: h.roots[0].events.pop(2)]),
+    ("no_false_death", [lambda h: _strike(h, "reset"), lambda h: _lose(h, 2, 4)]),
+    ("no_false_death", [lambda h: _strike(h, "pause"), lambda h: _restart(h, "build")]),
+    ("once_runs_once", [lambda h: _restart(h, "deploy")]),
+    ("once_runs_once", [lambda h: _restart(h, "smoke")]),
+    ("saved_work_stays_done", [lambda h: _restart(h, "build", 8.5)]),
+    (
+        "items_fail_alone",
+        [lambda h: h.traits.append("isolated_items"), lambda h: _strike(h, "kill"), lambda h: _restart(h, "build")],
+    ),
+    ("no_hang", [lambda h: setattr(h.roots[0], "hung", True)]),
+    ("survives", [lambda h: _strike(h, "kill"), lambda h: _end(h, 1, status="failed")]),
+    ("survives", [lambda h: h.traits.append("once"), lambda h: _end(h, 1, message="a once command was lost")]),
+    ("survives", [lambda h: h.traits.append("poison")]),
+    ("deadline_kept", [lambda h: _starve(h, 1, "work")]),
+    ("deadline_kept", [lambda h: _starve(h, 20, "work")]),
+    ("deadline_kept", [lambda h: _starve(h, 8, "")]),
+    ("attempts_bounded", [lambda h: h.traits.append("poison")]),
+    ("events_are_well_formed", [lambda h: h.roots[0].events[1].pop("attempt")]),
+    ("events_are_well_formed", [lambda h: _end(h, 0, status="failed")]),
+    ("events_are_well_formed", [lambda h: _lose(h, 2, 5)]),
+    ("one_root", [lambda h: h.faults.append(Fault("second_root", 0.5, 0, exit_code=0))]),
+    ("cancel_is_prompt", [lambda h: _strike(h, "cancel")]),
+    ("nothing_left", [lambda h: h.remains[0].processes.append("102 offshoot engine")]),
+    ("nothing_left", [lambda h: h.remains[0].scratch.append("state/scratch/spool")]),
+    ("nothing_left", [lambda h: h.remains[0].lost_log_lines.append("build began")]),
+]
+
+
+def self_test() -> bool:
+    problems = [f"the sound history breaks {claim}: {why}" for claim, why in violations(_sound()).items()]
+    for index, (claim, edits) in enumerate(_DOCTORINGS):
+        history = _sound()
+        for edit in edits:
+            edit(history)
+        if claim not in violations(history):
+            problems.append(f"{claim} missed doctoring {index}")
+    untested = {claim.__name__ for claim in CLAIMS} - {claim for claim, _ in _DOCTORINGS}
+    problems += [f"no doctoring for {claim}" for claim in sorted(untested)]
+    print("\n".join(problems) or f"All {len(CLAIMS)} checkers caught their {len(_DOCTORINGS)} doctored histories.")
+    return not problems

@@ -1,0 +1,164 @@
+"""One run of the product in the current folder, through all of its roots."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import IO
+
+import processes
+from observer import EVENTS, STATE, Observer, output_files, read_traces
+from plan import Plan
+from record import History, Json, Remains, Root
+
+# A run hangs when neither events nor traces have moved for this long, or when one root takes the longer time.
+SILENCE_SECONDS_MAX = 20
+ROOT_SECONDS_MAX = 90
+# How long past the lease processes may take to go away.
+EXIT_SLACK_SECONDS = 3
+STARVED_DEADLINE_SECONDS = 0.6
+_STDIN_PIECES = 40
+
+
+class Session:
+    def __init__(self, binary: str, plan: Plan) -> None:
+        self.plan = plan
+        self.history = History(plan.name, plan.settings, plan.workload.sinks, plan.workload.traits)
+        self.observer = Observer(binary, self.history)
+        self._over = threading.Event()
+        self._watchers: list[threading.Thread] = []
+        self._process: subprocess.Popen[bytes]
+
+    @property
+    def root(self) -> Root:
+        return self.history.roots[-1]
+
+    @property
+    def running(self) -> bool:
+        return self._process.poll() is None
+
+    def start(self) -> None:
+        workload = self.plan.workload
+        for name, data in workload.inputs.items():
+            Path(name).parent.mkdir(exist_ok=True)
+            Path(name).write_bytes(data)
+        arguments = [argument.format(here=os.getcwd()) for argument in workload.arguments]
+        self.history.command = ["run", str(workload.program), *arguments, f"--state={STATE}", *self.plan.options]
+        self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
+        self._every(0.003, self.observer.read_events)
+        self._every(0.03, self.observer.sample_outputs)
+        self._every(0.06, self.observer.sample_processes)
+        self._every(0.25, self._poll_status)
+
+    def resume(self, starved: bool = False) -> None:
+        self._launch(["resume", STATE], starved)
+
+    def wait_until(self, condition: Callable[[], object], seconds: float) -> bool:
+        """Says whether the root still runs once the condition holds or the time is up."""
+        until = time.monotonic() + seconds
+        while self.running and not condition() and time.monotonic() < until:
+            time.sleep(0.002)
+        return self.running
+
+    def engines(self) -> list[Json]:
+        """The latest `engine_started` of each engine that this root's events show as working."""
+        working: dict[int, Json] = {}
+        for event in list(self.root.events):
+            if event.get("event") == "engine_started":
+                working[event["engine"]] = event
+            elif event.get("event") in ("engine_lost", "engine_finished"):
+                working.pop(event["engine"], None)
+        return list(working.values())
+
+    def await_root(self) -> None:
+        """Waits for the root's exit, or for proof that it hangs, and records how things stand."""
+        root = self.root
+        if root.ended:
+            return
+        while self.running and not root.hung:
+            root.hung = self._is_hanging()
+            time.sleep(0.005)
+        if root.hung:
+            self.observer.ask_status()
+            self._process.kill()
+        root.exit_code, root.ended = self._process.wait(), time.time()
+        self.observer.read_events()
+        self.observer.sample_outputs()
+        self.observer.ask_status(at_rest=True)
+        index = len(self.history.roots) - 1
+        root.stdout = Path(f"stdout.{index}").read_bytes()
+        offset = re.search(rb"stdout continues from offset (\d+)", Path(f"stderr.{index}").read_bytes())
+        root.stdout_offset = int(offset[1]) if offset else 0
+
+    def record_remains(self, log_before: str = "") -> None:
+        until = time.monotonic() + self.plan.settings.lease + EXIT_SLACK_SECONDS
+        while (live := self.observer.sample_processes()) and time.monotonic() < until:
+            time.sleep(0.02)
+        scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
+        log = self.observer.client("logs", STATE)[1] if log_before else ""
+        lost = [line for line in log_before.splitlines() if line not in log]
+        left = [f"{process.pid} {process.command}" for process in live]
+        self.history.remains.append(Remains(len(self.history.roots) - 1, left, scratch, lost))
+
+    def kill_everything(self) -> None:
+        while live := self.observer.sample_processes():
+            for process in live:
+                processes.send(process.pid, signal.SIGKILL)
+            time.sleep(0.005)
+
+    def conclude(self) -> History:
+        self._over.set()
+        for watcher in self._watchers:
+            watcher.join()
+        self.observer.sample_outputs()
+        history = self.history
+        history.traces = read_traces()
+        history.found = {path: Path(path).read_bytes() for path in output_files()}
+        shown = [*history.found.values(), *self.observer.staged.values(), *(root.stdout for root in history.roots)]
+        history.expected = self.plan.workload.oracle(shown)
+        return history
+
+    def _launch(self, arguments: list[str], starved: bool) -> None:
+        deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX
+        supply = [f"--refuse={1 if starved else self.plan.refuse}", f"--deadline={deadline * 1000:.0f}ms"]
+        index = len(self.history.roots)
+        root = Root(0, time.time(), deadline if starved else None)
+        with self.observer.state_lock, open(f"stdout.{index}", "wb") as out, open(f"stderr.{index}", "wb") as err:
+            self.history.roots.append(root)
+            command = [self.observer.binary, *arguments, *supply]
+            self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=out, stderr=err)
+        root.pid = self._process.pid
+        threading.Thread(target=self._feed, args=[self._process.stdin], daemon=True).start()
+
+    def _feed(self, pipe: IO[bytes]) -> None:
+        """Gives every root the whole input from its start, slowly enough for faults to fall inside it."""
+        data, seconds = self.plan.workload.stdin, self.plan.workload.seconds
+        size = len(data) // _STDIN_PIECES + 1
+        with contextlib.suppress(BrokenPipeError), pipe:
+            for at in range(0, len(data), size):
+                pipe.write(data[at : at + size])
+                pipe.flush()
+                time.sleep(seconds / _STDIN_PIECES)
+
+    def _is_hanging(self) -> bool:
+        changes = [os.path.getmtime(path) for path in (EVENTS, "trace") if os.path.exists(path)]
+        moved = max([self.root.started, *changes, *(fault.until for fault in self.history.faults)])
+        return time.time() > min(moved + SILENCE_SECONDS_MAX, self.root.started + ROOT_SECONDS_MAX)
+
+    def _poll_status(self) -> None:
+        with self.observer.state_lock:
+            if self.root.events and not self.root.ended:
+                self.observer.ask_status()
+
+    def _every(self, seconds: float, look: Callable[[], object]) -> None:
+        def watch() -> None:
+            while not self._over.wait(seconds):
+                look()
+
+        self._watchers.append(threading.Thread(target=watch, daemon=True))
+        self._watchers[-1].start()

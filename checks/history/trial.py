@@ -1,0 +1,58 @@
+"""Runs one seed in the current folder, as a process of its own, and prints its verdict as JSON."""
+
+import argparse
+import json
+import os
+import signal
+import threading
+import traceback
+from pathlib import Path
+from random import Random
+
+import processes
+from claims import violations
+from faults import Injector
+from network import Network
+from plan import make_plan
+from session import Session
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary")
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--only", nargs="*", default=[])
+    parser.add_argument("--network", action="store_true")
+    arguments = parser.parse_args()
+
+    # A watcher that dies must not pass for a quiet run.
+    crashes: list[str] = []
+    threading.excepthook = lambda failure: crashes.extend(traceback.format_exception(failure.exc_value))
+    # A shell's background job inherits an ignored Ctrl-C, and would pass that on to the product.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    processes.adopt_orphans()
+    network = Network() if arguments.network else None
+    session = Session(arguments.binary, make_plan(arguments.seed, arguments.only, arguments.network))
+    try:
+        session.start()
+        Injector(session, Random(arguments.seed), network).run()
+    finally:
+        session.kill_everything()
+    history = session.conclude()
+    if crashes:
+        raise RuntimeError("".join(crashes))
+    broken = violations(history)
+    history.save(Path("history.json"))
+    for bulky in session.plan.workload.inputs.keys() - {"kit.sh"}:
+        os.remove(bulky)
+    verdict = {
+        "workload": history.workload,
+        "faults": [fault.kind for fault in history.faults],
+        "exit_code": history.roots[-1].exit_code,
+        "violations": broken,
+    }
+    print(json.dumps(verdict))
+
+
+if __name__ == "__main__":
+    main()

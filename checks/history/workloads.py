@@ -1,0 +1,266 @@
+"""The programs that are run, with their inputs and the outputs that they must give."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+
+from oracle import UNSEEN_STAMP, emitted, random_bytes, sha256, stamp_of, xor
+from record import STDOUT, Expected
+
+FLOWS = Path(__file__).resolve().parent / "flows"
+PROGRAMS = FLOWS.parents[2] / "programs"
+MIB = 1 << 20
+RESULT = "out/result"
+
+# Given what the outputs hold, says what they should hold. Only stamps are taken from them.
+Oracle = Callable[[list[bytes]], Expected]
+
+
+@dataclass
+class Workload:
+    program: Path
+    sinks: dict[str, str]
+    oracle: Oracle
+    # About how long it runs, so that faults fall inside it.
+    seconds: float
+    # Enough engines at once for it to finish.
+    engines: int
+    arguments: list[str] = field(default_factory=lambda: ["out=out"])
+    inputs: dict[str, bytes] = field(default_factory=dict)
+    stdin: bytes = b""
+    # A spool that holds what can't be made again, and little else.
+    small_spool: int = 8 * MIB
+    traits: list[str] = field(default_factory=list)
+
+
+def _fixed(files: dict[str, bytes]) -> Oracle:
+    return lambda _: Expected(files)
+
+
+def _stamped(names: Iterable[str], files: Callable[[dict[str, str]], dict[str, bytes]]) -> Oracle:
+    def oracle(outputs: list[bytes]) -> Expected:
+        stamps = {name: stamp_of(name, outputs) for name in names}
+        return Expected(files(stamps), stamps)
+
+    return oracle
+
+
+def _noise(random: Random, least: int, most: int) -> bytes:
+    # The period is odd, so that no chunk of a round size looks like another.
+    period = random.randbytes(MIB + 7)
+    size = random.randrange(least, most)
+    return (period * (size // len(period) + 1))[:size]
+
+
+def _lines(random: Random, count: int) -> list[bytes]:
+    levels = (b"INFO", b"DEBUG", b"WARN")
+    return [b"%s %x" % (random.choice(levels), random.getrandbits(random.randrange(8, 200))) for _ in range(count)]
+
+
+def _unlines(lines: Iterable[bytes]) -> bytes:
+    return b"".join(line + b"\n" for line in lines)
+
+
+def _file_to_file(name: str, source: bytes, result: bytes, engines: int) -> Workload:
+    arguments = ["source=source", f"out={RESULT}"]
+    program = PROGRAMS / f"{name}.flow"
+    return Workload(program, {RESULT: "write"}, _fixed({RESULT: result}), 0.1, engines, arguments, {"source": source})
+
+
+def _with_kit(name: str, sinks: dict[str, str], oracle: Oracle, seconds: float, engines: int) -> Workload:
+    inputs = {"kit.sh": (FLOWS / "kit.sh").read_bytes()}
+    return Workload(FLOWS / f"{name}.flow", sinks, oracle, seconds, engines, ["out=out", "kit={here}/kit.sh"], inputs)
+
+
+def relay(random: Random) -> Workload:
+    source = _noise(random, 24 * MIB, 72 * MIB)
+    return _file_to_file("relay", source, xor(source, 15), 4)
+
+
+def nested(random: Random) -> Workload:
+    source = _noise(random, 24 * MIB, 48 * MIB)
+    depth, mask = random.choice([(4, 4), (6, 7), (8, 8)])
+    workload = _file_to_file("nested", source, xor(source, mask), depth)
+    workload.arguments.append(f"depth={depth}")
+    return workload
+
+
+def diamond(random: Random) -> Workload:
+    source = _noise(random, 16 * MIB, 40 * MIB)
+    workload = _file_to_file("diamond", source, sha256([source]) + b"\n" + source, 3)
+    workload.small_spool = 64 * MIB
+    return workload
+
+
+def live_cut(random: Random) -> Workload:
+    source = _noise(random, 64 * MIB, 96 * MIB)
+    return _file_to_file("live_cut", source, sha256([xor(source, 15)]) + b"\n", 2)
+
+
+def records(random: Random) -> Workload:
+    lines = _lines(random, 20_000)
+    kept = _unlines(b"> " + line for line in lines if b"DEBUG" not in line)
+    return _file_to_file("records", _unlines(lines) * 40, kept * 40, 1)
+
+
+def tree(random: Random) -> Workload:
+    inputs = {f"in/{n}.bin": _noise(random, MIB, 14 * MIB) for n in range(4)}
+    files = {path.replace("in/", "out/"): xor(data, 15) for path, data in inputs.items()}
+    sinks = dict.fromkeys(files, "write")
+    return Workload(PROGRAMS / "tree.flow", sinks, _fixed(files), 0.25, 16, ["source=in", "out=out"], inputs)
+
+
+def storm(random: Random) -> Workload:
+    count, size = random.randrange(10, 30), 2000
+    files = {RESULT: _unlines(sha256([random_bytes(size, n)]) for n in range(count))}
+    arguments = [f"out={RESULT}", f"count={count}", f"size={size}"]
+    return Workload(PROGRAMS / "storm.flow", {RESULT: "write"}, _fixed(files), 0.05, 2, arguments)
+
+
+def orphans(_: Random) -> Workload:
+    files = {RESULT: _unlines(b"%d" % (tick + 1) for tick in range(100))}
+    arguments = [f"out={RESULT}", "trace={here}/trace"]
+    return Workload(PROGRAMS / "orphans.flow", {RESULT: "write"}, _fixed(files), 2.0, 4, arguments)
+
+
+def unrepeatable(_: Random) -> Workload:
+    def oracle(outputs: list[bytes]) -> Expected:
+        first_line = next((data[:17] for data in outputs if data[16:17] == b"\n"), UNSEEN_STAMP.encode() + b"\n")
+        artifact = first_line * 4_000_000
+        return Expected({"out/artifact": artifact, "out/artifact.sha256": sha256([artifact]) + b"\n"})
+
+    sinks = {"out/artifact": "write", "out/artifact.sha256": "write"}
+    return Workload(PROGRAMS / "unrepeatable.flow", sinks, oracle, 4.0, 2)
+
+
+def streamed(random: Random) -> Workload:
+    data = _noise(random, MIB, 3 * MIB)
+    deep = xor(data, 7)
+    files = {"out/grown": xor(data, 1), STDOUT: deep, "out/whole": deep, "out/sum": sha256([deep]) + b"\n"}
+    sinks = {"out/grown": "append", STDOUT: STDOUT, "out/whole": "write", "out/sum": "write"}
+    return Workload(FLOWS / "streamed.flow", sinks, _fixed(files), 0.8, 4, stdin=data)
+
+
+def piped(random: Random) -> Workload:
+    data = _noise(random, MIB, 3 * MIB)
+    files = {"out/early": xor(data, 1), "out/late": xor(data, 3)}
+    return Workload(FLOWS / "piped.flow", dict.fromkeys(files, "append"), _fixed(files), 0.8, 3, stdin=data)
+
+
+def pieces(random: Random) -> Workload:
+    data = _noise(random, MIB, 2 * MIB)
+    masked, size = xor(data, 9), 100_000
+    files = {f"out/pieces/{at // size:08}": masked[at : at + size] for at in range(0, len(data), size)}
+    sinks = {"out/pieces": "write_files", "out/joined": "append"}
+    return Workload(FLOWS / "pieces.flow", sinks, _fixed(files | {"out/joined": masked}), 0.8, 3, stdin=data)
+
+
+def tally(random: Random) -> Workload:
+    lines = _lines(random, 30_000)
+    files = {
+        "out/numbered": _unlines(b"%d %s" % row for row in enumerate(lines)),
+        "out/total": b"%d\n" % sum(map(len, lines)),
+        "out/least": _unlines(sorted(lines)[:1000]),
+    }
+    sinks = {"out/numbered": "append", "out/total": "write", "out/least": "write"}
+    return Workload(FLOWS / "tally.flow", sinks, _fixed(files), 0.8, 4, stdin=_unlines(lines))
+
+
+def flood(random: Random) -> Workload:
+    source = _noise(random, 8 * MIB, 9 * MIB)
+    oracle = _fixed({"out/sum": sha256(xor(source, n ^ 32) for n in range(24))})
+    arguments = ["source=source", "out=out"]
+    return Workload(FLOWS / "flood.flow", {"out/sum": "write"}, oracle, 0.9, 4, arguments, {"source": source})
+
+
+def stamped(_: Random) -> Workload:
+    def oracle(outputs: list[bytes]) -> Expected:
+        stamp = stamp_of("build", outputs + [xor(data[:64], 3) for data in outputs])
+        artifact = emitted("build", stamp, 12, 4000)
+        files = {
+            "out/artifact": artifact,
+            "out/masked": xor(artifact, 3),
+            "out/kept/side": emitted("build", stamp, 1, 1),
+            STDOUT: sha256([artifact]) + b"\n",
+        }
+        return Expected(files, {"build": stamp, "test": stamp})
+
+    sinks = {"out/artifact": "write", "out/masked": "append", "out/kept": "write_files", STDOUT: STDOUT}
+    return _with_kit("stamped", sinks, oracle, 0.8, 5)
+
+
+def items(random: Random) -> Workload:
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        logs = [emitted(name, stamp, 2 + n % 3, 500) for n, (name, stamp) in enumerate(stamps.items())]
+        whole = b"".join(logs)
+        return {f"out/logs/{n}.log": log for n, log in enumerate(logs)} | {"out/all": whole, STDOUT: whole}
+
+    sinks = {"out/all": "append", STDOUT: STDOUT, "out/logs": "write_files"}
+    workload = _with_kit("items", sinks, _stamped([f"work[{n}]" for n in range(10)], files), 0.7, 1)
+    workload.arguments.append(f"slots={random.choice([1, 1, 2])}")
+    workload.traits = ["isolated_items"]
+    return workload
+
+
+def shards(_: Random) -> Workload:
+    names = [f"work[{n}]" for n in range(6)]
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        tested = emitted("build", stamps["build"], 1, 1)
+        report = b"".join(tested + emitted(name, stamps[name], 6, 10) for name in names)
+        return {"out/built/artifact": emitted("build", stamps["build"], 3, 3000), "out/report": report}
+
+    sinks = {"out/built": "write_files", "out/report": "write"}
+    workload = _with_kit("shards", sinks, _stamped(["build", *names], files), 1.0, 2)
+    workload.traits = ["isolated_items"]
+    return workload
+
+
+def deploy(_: Random) -> Workload:
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        receipt = f"build {stamps['build']} 6\n".encode() + emitted("deploy", stamps["deploy"], 4, 1)
+        return {
+            "out/artifact": emitted("build", stamps["build"], 6, 1000),
+            "out/receipt": receipt,
+            "out/smoke": receipt + emitted("smoke", stamps["smoke"], 6, 1),
+        }
+
+    sinks = {"out/artifact": "write", "out/receipt": "append", "out/smoke": "write"}
+    workload = _with_kit("deploy", sinks, _stamped(["build", "deploy", "smoke"], files), 1.0, 3)
+    workload.traits = ["once"]
+    return workload
+
+
+def _one_command(name: str, sink: str, batches: int, lines: int, engines: int) -> Workload:
+    oracle = _stamped(["build"], lambda stamps: {"out/artifact": emitted("build", stamps["build"], batches, lines)})
+    workload = _with_kit(name, {"out/artifact": sink}, oracle, max(0.7, batches * 0.03), engines)
+    workload.traits = [name]
+    return workload
+
+
+# Each with its weight in the draw. The slow and the heavy ones come up less often.
+WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
+    "relay": (relay, 4),
+    "nested": (nested, 4),
+    "diamond": (diamond, 4),
+    "live_cut": (live_cut, 2),
+    "records": (records, 3),
+    "tree": (tree, 4),
+    "storm": (storm, 2),
+    "orphans": (orphans, 0.5),
+    "unrepeatable": (unrepeatable, 1),
+    "streamed": (streamed, 9),
+    "piped": (piped, 7),
+    "pieces": (pieces, 7),
+    "tally": (tally, 6),
+    "flood": (flood, 3),
+    "stamped": (stamped, 10),
+    "items": (items, 10),
+    "shards": (shards, 9),
+    "deploy": (deploy, 8),
+    "flaky": (lambda _: _one_command("flaky", "append", 6, 2000, 2), 3),
+    "liar": (lambda _: _one_command("liar", "append", 14, 2000, 2), 3),
+    "ticker": (lambda _: _one_command("ticker", "write", 40, 1, 3), 5),
+    "poison": (lambda _: _one_command("poison", "write", 1, 1, 1), 0.5),
+}
