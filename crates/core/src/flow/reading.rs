@@ -155,6 +155,12 @@ impl Engine {
         self.touch(self.readers[id].pipe);
     }
 
+    /// Moves past data, and has the pipe let go of it now if nothing else needs it.
+    pub(crate) fn release(&mut self, id: ReaderId, pos: Pos) {
+        self.advance(id, pos);
+        self.trim(self.readers[id].pipe);
+    }
+
     /// Moves past data that is still on its way, and so stays in the pipe.
     pub(crate) fn advance_pinned(&mut self, id: ReaderId, pos: Pos) {
         let reader = &mut self.readers[id];

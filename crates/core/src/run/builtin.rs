@@ -26,8 +26,8 @@ pub(crate) struct BuiltinRun {
     /// The job that is under way.
     job: Option<u64>,
     started: bool,
-    /// The reader that the present step is fed from, and its position after each input.
-    feeding: Option<(ReaderId, Vec<Pos>)>,
+    /// The reader that the present step is fed from, its position before, and its position after each input.
+    feeding: Option<(ReaderId, Pos, Vec<Pos>)>,
     cost: Cost,
     role: Role,
     /// Bytes read and written: in all, and at the last mark.
@@ -125,7 +125,11 @@ impl Engine {
                 // A retraction of anything that the step is given must reach it.
                 self.advance_pinned(reader, to);
                 self.pass_news(id, reader, from);
-                self.builtin(id).feeding = Some((reader, ends));
+                self.builtin(id).feeding = Some((reader, from, ends));
+                if cost == Cost::Light && inputs.len() == 1 {
+                    // It will be taken at once, so the treatment may as well own it, and work in place.
+                    self.release(reader, to);
+                }
                 inputs
             }
             _ if room == 0 => return Ok(false),
@@ -182,9 +186,9 @@ impl Engine {
             return Ok(());
         }
         let mut moved: u64 = pieces.iter().map(|piece| size(piece) as u64).sum();
-        if let Some((reader, ends)) = run.feeding.take() {
+        if let Some((reader, from, ends)) = run.feeding.take() {
             let pos = ends[taken - 1];
-            moved = moved.max(pos.offset.saturating_sub(self.readers[reader].pin));
+            moved = moved.max(pos.offset - from.offset);
             self.advance(reader, pos);
         }
         self.produce(self.nodes[id].outs[0], pieces);
