@@ -9,7 +9,6 @@ use crate::backend::{Backend, Report, Reports};
 use crate::scheduler::Scheduler;
 use crate::server::{Gate, Server};
 use crate::{LocalOptions, transport};
-use offshoot_lang::parse_duration;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -43,7 +42,7 @@ pub struct ServiceOptions {
     #[arg(long, value_enum, default_value = "hosts")]
     pub backend: BackendKind,
     /// How long engines are kept after their run's connection is lost
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
+    #[arg(long, value_name = "TIME", value_parser = parse_period, default_value = "60s")]
     pub reap_after: Duration,
     #[command(flatten)]
     pub common: LocalOptions,
@@ -54,7 +53,7 @@ pub struct ServiceOptions {
     #[arg(long, value_name = "PROGRAM", required_if_eq("backend", "command"))]
     pub program: Option<PathBuf>,
     /// With `command`: how often to list the engines
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10s")]
+    #[arg(long, value_name = "TIME", value_parser = parse_period, default_value = "10s")]
     pub list_every: Duration,
     /// With `local`: the command that starts an engine [default: this program, with `engine`]
     #[arg(last = true, value_name = "COMMAND")]
@@ -123,6 +122,12 @@ impl Service {
         self.tasks.spawn(remote.clone().keep_listing(options.list_every));
         Ok(remote)
     }
+}
+
+fn parse_period(text: &str) -> Result<Duration, String> {
+    let period = offshoot_lang::parse_duration(text)?;
+    let sensible = (Duration::from_millis(100)..=Duration::from_secs(86_400)).contains(&period);
+    sensible.then_some(period).ok_or_else(|| "expected a time from 100ms to 24h".to_owned())
 }
 
 /// A machine's address isn't known before it exists.

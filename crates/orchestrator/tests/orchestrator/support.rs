@@ -170,11 +170,17 @@ impl Orchestrator {
     pub async fn restart(&mut self) {
         self.kill();
         let process = Process::new();
-        let service = process
-            .spawn(Service::start(self.options.clone(), TOKEN.into(), HOST_TOKEN.into()))
-            .await
-            .unwrap()
-            .unwrap();
+        let began = std::time::Instant::now();
+        // A process that another test is starting holds the old one's port and locks until it has started.
+        let service = loop {
+            match process.spawn(Service::start(self.options.clone(), TOKEN.into(), HOST_TOKEN.into())).await.unwrap() {
+                Err(error) if error.to_string().starts_with("cannot listen") => {
+                    assert!(began.elapsed() < WAIT_MAX, "{error}")
+                }
+                outcome => break outcome.unwrap(),
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        };
         self.options.listen = service.address();
         self.url = format!("tls://{}", service.address());
         self.running = Some((process, service));

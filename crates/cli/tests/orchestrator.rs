@@ -1,0 +1,119 @@
+//! Real runs through the orchestrator as a service, which is killed while they work.
+#![cfg(unix)]
+
+#[path = "../../orchestrator/tests/orchestrator/cluster.rs"]
+mod cluster;
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_offshoot");
+const WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// Two items wait at a gate, two engines deep. The third needs its engines only after that.
+const PROGRAM: &str = r#"
+treatment wait(folder: String, n: Int) -> Stream<Byte> {
+    sh('''
+        touch "$FOLDER/at-gate-$N"
+        while [ -d "$FOLDER" ] && [ ! -e "$FOLDER/open" ]; do sleep 0.05; done
+        echo "item $N"
+    ''', env: { FOLDER: folder, N: "{n}" }).stdout on engine(tags: ["inner"])
+}
+
+treatment main(folder: String) {
+    range(3) | each(n => wait(folder, n) on engine(tags: ["outer"]), width: 2) | write("{folder}/out")
+}
+"#;
+
+struct Site(tempfile::TempDir);
+
+impl Site {
+    fn new() -> Self {
+        let site = Self(tempfile::tempdir().unwrap());
+        std::fs::write(site.path("token"), "a token that is long enough\r\n").unwrap();
+        std::fs::write(site.path("main.flow"), PROGRAM).unwrap();
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn start(&self, line: &str, path: Option<&Path>) -> Child {
+        let mut command = Command::new(BINARY);
+        command.args(line.split_whitespace()).args(path).args(["--token-file", "token"]).current_dir(&self.0);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+    }
+
+    /// Also gives its URL.
+    async fn orchestrator(&self, address: &str, line: &str, path: Option<&Path>) -> (Child, String) {
+        let mut child = self.start(&format!("orchestrator --listen {address} {line}"), path);
+        let url = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
+        (child, url.expect("the orchestrator didn't start"))
+    }
+
+    /// Runs the program, and kills and restarts the orchestrator while the gate is shut. Gives its successor.
+    async fn run_through_restart(&self, mut orchestrator: Child, url: &str, line: &str, path: Option<&Path>) -> Child {
+        let folder = PathBuf::from(format!("folder={}", self.0.path().display()));
+        let mut run = self.start(&format!("run main.flow --events events --orchestrator {url}"), Some(&folder));
+        eventually("the gate", async || self.path("at-gate-0").exists() && self.path("at-gate-1").exists()).await;
+        orchestrator.kill().await.unwrap();
+        let (successor, _) = self.orchestrator(&url["tls://".len()..], line, path).await;
+        std::fs::write(self.path("open"), "").unwrap();
+        assert!(tokio::time::timeout(WAIT_MAX, run.wait()).await.unwrap().unwrap().success());
+        assert_eq!(std::fs::read_to_string(self.path("out")).unwrap(), "item 0\nitem 1\nitem 2\n");
+        let events = std::fs::read_to_string(self.path("events")).unwrap();
+        assert_eq!(
+            (events.matches("engine_started").count(), events.matches("engine_lost").count()),
+            (6, 0),
+            "{events}"
+        );
+        successor
+    }
+}
+
+/// A loopback address of its own keeps a port free across a restart.
+fn any_address() -> String {
+    if cfg!(target_os = "linux") {
+        format!("127.{}.{}.1:0", fastrand::u8(1..), fastrand::u8(..))
+    } else {
+        "127.0.0.1:0".into()
+    }
+}
+
+async fn eventually(what: &str, check: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !check().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    assert!(tokio::time::timeout(WAIT_MAX, wait).await.is_ok(), "gave up waiting for {what}");
+}
+
+#[tokio::test]
+async fn a_run_on_hosts_outlives_its_orchestrator() {
+    let site = Site::new();
+    let (orchestrator, url) = site.orchestrator(&any_address(), "", None).await;
+    let hosts = ["outer --dial-out", "inner"]
+        .map(|line| site.start(&format!("host {url} --scratch scratch --tags {line}"), None));
+    let _successor = site.run_through_restart(orchestrator, &url, "", None).await;
+    for mut host in hosts {
+        offshoot_os::terminate_process(host.id().unwrap()).unwrap();
+        assert!(tokio::time::timeout(WAIT_MAX, host.wait()).await.unwrap().unwrap().success());
+    }
+    assert_eq!(site.path("scratch").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn a_run_on_kubernetes_outlives_its_orchestrator() {
+    let (site, cluster) = (Site::new(), cluster::Cluster::start().await);
+    tokio::spawn(cluster.kubelet(vec![BINARY.into(), "engine".into()]));
+    let line = format!("--backend kubernetes --image any --kube-url {} --kube-account", cluster.admin.url);
+    let (orchestrator, url) = site.orchestrator(&any_address(), &line, Some(&cluster.account())).await;
+    let _successor = site.run_through_restart(orchestrator, &url, &line, Some(&cluster.account())).await;
+    eventually("the pods to go", async || cluster.admin.pods().await.is_empty()).await;
+}
