@@ -35,7 +35,7 @@ def measure_peer(trial: Trial, row: Row, peer: Peer) -> Samples:
     _, printed = timed(trial, "sh", "-c", peer.command)
     figures = json.loads(printed.strip().rpartition(b"\n")[2])
     known = {figure.name for figure in row.figures}
-    require(isinstance(figures, dict) and figures and set(figures) <= known, f"a peer's figures are {sorted(known)}")
+    require(isinstance(figures, dict) and set(figures) <= known, f"a peer's figures are {sorted(known)}")
     return {name: float(value) for name, value in figures.items()}
 
 
