@@ -11,6 +11,7 @@ from record import Fault, History, Json
 KILL_SLACK_SECONDS = 0.25
 # An engine that has stopped working may take this much longer to exit.
 EXIT_SLACK_SECONDS = 2.0
+REDONE_BYTES_MAX = 256_000_000
 _CUTS = ENGINE_LOSSES | ROOT_KILLS | {"freeze_root"}
 
 
@@ -101,6 +102,27 @@ def items_fail_alone(history: History) -> Iterator[str]:
     if "build" not in hit:
         for name in sorted(set(_restarted(history)) - hit):
             yield f"{name} restarted, though only the engines of {sorted(hit)} were lost"
+
+
+def little_is_redone(history: History) -> Iterator[str]:
+    """One death in a long chain of built-ins redoes under 256 MB of the stream."""
+    if "long" in history.traits and len(history.faults) == 1:
+        for finish in history.events("run_finished"):
+            if finish["bytes_redone"] >= REDONE_BYTES_MAX:
+                yield f"{finish['bytes_redone']} bytes were redone after one {history.faults[0].kind}"
+
+
+def drained_engines_leave(history: History) -> Iterator[str]:
+    """An engine that is drained, or gets SIGTERM, takes no further subgraph, and is released."""
+    if history.faults_of(HARMFUL):
+        return
+    released = {event["engine"] for event in history.events("engine_finished")}
+    for fault in history.faults_of(frozenset({"drain", "sigterm"})):
+        for event in history.events("engine_started"):
+            if event["engine"] in fault.engines and event["time"] > fault.time + KILL_SLACK_SECONDS:
+                yield f"engine {event['engine']} took {event['subgraph']} after {fault.kind}"
+        if not released.issuperset(fault.engines):
+            yield f"engine {fault.engines} was never released after {fault.kind}"
 
 
 def _restarted(history: History) -> list[str]:

@@ -24,6 +24,8 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_engines.once_runs_once,
     check_engines.saved_work_stays_done,
     check_engines.items_fail_alone,
+    check_engines.little_is_redone,
+    check_engines.drained_engines_leave,
     check_endings.no_hang,
     check_endings.survives,
     check_endings.deadline_kept,

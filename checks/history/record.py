@@ -133,7 +133,7 @@ class History:
     settings: Settings
     # Each sink's path, and its built-in: write, write_files, append or stdout.
     sinks: dict[str, str]
-    # What is special about the program: once, liar, poison or isolated_items.
+    # What is special about the program: once, liar, flaky, poison, long or isolated_items.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
     roots: list[Root] = field(default_factory=list)

@@ -131,6 +131,11 @@ _DOCTORINGS: list[tuple[str, list[Callable[[History], object]]]] = [
         "items_fail_alone",
         [lambda h: h.traits.append("isolated_items"), lambda h: _strike(h, "kill"), lambda h: _restart(h, "build")],
     ),
+    (
+        "little_is_redone",
+        [lambda h: h.traits.append("long"), lambda h: _strike(h, "kill"), lambda h: _end(h, 0, bytes_redone=1 << 28)],
+    ),
+    ("drained_engines_leave", [lambda h: _strike(h, "drain")]),
     ("no_hang", [lambda h: setattr(h.roots[0], "hung", True)]),
     ("survives", [lambda h: _strike(h, "kill"), lambda h: _end(h, 1, status="failed")]),
     ("survives", [lambda h: h.traits.append("once"), lambda h: _end(h, 1, message="a once command was lost")]),

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import os
 import signal
 import threading
 import traceback
@@ -43,8 +42,6 @@ def main() -> None:
         raise RuntimeError("".join(crashes))
     broken = violations(history)
     history.save(Path("history.json"))
-    for bulky in session.plan.workload.inputs.keys() - {"kit.sh"}:
-        os.remove(bulky)
     verdict = {
         "workload": history.workload,
         "faults": [fault.kind for fault in history.faults],

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
+from generated import Graph
 from oracle import UNSEEN_STAMP, emitted, random_bytes, sha256, stamp_of, xor
 from record import STDOUT, Expected
 
@@ -232,6 +233,41 @@ def deploy(_: Random) -> Workload:
     return workload
 
 
+def matrix(_: Random) -> Workload:
+    names = [f"work[{n}]" for n in range(6)]
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        tested = f"build {stamps['build']} 4\n".encode()
+        verdicts = {name: b"failed\n" if stamps[name] < "8" else b"passed\n" for name in names}
+        return {"out/report": b"".join(verdicts[name] + tested + emitted(name, stamps[name], 3, 10) for name in names)}
+
+    return _with_kit("matrix", {"out/report": "append"}, _stamped(["build", *names], files), 0.8, 4)
+
+
+def long(random: Random) -> Workload:
+    source = _noise(random, 8 * MIB, 9 * MIB)
+    oracle = _fixed({"out/sum": sha256(xor(source, n ^ 192) for n in range(72))})
+    arguments = ["source=source", "out=out"]
+    workload = Workload(FLOWS / "long.flow", {"out/sum": "write"}, oracle, 1.2, 3, arguments, {"source": source})
+    workload.traits = ["long"]
+    return workload
+
+
+def generated(random: Random) -> Workload:
+    data, from_stdin = _noise(random, MIB // 2, 2 * MIB), random.random() < 0.7
+    graph = Graph(random, data, from_stdin)
+    workload = _with_kit("generated", graph.sinks, _stamped(graph.commands, graph.files), 0.8, 64)
+    workload.program = Path("generated.flow")
+    workload.inputs["generated.flow"] = graph.text().encode()
+    workload.small_spool = 64 * MIB
+    if from_stdin:
+        workload.stdin = data
+    else:
+        workload.inputs["source"] = data
+        workload.seconds = 0.4 if graph.commands else 0.06
+    return workload
+
+
 def _one_command(name: str, sink: str, batches: int, lines: int, engines: int) -> Workload:
     oracle = _stamped(["build"], lambda stamps: {"out/artifact": emitted("build", stamps["build"], batches, lines)})
     workload = _with_kit(name, {"out/artifact": sink}, oracle, max(0.7, batches * 0.03), engines)
@@ -259,6 +295,9 @@ WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "items": (items, 10),
     "shards": (shards, 9),
     "deploy": (deploy, 8),
+    "matrix": (matrix, 8),
+    "long": (long, 2),
+    "generated": (generated, 30),
     "flaky": (lambda _: _one_command("flaky", "append", 6, 2000, 2), 3),
     "liar": (lambda _: _one_command("liar", "append", 14, 2000, 2), 3),
     "ticker": (lambda _: _one_command("ticker", "write", 40, 1, 3), 5),
