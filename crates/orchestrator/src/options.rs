@@ -29,7 +29,7 @@ pub struct LocalOptions {
     /// The most engines started in a second
     #[arg(long, value_name = "N", value_parser = parse_rate)]
     pub starts_per_second: Option<f64>,
-    /// Where engines get their folders, on a real disk [default: /var/tmp]
+    /// Where engines get their folders, on a real disk [default: in a run's state folder, or /var/tmp for a service]
     #[arg(long, value_name = "DIR", env = "OFFSHOOT_SCRATCH")]
     pub scratch: Option<PathBuf>,
     /// The program and arguments that start an engine. If empty, this program with `engine`.
