@@ -3,8 +3,8 @@
 import signal
 from collections.abc import Iterator
 
-from kinds import CANCELS, HARMFUL, MOVES, REWINDS, ROOT_KILLS
-from record import History, Json, Root
+from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS
+from record import Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
 FIELDS = {
@@ -16,6 +16,8 @@ FIELDS = {
     "output_acknowledged": {"path", "bytes", "complete"},
     "run_finished": {"status", "message", "engine_seconds", "bytes_redone"},
 }
+# The command at fault in deploy.flow and liar.flow.
+WORK = "work/sh"
 # Time for a root to start, notice and shut down on a loaded machine.
 ENDING_SLACK_SECONDS = 3.0
 # Time for the root to store a `once` command's output after its exit.
@@ -112,7 +114,7 @@ def _allowed_exits(history: History, index: int) -> set[int]:
         (root.starved_deadline, {3}),
         (before & REWINDS, {1, 2, 4}),
         ("changed_source" in before, {1}),
-        ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _finish(root).get("subgraph"), {4}),
+        ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _blames_work(root), {4}),
         ("once" in history.traits and _once_was_lost(history, root), {1}),
     ]
     plain = {1} if "poison" in history.traits else {0}
@@ -124,5 +126,18 @@ def _once_was_lost(history: History, root: Root) -> bool:
     ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
     stored = min(ends, default=root.ended) + STORING_SLACK_SECONDS
     was_shown = any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
-    struck = any(fault.time < stored for fault in history.faults_of(HARMFUL))
-    return struck and not was_shown and "once" in _finish(root).get("message", "")
+    hosts = {event["engine"] for event in history.events("engine_started") if event["subgraph"] == WORK}
+    struck = any(
+        fault.time < stored and (fault.kind not in ENGINE_LOSSES or _reaches(fault, hosts))
+        for fault in history.faults_of(HARMFUL)
+    )
+    return struck and not was_shown and _blames_work(root) and "once" in _finish(root)["message"]
+
+
+def _reaches(fault: Fault, engines: set[int]) -> bool:
+    # A partition also keeps every other engine from opening connections.
+    return fault.kind == "partition" or not engines.isdisjoint(fault.engines)
+
+
+def _blames_work(root: Root) -> bool:
+    return _finish(root).get("subgraph") == WORK

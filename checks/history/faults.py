@@ -39,7 +39,7 @@ class Injector:
         if session.plan.starts_starved:
             self._outlast_starvation()
         for step in session.plan.steps:
-            if not self._let_it_work(step.wait):
+            if not self._let_it_work(step.wait, step.cue):
                 break
             getattr(self, step.kind)()
         session.await_root()
@@ -191,12 +191,16 @@ class Injector:
             self._record("starve")
             self._session.resume()
 
-    def _let_it_work(self, seconds: float) -> bool:
+    def _let_it_work(self, seconds: float, cue: str | None = None) -> bool:
         session = self._session
         needs_engines = session.plan.name != "live_cut"
         session.wait_until(lambda: session.engines() or not needs_engines, _ENGINE_WAIT_SECONDS_MAX)
         session.wait_until(lambda: session.root.events or JOURNAL.exists(), _ENGINE_WAIT_SECONDS_MAX)
-        return session.wait_until(lambda: False, seconds) and not self._has_finished()
+        session.wait_until(lambda: False, seconds)
+        if cue:
+            seen = len(session.history.events(cue))
+            session.wait_until(lambda: len(session.history.events(cue)) > seen, session.plan.workload.seconds / 4)
+        return session.running and not self._has_finished()
 
     def _has_finished(self) -> bool:
         return any(event.get("event") == "run_finished" for event in self._session.root.events)

@@ -12,6 +12,7 @@ _ROOT_FAULTS = [
     *["kill_root", "kill_root", "power_loss", "power_loss", "torn_journal", "freeze_root"],
     *["cancel", "interrupt", "starve", "changed_source", *sorted(REWINDS)],
 ]
+_CUES = [None] * 7 + ["output_acknowledged", "output_progress", "engine_started", "engine_finished"]
 # Runs with one family of faults can be held to stricter claims than mixed ones.
 _THEMES = {
     "gentle": (sorted(GENTLE), 2),
@@ -27,6 +28,8 @@ class Step:
     kind: str
     # Seconds after the previous step, or after the root got its first engine.
     wait: float
+    # An event to wait for after that, so that the fault races with what follows it.
+    cue: str | None
 
 
 @dataclass
@@ -54,9 +57,8 @@ def make_plan(seed: int, only: list[str], has_network: bool) -> Plan:
     )
     kinds = [kind for kind in _THEMES[theme][0] if _applies(kind, workload, has_network)]
     count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0
-    steps = [
-        Step(random.choice(kinds), random.uniform(0, workload.seconds / (3 if index else 1))) for index in range(count)
-    ]
+    spans = [workload.seconds / (3 if index else 1) for index in range(count)]
+    steps = [Step(random.choice(kinds), random.uniform(0, span), random.choice(_CUES)) for span in spans]
     refuse = random.choice([0, 0, 0, 0, 0.2])
     starts_starved = theme == "root" and name != "poison" and random.random() < 0.1
     return Plan(name, workload, settings, _options(random, workload, settings), refuse, starts_starved, steps)

@@ -52,7 +52,7 @@ class Session:
         self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
         self._every(0.003, self.observer.read_events)
         self._every(0.03, self.observer.sample_outputs)
-        self._every(0.06, self.observer.sample_processes)
+        self._every(0.04, self.observer.sample_processes)
         self._every(0.25, self._poll_status)
 
     def resume(self, starved: bool = False) -> None:

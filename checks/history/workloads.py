@@ -94,6 +94,13 @@ def diamond(random: Random) -> Workload:
     return workload
 
 
+def paced(random: Random) -> Workload:
+    source = _noise(random, 6 * MIB, 9 * MIB)
+    workload = _file_to_file("paced", source, xor(source, 3), 3)
+    workload.program, workload.seconds = FLOWS / "paced.flow", 0.7
+    return workload
+
+
 def live_cut(random: Random) -> Workload:
     source = _noise(random, 64 * MIB, 96 * MIB)
     return _file_to_file("live_cut", source, sha256([xor(source, 15)]) + b"\n", 2)
@@ -295,6 +302,7 @@ WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "items": (items, 10),
     "shards": (shards, 9),
     "deploy": (deploy, 8),
+    "paced": (paced, 8),
     "matrix": (matrix, 8),
     "long": (long, 2),
     "generated": (generated, 30),
