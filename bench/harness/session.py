@@ -3,6 +3,8 @@
 import json
 import subprocess
 import sys
+import tarfile
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
@@ -13,6 +15,9 @@ from harness.rows import Row, Samples
 from harness.run import timed
 from harness.settings import Peer, Settings
 from harness.trial import Trial, temporary_folder
+
+# What a failed run, a missing tool or a damaged output can raise. Anything else is a bug in the benchmark.
+ROW_ERRORS = (Failure, OSError, ValueError, EOFError, subprocess.SubprocessError, tarfile.TarError, zlib.error)
 
 
 @dataclass
@@ -26,7 +31,7 @@ class Contender:
         try:
             for name, value in self.measure().items():
                 self.samples[name] += value if isinstance(value, Sequence) else [value]
-        except (Failure, OSError, ValueError, subprocess.SubprocessError) as error:
+        except ROW_ERRORS as error:
             self.failure = str(error)
             print(f"{row.name} ({self.name}) failed: {error}", file=sys.stderr)
 
