@@ -3,7 +3,7 @@
 use super::key;
 use super::sorter::{Sorted, Sorter};
 use crate::support::{Encoding, Started, emit, lambda, over_headers, room, scratch_fault};
-use offshoot_graph::{Arena, Lambda, Piece, View, item};
+use offshoot_graph::{Arena, Lambda, Piece, Value, View, item};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 
 /// Receives items by rising key. Among equal keys, later inputs come first, and each input keeps its order.
@@ -13,6 +13,25 @@ pub trait Consumer: Send + 'static {
 
     /// Follows the last item of each key.
     fn end_key(&mut self, _key: View<'_>, _out: &mut Vec<u8>) {}
+
+    /// Offers an item before it is sorted, and says whether it was taken. Once one is declined, all must be.
+    fn absorb(&mut self, _encoded_key: &[u8], _key: View<'_>, _item: View<'_>, _: &Arena) -> Result<bool, Fault> {
+        Ok(false)
+    }
+
+    fn take_absorbed(&mut self) -> impl Iterator<Item = Partial> {
+        std::iter::empty()
+    }
+
+    /// Gives a [`Partial`]'s value back, before the remaining items of its key.
+    fn resume(&mut self, _value: View<'_>) {}
+}
+
+/// What the absorbed items of one key came to.
+pub struct Partial {
+    pub encoded_key: Vec<u8>,
+    pub key: Value,
+    pub value: Value,
 }
 
 /// The first lambdas give the keys, one for each input.
@@ -44,11 +63,12 @@ impl<C: Consumer> ByKey<C> {
         let (mut arena, mut entry) = (Arena::new(), Vec::new());
         while !batch.is_empty() {
             let item = encoding.take(&mut batch, &arena);
-            key::put(key_of.call(&[item], &arena)?, &mut entry);
-            entry.push(!(self.inputs_ended as u8));
-            let key_length = entry.len();
-            item::put_view(item, &mut entry);
-            self.sorter.push(entry.split_at(key_length)).map_err(scratch_fault)?;
+            let key = key_of.call(&[item], &arena)?;
+            key::put(key, &mut entry);
+            if !self.consumer.absorb(&entry, key, item, &arena)? {
+                sort_absorbed(&mut self.consumer, self.inputs.len(), &mut self.sorter)?;
+                sort(&mut entry, self.inputs_ended, item, &mut self.sorter)?;
+            }
             entry.clear();
             arena.reset();
         }
@@ -67,16 +87,37 @@ impl<C: Consumer> ByKey<C> {
             let (key, tag) = arena.alloc_slice_copy(tagged_key).split_at(tagged_key.len() - 1);
             let item = item::take_view(&mut &*arena.alloc_slice_copy(encoded), &arena);
             let input = usize::from(!tag[0]);
-            if self.consumer.item(input, item, &arena, &mut batch)? {
-                sorted.advance().map_err(scratch_fault)?;
-                if sorted.peek().is_none_or(|(next, _)| next[..next.len() - 1] != *key) {
-                    self.consumer.end_key(self.inputs[input].1.call(&[item], &arena)?, &mut batch);
-                }
+            let is_partial = input == self.inputs.len();
+            if is_partial {
+                self.consumer.resume(item.items().field(1));
+            } else if !self.consumer.item(input, item, &arena, &mut batch)? {
+                continue;
+            }
+            sorted.advance().map_err(scratch_fault)?;
+            if sorted.peek().is_none_or(|(next, _)| next[..next.len() - 1] != *key) {
+                let key =
+                    if is_partial { item.items().field(0) } else { self.inputs[input].1.call(&[item], &arena)? };
+                self.consumer.end_key(key, &mut batch);
             }
         }
         emit(batch, out);
         Ok(())
     }
+}
+
+/// `entry` holds the encoded key.
+fn sort(entry: &mut Vec<u8>, input: usize, item: View<'_>, sorter: &mut Sorter) -> Result<(), Fault> {
+    entry.push(!(input as u8));
+    let key_length = entry.len();
+    item::put_view(item, entry);
+    sorter.push(entry.split_at(key_length)).map_err(scratch_fault)
+}
+
+/// Partials count as one more input, so that each comes before the items of its key.
+fn sort_absorbed(consumer: &mut impl Consumer, input_count: usize, sorter: &mut Sorter) -> Result<(), Fault> {
+    consumer.take_absorbed().try_for_each(|Partial { mut encoded_key, key, value }| {
+        sort(&mut encoded_key, input_count, View::Record(&[(&key).into(), (&value).into()]), sorter)
+    })
 }
 
 impl<C: Consumer> Treatment for ByKey<C> {
@@ -92,7 +133,10 @@ impl<C: Consumer> Treatment for ByKey<C> {
         match input {
             Input::Piece(Piece::Data(batch)) => self.gather(&batch)?,
             Input::End if self.inputs_ended + 1 < self.inputs.len() => self.inputs_ended += 1,
-            Input::End => self.sorted = Some(self.sorter.finish().map_err(scratch_fault)?),
+            Input::End => {
+                sort_absorbed(&mut self.consumer, self.inputs.len(), &mut self.sorter)?;
+                self.sorted = Some(self.sorter.finish().map_err(scratch_fault)?);
+            }
             _ => {}
         }
         self.consume(out)

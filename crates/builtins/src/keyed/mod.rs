@@ -1,6 +1,7 @@
 //! Built-ins that order items by a key. They keep to the memory limit by sorting on disk, and save no state.
 
 mod driver;
+mod fold;
 mod key;
 mod sorter;
 
@@ -8,7 +9,8 @@ use crate::Entry;
 use crate::streams::ListBuilder;
 use crate::support::{Encoding, Limit, lambda};
 use driver::{Consumer, by_key};
-use offshoot_graph::{Arena, Lambda, Value, View, item};
+use fold::Fold;
+use offshoot_graph::{Arena, View, item};
 use offshoot_treatment::{Cost, Fault};
 
 pub(crate) const ALL: &[Entry] = &[FOLD_BY, GROUP_BY, JOIN_BY, SORT_BY];
@@ -61,29 +63,8 @@ const FOLD_BY: Entry = Entry {
     doc: "Each key with the `fold` of its items, in the order of `sort_by`. `fold_by(word => word, 0, (n, word) => n + 1)`\n\
           counts words.",
     cost: Cost::Blocking,
-    start: |start| {
-        let first = start.args[0].clone();
-        by_key(start, Fold { f: lambda(start, 1), so_far: first.clone(), first })
-    },
+    start: |start| by_key(start, Fold::new(lambda(start, 1), start.args[0].clone(), start.value_bytes_max)),
 };
-
-struct Fold {
-    f: Lambda,
-    first: Value,
-    so_far: Value,
-}
-
-impl Consumer for Fold {
-    fn item(&mut self, _: usize, item: View<'_>, arena: &Arena, _: &mut Vec<u8>) -> Result<bool, Fault> {
-        self.so_far = self.f.call(&[(&self.so_far).into(), item], arena)?.to_value();
-        Ok(true)
-    }
-
-    fn end_key(&mut self, key: View<'_>, out: &mut Vec<u8>) {
-        item::put_view(View::Record(&[key, (&self.so_far).into()]), out);
-        self.so_far = self.first.clone();
-    }
-}
 
 const JOIN_BY: Entry = Entry {
     signature: "join_by<A, B, K>(left: Stream<A>, right: Stream<B>, left_key: (A) => K, right_key: (B) => K) \

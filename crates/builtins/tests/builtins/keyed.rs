@@ -67,6 +67,22 @@ fn groups_folds_and_joins_match_plain_loops() {
 }
 
 #[test]
+fn a_fold_keeps_each_keys_order_wherever_its_table_fills() {
+    let mut random = Rng::with_seed(0);
+    let rows: Vec<_> = (0..600).map(|serial| record([int(random.i64(0..30)), text(format!("{serial},"))])).collect();
+    let joined = |rows: &[Value]| text(rows.iter().map(|row| row.as_slice()[1].to_text()).collect::<String>());
+    let expected: Vec<_> = sorted(&rows)
+        .chunk_by(|a, b| key(a) == key(b))
+        .map(|rows| record([key(&rows[0]).clone(), joined(rows)]))
+        .collect();
+    for limit in (1000..50_000).step_by(1000) {
+        let fold =
+            builtin("fold_by", [&Stream::of_items(OTHER, rows.clone())], OTHER).arg(text("")).lambda(field(1, 0));
+        assert!(fold.lambda(binary(Var(1), Add, field(2, 1))).limit(limit).run().items() == expected, "limit {limit}");
+    }
+}
+
+#[test]
 fn one_key_with_too_many_items_is_over_the_limit() {
     let same = Stream::of_items(INTS, vec![int(1); 500]);
     builtin("group_by", [&same], OTHER).lambda(Var(0)).limit(2000).is_over_limit("one key's group");
