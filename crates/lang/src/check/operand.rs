@@ -92,10 +92,11 @@ impl Checker<'_> {
     }
 
     pub fn try_coerce(&mut self, operand: Operand, wanted: &Ty, span: Span) -> Result<Operand, Box<Diagnostic>> {
-        let operand = if matches!(wanted, Ty::Bundle(_)) { operand } else { operand.first_part() };
-        let found = operand.clone();
-        self.convert(operand, wanted).ok_or_else(|| {
-            self.mismatch(span, &format!("`{wanted}`"), &found).maybe_help(bridge(&found.ty(), wanted)).into()
+        self.convert(operand.clone(), wanted).ok_or_else(|| {
+            let part = other_part(&operand, wanted);
+            let found = if matches!(wanted, Ty::Bundle(_)) { operand } else { operand.first_part() };
+            let help = part.or_else(|| bridge(&found.ty(), wanted));
+            self.mismatch(span, &format!("`{wanted}`"), &found).maybe_help(help).into()
         })
     }
 
@@ -185,6 +186,13 @@ pub fn convert(expr: Expr, ty: &Ty, wanted: &Ty) -> Option<Expr> {
 pub fn file_held(span: Span, title: impl Into<String>) -> Diagnostic {
     let help = "a file's body is never held in memory: use its `.path`, or read its `.data` inside `each`";
     Diagnostic::at(span, title).help(help)
+}
+
+/// Points to the part of a bundle that was probably meant.
+fn other_part(operand: &Operand, wanted: &Ty) -> Option<String> {
+    let Operand::Bundle(parts) = operand else { return None };
+    let (name, _) = parts.iter().find(|(_, part)| part.ty().fits(wanted))?;
+    Some(format!("a bundle gives its first part, so add `.{name}` for the one that fits"))
 }
 
 /// How to get from one type to the other.
