@@ -108,4 +108,7 @@ would meet Reno, since the choice goes by address.
 ### Start-up
 
 Making keys and binding took 24 ms, nearly all of it AWS-LC seeding its generator from CPU jitter, once a process.
-Built with `AWS_LC_SYS_NO_JITTER_ENTROPY=1`, it took 0.4 ms.
+Built with `AWS_LC_SYS_NO_JITTER_ENTROPY=1`, it took 0.4 ms. But `cargo install --git` reads no `.cargo/config.toml` of
+ours, and neither does a crate with treatments of its own. So the link now takes its key seeds and its random bytes from
+the kernel, and never starts AWS-LC's generator. The variable still spares 25 ms on the first connection to S3 or to an
+`https` orchestrator.

@@ -1,5 +1,6 @@
 use std::fmt;
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
 
 /// The name in every run's certificate. Runs are told apart by key, and engines by their greeting.
@@ -20,8 +21,9 @@ impl RunKeys {
     }
 
     // The default validity, 1975 to 4096, is wanted: the keys end with the run, and no wrong clock may split it.
-    fn try_generate() -> Result<RunKeys, rcgen::Error> {
-        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+    fn try_generate() -> Result<RunKeys, Box<dyn std::error::Error>> {
+        let seed = crate::random::secret().map_err(rustls::Error::from)?;
+        let key = rcgen::KeyPair::try_from(Ed25519KeyPair::from_seed_unchecked(&seed)?.to_pkcs8v1()?.as_ref())?;
         let certificate = rcgen::CertificateParams::new([CERTIFICATE_NAME.to_owned()])?.self_signed(&key)?;
         Ok(RunKeys { certificate: certificate.der().to_vec(), private_key: key.serialize_der() })
     }

@@ -14,6 +14,7 @@ mod keys;
 mod network;
 mod options;
 mod protocol;
+mod random;
 mod wire;
 
 use std::net::SocketAddr;

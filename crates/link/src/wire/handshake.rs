@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use super::records::{self, Opener, Sealer};
 use super::socket;
 use crate::keys::{CERTIFICATE_NAME, RunKeys};
+use crate::random::Kernel;
 
 /// A handshake takes about 1 KiB each way, so a stranger gets to fill no more than this.
 const HANDSHAKE_BYTES_MAX: usize = 8 << 10;
@@ -42,7 +43,8 @@ impl Tls {
     fn configure(keys: &RunKeys) -> Result<Tls, Box<dyn std::error::Error>> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![kx_group::X25519],
+            kx_groups: vec![&Kernel],
+            secure_random: &Kernel,
             ..default_provider()
         });
         let certificate = CertificateDer::from(keys.certificate.clone());
