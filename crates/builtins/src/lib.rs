@@ -10,6 +10,7 @@ mod reference;
 mod streams;
 mod support;
 mod text;
+pub mod typed;
 
 use offshoot_treatment::{Builtin, Cost, Registry, Role, Start};
 pub use reference::reference_page;

@@ -2,6 +2,7 @@
 
 use crate::error::{Error, Result, status_name};
 use crate::options::Options;
+use crate::progress::Progress;
 use crate::record::Record;
 use crate::{Treatments, shell_word};
 use offshoot_core::{Outcome, Status};
@@ -31,9 +32,12 @@ impl Plan {
             let wrong = |error| Error::invalid(format!("cannot write events to `{}`: {error}", path.display()));
             EventFile::open(path, resumed).map_err(wrong)
         };
+        let (orchestrator, events) = (orchestrator(&options)?, copy.map(open).transpose()?);
+        let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
-            orchestrator: orchestrator(&options)?,
-            events: copy.map(open).transpose()?,
+            orchestrator,
+            events,
+            echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             name: record.sources.main,
             program,
             arguments,
@@ -45,7 +49,11 @@ impl Plan {
             listen: options.listen,
             scratch: options.local.scratch.map(|scratch| scratch.join(format!("offshoot-{}", record.id))),
         };
-        root.run(launch).map_err(Error::invalid)
+        let outcome = root.run(launch).map_err(Error::invalid);
+        if let Some(progress) = progress {
+            progress.finish(outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::Succeeded));
+        }
+        outcome
     }
 }
 

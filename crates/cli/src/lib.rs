@@ -1,4 +1,6 @@
 //! The `offshoot` command. A program that calls [`main_with`] is the same command with treatments of its own.
+//!
+//! Most such treatments are a [`Transform`]. [`treatment`] has the lower level, for several inputs, files and lambdas.
 
 /// Tells the user, on standard error. One that has gone away is no reason to stop.
 macro_rules! say {
@@ -6,14 +8,18 @@ macro_rules! say {
 }
 
 mod commands;
+mod describe;
 mod error;
 mod launch;
 mod options;
 mod program;
+mod progress;
 mod record;
 mod state;
 mod token;
 
+pub use offshoot_builtins::record;
+pub use offshoot_builtins::typed::{Data, Emitter, Fault, Parameters, Transform, transform};
 pub use offshoot_graph as graph;
 pub use offshoot_treatment::{self as treatment, Registry};
 

@@ -28,6 +28,10 @@ pub struct Options {
     /// Write a JSON Lines copy of the run's events
     #[arg(long, value_name = "FILE")]
     pub events: Option<PathBuf>,
+    /// Show neither progress nor what commands print, unless the run fails
+    #[arg(long, short, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    pub quiet: bool,
 
     /// The most memory for each engine, without its commands. At least 64MiB
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_memory, help_heading = "Limits")]

@@ -69,7 +69,7 @@ fn start(plan: Plan, state: &Path, is_temporary: bool, treatments: Treatments<'_
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
     let root = Root::create(state, &plan.record.encode()?, &plan.record.working_directory).map_err(Error::invalid)?;
-    if is_temporary {
+    if is_temporary && !plan.options.quiet {
         say!("this run's state is in {}", state.display());
     }
     plan.run(root, state, treatments, false).inspect_err(|_| {

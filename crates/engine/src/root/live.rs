@@ -62,7 +62,7 @@ impl Live {
         let core = Engine::root(setup, run, offshoot_os::now())?;
 
         let (writers, journal, log) =
-            Writers::start(root, &driver, launch.events).map_err(cannot("write in the state folder"))?;
+            Writers::start(root, &driver, launch.events, launch.echo).map_err(cannot("write in the state folder"))?;
         let asked = driver.clone();
         let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
         let control = control.map_err(cannot("open the control endpoint"))?;
@@ -117,6 +117,7 @@ impl Writers {
         root: &Root,
         driver: &Driver,
         copy: Option<EventFile>,
+        echo: Box<dyn io::Write + Send>,
     ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
         let log_writer = LogWriter::open(&root.state)?;
         let files = [EventFile::open(&Root::events_path(&root.state), true)?].into_iter().chain(copy).collect();
@@ -128,7 +129,7 @@ impl Writers {
         })?;
         let log = spawn("log", driver, move |driver| {
             let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
-            let result = log_writer.run(printed_queue, io::stderr(), saved).map_err(|error| write_fault("log", &error));
+            let result = log_writer.run(printed_queue, echo, saved).map_err(|error| write_fault("log", &error));
             result.inspect_err(|fault| driver.hand_in([Input::Fault(fault.clone())]))
         })?;
         let events = spawn("events", driver, move |driver| {

@@ -51,6 +51,8 @@ pub struct Launch {
     pub scratch: Option<PathBuf>,
     /// A copy of the events, besides the state folder's.
     pub events: Option<EventFile>,
+    /// Where what commands print is shown.
+    pub echo: Box<dyn std::io::Write + Send>,
 }
 
 pub enum Orchestrator {

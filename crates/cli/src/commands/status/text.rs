@@ -1,9 +1,9 @@
 //! A status for people to read.
 
 use super::{Phase, Report};
-use offshoot_core::{EngineId, EngineReport, Part, Status, Wait};
+use crate::describe::{self, size};
+use offshoot_core::{EngineReport, Part, Status};
 use offshoot_storage::OutputStatus;
-use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 pub fn render(report: &Report, state: &Path) -> String {
@@ -30,20 +30,11 @@ fn output(OutputStatus { path, acknowledged_bytes, complete, staging }: &OutputS
     format!("  {path}: {acknowledged_bytes} bytes acknowledged, {progress}{staging}")
 }
 
-/// Each engine under its parent. Those with no known parent come first, at the margin.
 fn tree(engines: &[EngineReport], lines: &mut Vec<String>) {
-    let known: HashSet<_> = engines.iter().map(|report| report.engine).collect();
-    let mut children: HashMap<Option<EngineId>, Vec<&EngineReport>> = HashMap::new();
-    for report in engines.iter().rev() {
-        children.entry(report.parent.filter(|parent| known.contains(parent))).or_default().push(report);
-    }
-    let mut below = |parent, level| children.remove(&parent).into_iter().flatten().map(move |child| (child, level));
-    let mut stack: Vec<_> = below(None, 1).collect();
-    while let Some((report, level)) = stack.pop() {
-        let indent = "  ".repeat(level);
+    for (report, level) in describe::tree_order(engines) {
+        let indent = "  ".repeat(level + 1);
         lines.push(format!("{indent}{}", engine(report)));
         lines.extend(report.parts.iter().map(|one| format!("{indent}  - {}", part(one))));
-        stack.extend(below(Some(report.engine), level + 1));
     }
 }
 
@@ -57,34 +48,17 @@ fn engine(report: &EngineReport) -> String {
 }
 
 fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> String {
-    let doing = match wait {
-        Wait::Nothing => "working".into(),
-        Wait::Engine(reason) if reason.is_empty() => "waits for an engine".into(),
-        Wait::Engine(reason) => format!("waits for an engine: {reason}"),
-        Wait::Delegate(engine) => format!("runs on engine {engine}"),
-        Wait::Input => "waits for an input".into(),
-        Wait::Reader => "waits for a reader".into(),
-        Wait::Credit => "waits for credit".into(),
-        Wait::Disk => "waits for the disk".into(),
-    };
-    let name = if name.is_empty() { "main" } else { name };
+    let (name, doing) = (describe::subgraph(name), describe::wait(wait));
     match (bytes_in, bytes_out) {
         (0, 0) => format!("{name}: {doing}"),
         _ => format!("{name}: {doing} ({} in, {} out)", size(*bytes_in), size(*bytes_out)),
     }
 }
 
-fn size(bytes: u64) -> String {
-    const UNITS: [&str; 7] = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
-    match bytes.max(1).ilog2() / 10 {
-        0 => format!("{bytes} B"),
-        power => format!("{:.1} {}", bytes as f64 / (1u64 << (10 * power)) as f64, UNITS[power as usize]),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use offshoot_core::Wait;
 
     #[test]
     fn engines_are_shown_under_their_parents() {
