@@ -19,6 +19,7 @@ pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
 #[derive(Clone)]
 pub struct Call {
     pub name: &'static str,
+    pub registry: &'static Registry,
     inputs: Vec<Stream>,
     output: Shape,
     args: Vec<Value>,
@@ -28,7 +29,7 @@ pub struct Call {
 
 pub fn builtin<const N: usize>(name: &'static str, inputs: [&Stream; N], output: Shape) -> Call {
     let inputs = inputs.map(Stream::clone).into();
-    Call { name, inputs, output, args: Vec::new(), lambdas: Vec::new(), value_bytes_max: 16 << 20 }
+    Call { name, registry: &REGISTRY, inputs, output, args: Vec::new(), lambdas: Vec::new(), value_bytes_max: 16 << 20 }
 }
 
 /// What a run did, besides its output.
@@ -64,7 +65,7 @@ impl Call {
 
     pub fn start(&self, state: Option<&[u8]>, scratch: &Path) -> Result<Box<dyn Treatment>, Fault> {
         let inputs: Vec<_> = self.inputs.iter().map(|input| input.shape.clone()).collect();
-        (REGISTRY.get(self.name).expect("a registered name").start)(Start {
+        (self.registry.get(self.name).expect("a registered name").start)(Start {
             name: self.name,
             path: &[],
             args: &self.args,

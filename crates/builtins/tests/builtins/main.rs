@@ -6,4 +6,5 @@ mod harness;
 mod keyed;
 mod properties;
 mod streams;
+mod typed;
 mod values;
