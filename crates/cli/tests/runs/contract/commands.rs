@@ -1,0 +1,162 @@
+//! `exec` and `sh` as parts of a program.
+
+use crate::support::*;
+
+#[test]
+fn a_command_gives_its_output_errors_files_and_status() {
+    let body = r#"
+        let script = '''#!/bin/sh
+            ls -A; cat - extra; echo "$WORD" >&2; echo 2 > b.out; echo 1 > a.out; echo 3 > c.tmp; exit 3'''
+        let given = script | bytes() | file("step.sh", executable: true)
+        let step = "piped\n" | bytes() | exec(["./step.sh"], files: given,
+            pipes: (extra: "named\n" | bytes()), env: { WORD: "$(two) words" }, keep: ["*.out"], check: [3]) on engine()
+        let kept = step.files | each(it => concat("{it.path} " | bytes(), it.data))
+        concat(step.stdout, step.stderr, kept, "{step.status}" | bytes()) | stdout()"#;
+    assert_eq!(printed(body), "extra\nstep.sh\npiped\nnamed\n$(two) words\na.out 1\nb.out 2\n3");
+}
+
+#[test]
+fn a_failure_names_the_step_and_never_looks_like_the_end_of_input() {
+    for options in ["--single", ""] {
+        let folder = Folder::new();
+        let body = r#"
+            let build = sh('''tally build; exec >&-; echo "no luck" >&2; hold go; (exit 7); tally after''') on engine()
+            build | sh('''head -n 1; release go; cat; tally ended''') on engine() | write("out")"#;
+        let ended = folder.start_body(body, options).ends("failed");
+        assert_eq!((&ended.outcome["subgraph"], &ended.outcome["exit_code"]), (&"build/sh".into(), &7.into()));
+        assert_eq!(["build", "after", "ended"].map(|name| folder.tally(name)), [1, 0, 0]);
+        assert!(!folder.has("out") && ended.stderr.contains("no luck"));
+    }
+}
+
+#[test]
+fn an_unchecked_status_is_a_value() {
+    let body = r#"
+        let statuses = [sh('''exit 9''', check: false).status, (sh('''kill -9 $$''', check: false) on engine()).status]
+        "{statuses[0]} {statuses[1]}" | bytes() | stdout()"#;
+    assert_eq!(printed(body), "9 137");
+}
+
+#[test]
+fn a_program_that_is_missing_is_named() {
+    let body = r#"exec(["no-such-program"]) on engine()"#;
+    Folder::new().start_body(body, "").ends("failed").assert_says("no-such-program");
+}
+
+#[test]
+fn a_command_that_leaves_input_unread_stops_its_producer() {
+    let body = r#"range(1_000_000_000_000) | to_json() on engine() | exec(["head", "-n", "2"]) on engine() | stdout()"#;
+    assert_eq!(printed(body), "0\n1\n");
+}
+
+#[test]
+fn a_checked_command_runs_to_its_end_after_its_readers_stop() {
+    for options in ["--single", ""] {
+        let body = "sh('''head -c 100000000 /dev/zero; exit 4''') on engine() | take(1) | stdout()";
+        let ended = Folder::new().start_body(body, options).ends("failed");
+        assert_eq!((ended.outcome["exit_code"].as_i64(), ended.text()), (Some(4), ""));
+    }
+}
+
+#[test]
+fn an_unchecked_command_is_killed_when_its_readers_stop_unless_its_status_is_read() {
+    assert_eq!(printed(r#"exec(["yes"], check: false) on engine() | take(4) | stdout()"#), "y\ny\n");
+    let body = r#"
+        let step = sh('''seq 3000000; exit 5''', check: false) on engine()
+        concat(step | take(2), "{step.status}" | bytes()) | stdout()"#;
+    assert_eq!(printed(body), "1\n5");
+}
+
+#[test]
+fn what_a_command_left_running_is_killed() {
+    assert_eq!(printed("sh('''hold never & echo done''') on engine() | stdout()"), "done\n");
+}
+
+#[test]
+fn a_retry_reads_its_input_again_and_only_its_output_counts() {
+    let body = r#"
+        let step = sh('''tally input; seq 2''') on engine()
+            | sh('''n=$(tally step); echo "try $n"; cat; [ "$n" = 3 ]''', retries: 2) on engine()
+        concat(step, step | lines() on engine() | take(1) | unlines()) | stdout()"#;
+    assert_eq!(printed(body), "try 3\n1\n1\n2\ntry 3\n");
+}
+
+#[test]
+fn retries_run_out() {
+    let folder = Folder::new();
+    let ended = folder.start_body("sh('''tally step; exit 6''', retries: 2) on engine()", "").ends("failed");
+    assert_eq!((folder.tally("step"), ended.outcome["exit_code"].as_i64()), (3, Some(6)));
+}
+
+#[test]
+fn a_timeout_leaves_out_time_blocked_on_input() {
+    let body = r#"sh('''sleep 4; echo late''') | exec(["cat"], timeout: 2s) on engine() | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "late\n");
+}
+
+#[test]
+fn after_waits_for_its_blocks() {
+    let folder = Folder::new();
+    let body = r#"
+        let first = sh('''hold go''') on engine()
+        sh('''tally second''', after: [first, range(3) | count()]) on engine() | stdout()"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("go", 1);
+    keep_up_for(0.5);
+    assert_eq!(folder.tally("second"), 0);
+    folder.release("go");
+    assert_eq!(run.succeeds().text(), "1\n");
+}
+
+/// Prints a line and stays. A second command says when the line has reached it.
+fn early_output<'a>(folder: &'a Folder, option: &str) -> Run<'a> {
+    let body = r#"
+        let step = sh('''echo early; hold go''', OPTION) on engine()
+        step | append("log")
+        step | sh('''read -r line; tally seen''', repeatable: true) on engine()"#;
+    let mut run = folder.start_body(&body.replace("OPTION", option), "");
+    run.until_held("go", 1);
+    run
+}
+
+#[test]
+fn unrepeatable_output_flows_at_once_and_is_acknowledged_at_its_end() {
+    let folder = Folder::new();
+    let mut run = early_output(&folder, "repeatable: false");
+    run.until_held("seen", 1);
+    keep_up_for(1.0);
+    assert_eq!(run.events().acknowledged("log"), 0);
+    assert_eq!(std::fs::read(folder.path("log")).unwrap_or_default(), b"");
+    folder.release("go");
+    run.succeeds();
+    assert_eq!(folder.text("log"), "early\n");
+}
+
+#[test]
+fn repeatable_output_is_acknowledged_while_the_command_runs() {
+    let folder = Folder::new();
+    let mut run = early_output(&folder, "repeatable: true");
+    run.until("the line was acknowledged", |events| events.acknowledged("log") == 6);
+    assert_eq!(folder.text("log"), "early\n");
+    folder.release("go");
+    run.succeeds();
+}
+
+#[test]
+fn a_once_command_releases_its_output_only_after_it_exits() {
+    let folder = Folder::new();
+    let run = early_output(&folder, "once: true");
+    keep_up_for(1.0);
+    assert_eq!(folder.tally("seen"), 0);
+    folder.release("go");
+    run.succeeds();
+    assert_eq!((folder.text("log"), folder.tally("seen")), ("early\n".into(), 1));
+}
+
+#[test]
+fn a_once_command_does_not_start_after_a_failed_check() {
+    let folder = Folder::new();
+    let body = "sh('''tally deploy''', once: true, after: [sh('''exit 1''') on engine()]) on engine()";
+    folder.start_body(body, "").ends("failed");
+    assert_eq!(folder.tally("deploy"), 0);
+}

@@ -1,0 +1,96 @@
+//! The events' fields and order, and the names in them.
+
+use crate::support::*;
+use serde_json::Value;
+
+const MOVIE: &str = r#"
+    treatment encode(n: Int) -> Stream<Byte> {
+        let noise = random_bytes(8MiB, seed: n) on engine()
+        noise | sh('''hold go; cat''')
+    }
+    treatment main() {
+        let movie = range(2) | each(n => encode(n) on engine(), width: 2)
+        movie | write("movie")
+    }"#;
+
+fn run_with_a_loss() -> Events {
+    let folder = Folder::new();
+    let mut run = folder.start(MOVIE, "");
+    run.until_held("go", 2);
+    let engine = run.engine("movie[1]/encode", 1);
+    run.lose(&engine);
+    folder.release("go");
+    run.succeeds().events
+}
+
+#[test]
+fn every_event_has_its_fields() {
+    let events = run_with_a_loss();
+    let kinds = [
+        ("engine_requested", "attempt event parent subgraph time"),
+        ("engine_started", "attempt depth engine event parent pid subgraph time"),
+        ("engine_lost", "engine event reason time"),
+        ("engine_finished", "engine event time"),
+        ("output_progress", "bytes event path time"),
+        ("output_acknowledged", "bytes complete event path time"),
+        ("run_finished", "bytes_redone engine_seconds event message status time"),
+    ];
+    for (kind, fields) in kinds {
+        assert!(!events.of(kind).is_empty(), "no {kind}");
+        for event in events.of(kind) {
+            assert!(fields.split(' ').all(|field| !event[field].is_null()), "{event}");
+            assert!((now() - event["time"].as_f64().unwrap()).abs() < 600.0, "{event}");
+        }
+    }
+    assert!(events.of("run_finished")[0]["engine_seconds"].as_f64().unwrap() > 0.0);
+    assert!(events.is_complete("movie") && events.acknowledged("movie") == 16 * MIB);
+}
+
+#[test]
+fn an_engine_is_requested_then_started_by_its_parent_then_ended_once() {
+    let events = run_with_a_loss();
+    let position = |fits: &dyn Fn(&Value) -> bool| events.all.iter().position(fits);
+    for engine in events.started() {
+        let start = position(&|it| it["event"] == "engine_started" && it["engine"] == engine.engine);
+        let request = position(&|it| {
+            it["event"] == "engine_requested"
+                && it["subgraph"] == engine.subgraph
+                && it["attempt"] == engine.attempt
+                && it["parent"] == engine.parent
+        });
+        assert!(request.is_some() && request < start, "{engine:?}");
+        let ends = |it: &Value| it["engine"] == engine.engine && it["event"] != "engine_started";
+        assert!(start < position(&ends) && events.all.iter().filter(|it| ends(it)).count() == 1, "{engine:?}");
+        let parent = events.started().into_iter().find(|parent| parent.engine == engine.parent);
+        assert_eq!(engine.depth, parent.map_or(0, |parent| parent.depth) + 1);
+    }
+    assert_eq!(events.of("run_finished"), [events.all.last().unwrap()]);
+}
+
+#[test]
+fn a_subgraph_is_named_by_its_lets_calls_and_item_numbers() {
+    let folder = Folder::new();
+    folder.release("go");
+    let mut names: Vec<_> = folder.run(MOVIE, "").events.started().into_iter().map(|it| it.subgraph).collect();
+    names.sort();
+    let expected = |item| [format!("movie[{item}]/encode"), format!("movie[{item}]/encode/noise/random_bytes")];
+    assert_eq!(names, [expected(0), expected(1)].concat());
+}
+
+#[test]
+fn progress_comes_at_most_ten_times_a_second_and_acknowledgements_only_grow() {
+    let folder = Folder::new();
+    let body = r#"sh('''for n in $(seq 150); do echo "$n"; sleep 0.01; done''', repeatable: true) | append("log")"#;
+    let started = now();
+    let events = folder.start_body(body, "").succeeds().events;
+    let reports = events.of("output_progress").len() as f64;
+    assert!(1.0 < reports && reports <= 10.0 * (now() - started) + 1.0, "{reports} reports");
+    let sizes: Vec<_> = events.of("output_acknowledged").iter().map(|event| event["bytes"].as_u64().unwrap()).collect();
+    assert!(sizes.is_sorted() && sizes.last() == Some(&(folder.read("log").len() as u64)), "{sizes:?}");
+}
+
+#[test]
+fn engine_seconds_include_the_wait_for_an_engine() {
+    let ended = Folder::new().start_body("range(1) on engine() | count() on engine()", "--delay 1..1").succeeds();
+    assert!(ended.outcome["engine_seconds"].as_f64().unwrap() >= 2.0, "{}", ended.outcome);
+}

@@ -1,0 +1,148 @@
+//! What is cut off from its parent stops writing within the lease, and is redone only through that parent.
+
+use crate::support::data::numbered_lines;
+use crate::support::namespace::isolated;
+use crate::support::processes::Signal;
+use crate::support::*;
+
+const LEASE_SECONDS: f64 = 2.0;
+/// For the kernel to schedule the guard on a loaded machine.
+const SLACK_SECONDS: f64 = 0.5;
+
+/// Starts `orphans.flow`, and waits until its command writes.
+fn start(folder: &Folder) -> Run<'_> {
+    // As a default, because the path has a space.
+    let text =
+        program("orphans").replace("trace: String, out", &format!("trace: String = {:?}, out", folder.path("trace")));
+    let mut run = folder.start(&text, &format!("out=out --lease {LEASE_SECONDS}s"));
+    run.until("the command wrote", |_| folder.has("trace"));
+    run
+}
+
+/// When the first attempt last wrote, and when the second first did.
+fn handover(folder: &Folder) -> (f64, Option<f64>) {
+    let trace = folder.text("trace");
+    let ticks = &Vec::from_iter(trace.lines().filter_map(|line| line.split_once(' ')));
+    // An attempt that is killed while it asks for the time writes none.
+    let times =
+        |first| ticks.iter().filter(move |tick| (tick.0 == ticks[0].0) == first).flat_map(|tick| tick.1.parse());
+    (times(true).next_back().unwrap(), times(false).next())
+}
+
+/// `fault` hits level 2, and returns once it is in force. `heal` follows when the work has been started again.
+fn check(folder: &Folder, fault: impl FnOnce(&Engine), heal: impl FnOnce(&mut Run<'_>, &Engine)) {
+    let mut run = start(folder);
+    let (parent, victim) = (run.engine_at(1), run.engine_at(2));
+    fault(&victim);
+    let fault_time = now();
+    run.until_lost(&victim);
+    heal(&mut run, &victim);
+    let ended = run.succeeds();
+    assert_eq!(folder.text("out"), numbered_lines(1..101));
+    let (last_write, next_attempt) = handover(folder);
+    assert!(last_write < fault_time + LEASE_SECONDS + SLACK_SECONDS, "it wrote for {} s", last_write - fault_time);
+    assert!(next_attempt.is_some());
+    let started = ended.events.started();
+    let redone: Vec<_> = started[4..].iter().map(|engine| (engine.depth, engine.parent)).collect();
+    assert_eq!(redone, [(2, parent.engine), (3, started[4].engine), (4, started[5].engine)]);
+}
+
+#[test]
+fn everything_below_a_killed_engine_stops() {
+    let folder = Folder::new();
+    check(&folder, |victim| folder.kill(victim.pid), |_, _| {});
+}
+
+#[test]
+fn everything_below_a_frozen_engine_stops_and_its_waking_changes_nothing() {
+    let folder = Folder::new();
+    let wake = |run: &mut Run<'_>, victim: &Engine| {
+        run.until("the second attempt wrote", |_| handover(&folder).1.is_some());
+        folder.try_signal(victim.pid, Signal::CONT);
+    };
+    check(&folder, |victim| folder.signal(victim.pid, Signal::STOP), wake);
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn everything_below_a_silent_partition_stops() {
+    isolated(|namespace, folder| {
+        let cut_off = |victim: &Engine| {
+            namespace.drop_packets("tcp flags syn / syn,ack");
+            namespace.silence_connections_of(victim.pid);
+        };
+        check(folder, cut_off, |_, _| namespace.heal());
+    });
+}
+
+#[test]
+fn a_frozen_engines_own_command_stops() {
+    let folder = Folder::new();
+    let mut run = start(&folder);
+    let victim = run.engine_at(4);
+    folder.signal(victim.pid, Signal::STOP);
+    let fault_time = now();
+    run.succeeds();
+    assert!(handover(&folder).0 < fault_time + LEASE_SECONDS + SLACK_SECONDS);
+    assert_eq!(folder.text("out"), numbered_lines(1..101));
+}
+
+#[test]
+fn the_whole_tree_stops_with_a_dead_or_frozen_root() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let folder = Folder::new();
+        let mut run = start(&folder);
+        let root = run.pid();
+        run.engine_at(4);
+        folder.signal(root, signal);
+        let fault_time = now();
+        wait_until("only the root was left", || folder.processes().iter().all(|&pid| pid == root));
+        assert!(handover(&folder).0 < fault_time + LEASE_SECONDS + SLACK_SECONDS);
+        run.crash();
+        assert!(!folder.has("out"));
+    }
+}
+
+#[test]
+fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
+    let folder = Folder::new();
+    let body = r#"{ { {
+        sh('''n=$(tally step); yes "$n" | head -c 30000000; hold go''') | write("out")
+    } on engine() } on engine() } on engine()"#;
+    let mut run = folder.start_body(body, "");
+    run.until("the first attempt gave output", |events| events.received("out") > 0);
+    let (parent, zombie) = (run.engine_at(2), run.engine_at(3));
+    folder.signal(zombie.pid, Signal::STOP);
+    run.lose(&parent);
+    run.until_held("step", 2);
+    let woke = folder.try_signal(zombie.pid, Signal::CONT);
+    folder.release("go");
+    run.succeeds();
+    assert!(woke, "the zombie was ended before it could wake");
+    assert_same(&folder.read("out"), "2\n".repeat(15_000_000).as_bytes());
+}
+
+/// Streams through 8 levels as fast as it can for ten leases, with a busy command at each level.
+pub(super) fn check_busy_tree(folder: &Folder) {
+    let text = r#"
+        treatment descend(data: Stream<Byte>, depth: Int) -> Stream<Byte> {
+            exec(["sh", "-c", "while :; do :; done"], check: false).status
+            if depth == 1 { data } else { data | xor(depth) | descend(depth - 1) on engine() }
+        }
+        treatment main() { random_bytes(1000TB) | descend(8) on engine() | count() }"#;
+    let mut run = folder.start(text, &format!("--lease {LEASE_SECONDS}s"));
+    run.engine_at(8);
+    keep_up_for(10.0 * LEASE_SECONDS);
+    assert_eq!(run.events().lost(), [0; 0]);
+    run.status_where("bytes had come back", |status| {
+        let parts = status["engines"][0]["parts"].as_array().unwrap();
+        parts.iter().any(|part| part["name"] == "count" && part["bytes_in"].as_u64().unwrap() > MIB as u64)
+    });
+    folder.signal(run.pid(), Signal::INT);
+    assert_eq!(run.ends("cancelled").events.started().len(), 8);
+}
+
+#[test]
+fn a_busy_tree_8_levels_deep_loses_no_engine() {
+    check_busy_tree(&Folder::new());
+}

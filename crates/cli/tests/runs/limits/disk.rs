@@ -1,0 +1,152 @@
+//! A full, damaged or slow disk costs time or ends the run clearly. It never hangs it or changes an answer.
+
+use crate::support::namespace::isolated;
+use crate::support::*;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+const SIZE: usize = 160 * MIB;
+
+/// Either way out of a diamond that doesn't fit is right.
+#[track_caller]
+fn check_cramped_diamond(folder: &Folder, options: &str) {
+    let input = folder.input("in", SIZE);
+    let ended = folder.start(&program("diamond"), &format!("source=in out=out --memory 64MiB {options}")).exits();
+    if ended.status != "succeeded" {
+        assert!(ended.status == "over_limit" && !folder.has("out"), "{}", ended.outcome);
+        assert!(["artifact", "concat"].iter().any(|name| ended.outcome["message"].as_str().unwrap().contains(name)));
+        folder.resume(&ended.state, "--spool 1GiB --scratch roomy").succeeds();
+    }
+    folder.assert_no_process_is_left();
+    assert_same(&folder.read("out"), &[sha256(&input).as_bytes(), &input].concat());
+}
+
+#[test]
+fn a_diamond_over_the_quota_recomputes_or_names_its_connection() {
+    check_cramped_diamond(&Folder::new(), "--spool 16MiB");
+    check_cramped_diamond(&Folder::new(), "--spool 16MiB --single");
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn a_diamond_on_a_full_disk_recomputes_or_names_its_connection() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "small", 16);
+        check_cramped_diamond(folder, "--scratch small");
+    });
+}
+
+/// A command's output is retained only as a cache, so a reader's replacement gets it one way or another.
+fn check_replay(folder: &Folder, options: &str) {
+    let input = folder.input("in", SIZE);
+    let body = r#"read("in") | exec(["cat"]) on engine() | sh('''cat; hold go''') on engine() | write("out")"#;
+    let mut run = folder.start_body(body, &format!("--memory 64MiB {options}"));
+    run.until_held("go", 1);
+    let reader = run.engine("sh", 1);
+    run.lose(&reader);
+    folder.release("go");
+    run.succeeds().assert_kept_to(64);
+    assert_same(&folder.read("out"), &input);
+}
+
+#[test]
+fn output_beyond_the_quota_is_made_again() {
+    check_replay(&Folder::new(), "--spool 16MiB");
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn output_that_a_full_disk_refused_is_made_again() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "small", 16);
+        check_replay(folder, "--scratch small");
+    });
+}
+
+#[test]
+fn a_damaged_spool_costs_only_time() {
+    let folder = Folder::new();
+    let input = folder.input("in", SIZE);
+    let body = r#"
+        let data = read("in") | exec(["cat"]) on engine()
+        let late = sh('''hold go''', after: [data | count()]).status
+        data | xor(late) on engine() | write("out")"#;
+    let mut run = folder.start_body(body, "--memory 64MiB --scratch scratch");
+    run.until_held("go", 1);
+    let mut damaged = 0;
+    for name in folder.files("scratch") {
+        let Ok(file) = std::fs::File::options().write(true).open(folder.path("scratch").join(name)) else { continue };
+        for offset in (1000..file.metadata().unwrap().len()).step_by(10 * MIB) {
+            file.write_all_at(b"damage", offset).unwrap();
+            damaged += 1;
+        }
+    }
+    assert!(damaged > 0);
+    folder.release("go");
+    assert!(run.succeeds().bytes_redone() > 0);
+    assert_same(&folder.read("out"), &input);
+}
+
+#[test]
+fn stdin_that_must_be_kept_and_does_not_fit_is_over_the_limit() {
+    let folder = Folder::new();
+    let body = r#""small" | bytes() | write("saved"); stdin() | exec(["cat"]) on engine() | write("out")"#;
+    let mut run = folder.start_body(body, "--spool 16MiB");
+    run.until("the small output was saved", |events| events.is_complete("saved"));
+    _ = run.take_input().write_all(&noise(100 * MIB, 0));
+    run.ends("over_limit").assert_says("stdin");
+    assert_eq!((&*folder.text("saved"), folder.has("out")), ("small", false));
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn a_full_output_disk_is_named_and_the_run_resumes_once_there_is_room() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "small", 16);
+        let expected = xor(folder.input("in", 40 * MIB), 15);
+        let ended = folder.start(&program("relay"), "source=in out=small/out").exits();
+        assert!(["failed", "over_limit"].contains(&&*ended.status) && !folder.has("small/out"));
+        ended.assert_says("small/out").assert_says("space");
+        namespace.resize_disk(folder, "small", 64);
+        folder.resume(&ended.state, "").succeeds();
+        assert_same(&folder.read("small/out"), &expected);
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn a_log_that_cannot_be_saved_fails_the_run() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "small", 4);
+        let text = "treatment main() { sh('''seq 3000000''') on engine() }";
+        let ended = folder.start_in("small/state", text, "").exits();
+        assert!(["failed", "over_limit"].contains(&&*ended.status), "{}", ended.outcome);
+        ended.assert_says("space");
+        folder.assert_no_process_is_left();
+    });
+}
+
+#[test]
+#[ignore = "needs root and strace"]
+fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
+    let (folder, input) = (Folder::new(), noise(SIZE, 0));
+    let mut run = folder.start(&piped_program("diamond"), "out=out --memory 64MiB --lease 3s");
+    run.until("all three started", |events| events.started().len() == 3);
+    let pids = Vec::from_iter(run.events().started().iter().map(|engine| engine.pid).chain([run.pid()]));
+    let calls = "fsync,fdatasync,pwrite64,pwritev";
+    let mut strace = folder.command("strace");
+    strace.args(["-f", "-qq", "-o", "calls", "-e", &format!("trace={calls}")]);
+    strace.args(["-e", &format!("inject={calls}:delay_enter=4s:when=1")]);
+    let mut strace = strace.args(pids.iter().map(|pid| format!("-p{pid}"))).spawn().unwrap();
+    run.until("strace attached", |_| pids.iter().all(|&pid| processes::is_traced(pid)));
+    let delayed = || folder.text("calls").matches("(DELAYED)").count();
+    std::thread::scope(|scope| {
+        let (mut stdin, input) = (run.take_input(), &input);
+        scope.spawn(move || stdin.write_all(input));
+        run.until("three calls were delayed", |_| delayed() >= 3);
+        folder.try_signal(strace.id(), processes::Signal::TERM);
+    });
+    strace.wait().unwrap();
+    run.succeeds().assert_nothing_restarted();
+    assert_same(&folder.read("out"), &[sha256(&input).as_bytes(), &input].concat());
+}

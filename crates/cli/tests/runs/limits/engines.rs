@@ -1,0 +1,165 @@
+//! Engines are scarce, slow, refused or broken.
+
+use crate::support::data::numbered_lines;
+use crate::support::processes::Signal;
+use crate::support::*;
+use std::fs::File;
+use std::process::{Child, Stdio};
+
+/// Four parents that each need a child.
+const FAMILIES: &str = r#"
+    range(4) | each(n => { sh('''sleep 0.2; echo "$N"''', env: { N: n }) on engine() | xor(0) } on engine(), width: 4)
+        | stdout()"#;
+
+#[test]
+fn parents_do_not_take_the_places_that_their_children_need() {
+    for capacity in [4, 2] {
+        let ended = Folder::new().start_body(FAMILIES, &format!("--capacity {capacity} --deadline 30s")).succeeds();
+        assert_eq!(ended.text(), numbered_lines(0..4));
+    }
+}
+
+#[test]
+fn the_tree_finishes_on_the_least_capacity_that_could_serve_it() {
+    let folder = Folder::new();
+    let inputs = [0, 1, 2, 3].map(|number| folder.input(&format!("in/{number}.bin"), 20 * MIB));
+    folder.run(&program("tree"), "source=in out=out --capacity 4 --deadline 30s");
+    for (number, input) in inputs.into_iter().enumerate() {
+        assert_same(&folder.read(&format!("out/{number}.bin")), &xor(input, 15));
+    }
+}
+
+#[test]
+fn a_need_that_can_never_be_met_says_why() {
+    let folder = Folder::new();
+    folder.input("in", 100 * MIB);
+    let cramped = folder.start(&program("nested"), "source=in out=out --capacity 3 --deadline 2s").ends("no_engine");
+    cramped.assert_says("descend").assert_says("capacity");
+    assert!(!folder.has("out"));
+    let body = r#"let render = range(1) on engine(tags: ["gpu"])"#;
+    Folder::new().start_body(body, "--quota gpu=0 --deadline 2s").ends("no_engine").assert_says("quota");
+}
+
+#[test]
+fn at_the_deadline_only_what_was_acknowledged_is_reported() {
+    let folder = Folder::new();
+    let body = r#"
+        let saved = "done" | bytes() | write("out/saved")
+        let render = random_bytes(saved) on engine(tags: ["gpu"], cpus: 4)
+        concat(sh('''echo start'''), render) | write("out/partial")"#;
+    let started = now();
+    let ended = folder.start_body(body, "--refuse 1 --deadline 3s").ends("no_engine");
+    assert!(now() - started >= 3.0);
+    assert_eq!(ended.outcome["subgraph"], "render/random_bytes");
+    ended.assert_says("gpu").assert_says("cpus: 4");
+    for output in folder.status(&ended.state)["outputs"].as_array().unwrap() {
+        let path = output["path"].as_str().unwrap();
+        assert_eq!(output["acknowledged_bytes"], ended.events.acknowledged(path));
+        assert_eq!([output["complete"] == true, folder.has(path)], [path == "out/saved"; 2]);
+    }
+    assert!(ended.events.is_complete("out/saved") && !ended.events.is_complete("out/partial"));
+    folder.resume(&ended.state, "--refuse 0").succeeds();
+    assert_eq!(folder.read("out/partial"), [b"start\n", &noise(4, 0)[..]].concat());
+}
+
+#[test]
+fn waiting_for_capacity_that_the_run_will_free_does_not_count_toward_the_deadline() {
+    let body =
+        r#"range(3) | each(n => sh('''sleep 2.5; echo "$N"''', env: { N: n }) on engine(), width: 3) | stdout()"#;
+    let ended = Folder::new().start_body(body, "--capacity 1 --deadline 2s").succeeds();
+    assert_eq!(ended.text(), numbered_lines(0..3));
+}
+
+#[test]
+fn a_quota_holds_up_only_its_own_kind() {
+    let folder = Folder::new();
+    let body = r#"
+        range(3) | each(n => sh('''hold gpu''') on engine(tags: ["gpu"]), width: 3)
+        range(3) | each(n => sh('''hold plain''') on engine(), width: 3)"#;
+    let mut run = folder.start_body(body, "--quota gpu=1");
+    run.until_held("plain", 3);
+    run.until_held("gpu", 1);
+    keep_up_for(0.5);
+    assert_eq!(folder.tally("gpu"), 1);
+    folder.release("gpu");
+    folder.release("plain");
+    run.succeeds();
+    assert_eq!(folder.tally("gpu"), 3);
+}
+
+#[test]
+fn starts_keep_to_their_rate() {
+    let started = now();
+    let ended = Folder::new().run(&program("storm"), "out=out count=12 size=1 --starts-per-second 4");
+    assert!(ended.events.distinct_engines() == 12 && now() - started >= 2.0);
+}
+
+/// `offshoot orchestrator` with local engines, in a folder of its own.
+struct Shared {
+    folder: Folder,
+    process: Child,
+    option: String,
+}
+
+impl Shared {
+    fn start(words: &[&str]) -> Self {
+        let folder = Folder::new();
+        let mut command = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+        command.args(["orchestrator", "--backend", "local", "--listen", "127.0.0.1:0", "--scratch", "scratch"]);
+        let printed = File::create(folder.path("url")).unwrap();
+        let process = command.args(words).stdout(printed).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("it printed its URL", || folder.text("url").ends_with('\n'));
+        let option = format!("--orchestrator {}", folder.text("url"));
+        Self { folder, process, option }
+    }
+
+    fn kill(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+#[test]
+fn runs_that_share_an_orchestrator_do_not_deadlock() {
+    let mut shared = Shared::start(&["--capacity", "3"]);
+    let folders = [(); 4].map(|()| Folder::new());
+    for run in folders.each_ref().map(|folder| folder.start_body(FAMILIES, &shared.option)) {
+        assert_eq!(run.succeeds().text(), numbered_lines(0..4));
+    }
+    shared.kill();
+    shared.folder.assert_no_process_is_left();
+}
+
+#[test]
+fn a_cancelled_run_returns_its_places() {
+    let (mut shared, folder) = (Shared::start(&["--capacity", "2"]), Folder::new());
+    let body = "range(5) | each(n => sh('''hold never''') on engine(), width: 5)";
+    let mut run = folder.start_body(body, &shared.option);
+    run.until("it held every place", |_| shared.folder.tally("never") == 2);
+    folder.signal(run.pid(), Signal::INT);
+    run.ends("cancelled");
+    let next = folder.start_body(FAMILIES, &format!("{} --deadline 30s", shared.option)).succeeds();
+    assert_eq!(next.text(), numbered_lines(0..4));
+    shared.kill();
+    shared.folder.assert_no_process_is_left();
+}
+
+#[test]
+fn running_subgraphs_carry_on_without_their_orchestrator() {
+    let (mut shared, folder, input) = (Shared::start(&[]), Folder::new(), noise(20 * MIB, 0));
+    let mut run = folder.start(&piped_program("nested"), &format!("out=out {}", shared.option));
+    run.engine_at(4);
+    shared.kill();
+    run.feed(&input);
+    run.succeeds().assert_nothing_restarted();
+    assert_same(&folder.read("out"), &xor(input, NESTED_MASK));
+    shared.folder.assert_no_process_is_left();
+}
+
+#[test]
+fn engines_that_crash_at_start_are_retried_slowly_until_the_deadline() {
+    let mut shared = Shared::start(&["--", "sh", "-c", "tally start > /dev/null; exit 1"]);
+    let folder = Folder::new();
+    folder.start_body("range(1) on engine()", &format!("{} --deadline 4s", shared.option)).ends("no_engine");
+    assert!((2..40).contains(&shared.folder.tally("start")), "{} starts", shared.folder.tally("start"));
+    shared.kill();
+}

@@ -1,0 +1,40 @@
+//! `status` says what runs where, and what each part waits for.
+
+use crate::support::*;
+
+#[test]
+fn a_part_waits_for_an_engine() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("let render = range(1) on engine()", "--delay 200..200");
+    let part = run.part_waiting_for("engine");
+    assert!(part["name"] == "render/range" && part["reason"].is_string(), "{part}");
+    assert!(folder.ask(&format!("status {}", run.state)).contains("render/range"));
+    folder.ask(&format!("cancel {}", run.state));
+    run.ends("cancelled");
+}
+
+#[test]
+fn a_part_waits_for_an_input() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("let changed = stdin() | xor(1) on engine(); changed | stdout()", "");
+    let engine = run.engine_at(1);
+    run.status_where("the engine waited for its input", |status| {
+        status["engines"].as_array().unwrap().iter().any(|it| {
+            let place = it["engine"] == engine.engine && it["pid"] == engine.pid && it["depth"] == 1;
+            place && it["parts"][0]["name"] == "changed/xor" && it["parts"][0]["waits_for"] == "input"
+        })
+    });
+    let state = run.succeeds().state;
+    assert_eq!(folder.status(&state)["status"], "succeeded");
+}
+
+#[test]
+fn a_part_waits_for_credit_or_a_reader() {
+    let folder = Folder::new();
+    let body = "let far = random_bytes(100GB) on engine(); let near = far | xor(1); near | sh('''hold go''')";
+    let mut run = folder.start_body(body, "");
+    assert_eq!(run.part_waiting_for("credit")["name"], "far/random_bytes");
+    assert_eq!(run.part_waiting_for("reader")["name"], "near/xor");
+    folder.release("go");
+    run.succeeds();
+}

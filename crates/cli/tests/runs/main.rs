@@ -1,0 +1,38 @@
+//! Whole runs of the `offshoot` binary on real processes. They are watched from outside, through `/proc`.
+#![cfg(target_os = "linux")]
+
+mod support;
+
+/// What a run does when nothing goes wrong with its engines.
+mod contract {
+    mod commands;
+    mod events;
+    mod generated;
+    mod isolation;
+    mod items;
+    mod logs;
+    mod paths;
+    mod programs;
+    mod refusals;
+    mod streams;
+}
+
+/// Engines that die, freeze, are cut off or are moved.
+mod faults {
+    mod cancel;
+    mod commands;
+    mod loss;
+    mod moving;
+    mod network;
+    mod orphans;
+    mod resume;
+}
+
+/// Too little memory, disk or capacity.
+mod limits {
+    mod deadlock;
+    mod disk;
+    mod engines;
+    mod memory;
+    mod status;
+}

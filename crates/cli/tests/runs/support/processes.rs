@@ -1,0 +1,95 @@
+//! What `/proc` says about a test's processes.
+
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+/// Marks every process of a test. Commands inherit `LC_*`, and little else.
+pub(super) const FOLDER_VARIABLE: &str = "LC_TEST_FOLDER";
+
+fn entries(folder: String) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn words(pid: u32, file: &str) -> Vec<Vec<u8>> {
+    let bytes = fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    bytes.split(|&byte| byte == 0).filter(|word| !word.is_empty()).map(Vec::from).collect()
+}
+
+pub fn environment(pid: u32) -> Vec<Vec<u8>> {
+    words(pid, "environ")
+}
+
+pub fn command_line(pid: u32) -> Vec<String> {
+    words(pid, "cmdline").iter().map(|word| String::from_utf8_lossy(word).into_owned()).collect()
+}
+
+/// Whether the process is alive, and was started from this test folder.
+pub(super) fn belongs(pid: u32, folder: &Path) -> bool {
+    environment(pid).contains(&[FOLDER_VARIABLE.as_bytes(), b"=", folder.as_os_str().as_bytes()].concat())
+}
+
+pub(super) fn all_of(folder: &Path) -> Vec<u32> {
+    let pids = entries("/proc".into()).filter_map(|path| path.file_name()?.to_str()?.parse().ok());
+    pids.filter(|&pid| belongs(pid, folder)).collect()
+}
+
+/// False if the process has ended.
+pub(super) fn signal(pid: u32, folder: &Path, signal: Signal) -> bool {
+    belongs(pid, folder) && kill_process(Pid::from_raw(pid as i32).unwrap(), signal).is_ok()
+}
+
+pub(super) fn kill_all_of(folder: &Path) {
+    // One of them may start another meanwhile.
+    super::poll(super::TIME_LIMIT, || {
+        let killed = all_of(folder).into_iter().filter(|&pid| signal(pid, folder, Signal::KILL)).count();
+        (killed == 0).then_some(())
+    });
+}
+
+pub fn children(pid: u32) -> Vec<u32> {
+    let lists = entries(format!("/proc/{pid}/task")).filter_map(|task| fs::read_to_string(task.join("children")).ok());
+    lists.collect::<Vec<_>>().join(" ").split_whitespace().map(|pid| pid.parse().unwrap()).collect()
+}
+
+fn figure(pid: u32, file: &str, name: &str) -> Option<usize> {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+}
+
+/// With its guard, and without its commands.
+pub(super) fn peak_resident_bytes(engine: u32) -> usize {
+    let guards = children(engine).into_iter().filter(|&pid| command_line(pid).last().is_some_and(|it| it == "guard"));
+    guards.chain([engine]).filter_map(|pid| figure(pid, "status", "VmHWM:")).sum::<usize>() << 10
+}
+
+pub fn is_traced(pid: u32) -> bool {
+    figure(pid, "status", "TracerPid:").is_some_and(|tracer| tracer != 0)
+}
+
+pub fn open_files(pid: u32) -> Vec<PathBuf> {
+    entries(format!("/proc/{pid}/fd")).filter_map(|link| fs::read_link(link).ok()).collect()
+}
+
+#[derive(Debug)]
+pub struct Socket {
+    pub port: u16,
+    pub on_loopback: bool,
+    pub listens: bool,
+}
+
+/// Its TCP sockets over IPv4.
+pub fn sockets(pid: u32) -> Vec<Socket> {
+    let open = open_files(pid);
+    let table = fs::read_to_string(format!("/proc/{pid}/net/tcp")).unwrap_or_default();
+    let rows = table.lines().skip(1).map(|row| row.split_whitespace().collect::<Vec<_>>());
+    rows.filter(|row| open.contains(&format!("socket:[{}]", row[9]).into()))
+        .map(|row| {
+            let (address, port) = row[1].split_once(':').unwrap();
+            let on_loopback = u32::from_str_radix(address, 16).unwrap().to_ne_bytes()[0] == 127;
+            Socket { port: u16::from_str_radix(port, 16).unwrap(), on_loopback, listens: row[3] == "0A" }
+        })
+        .collect()
+}
