@@ -56,6 +56,8 @@ pub(crate) struct Pipe {
     pub readers: Vec<ReaderId>,
     /// After all that has been produced.
     pub head: Pos,
+    /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
+    presumed: bool,
     buffer: Buffer,
     /// Where items of an `each` ended, in order: readers mark there, so that their marks line up.
     boundaries: VecDeque<Pos>,
@@ -173,6 +175,7 @@ impl Engine {
             inbound: None,
             readers: Vec::new(),
             head: Pos::START,
+            presumed: false,
             buffer: Buffer::default(),
             boundaries: VecDeque::new(),
             block,
@@ -235,7 +238,7 @@ impl Engine {
 
     pub(crate) fn end_pipe(&mut self, id: PipeId, end: End) {
         let pipe = &mut self.pipes[id];
-        pipe.head.end = end;
+        (pipe.head.end, pipe.presumed) = (end, false);
         pipe.produced = pipe.produced.max(pipe.head.rank());
         self.touch(id);
     }
@@ -263,7 +266,7 @@ impl Engine {
             return;
         }
         if pipe.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
-            return;
+            return self.end_pipe(id, ending.pos.end);
         }
         self.restart_at(id, Pos::START);
         let pipe = &mut self.pipes[id];

@@ -5,6 +5,7 @@ use super::{Check, Mode, Pipe, PipeId, Reader, ReaderId, Waiting, size};
 use crate::Engine;
 use crate::marks::{End, Pos};
 use crate::run::NodeId;
+use bytes::Bytes;
 use offshoot_graph::Piece;
 
 /// Keeps the work of one turn short when pieces are tiny.
@@ -85,7 +86,7 @@ impl Engine {
         // The room that a reader had before it waited for the disk is still its own: the page itself may have used it up.
         let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
         reader.abandoned &= bytes_max == 0;
-        let trusted = reader.check == Check::Good || (pos.ended() && !pipe.tainted);
+        let trusted = (reader.check == Check::Good && !pipe.presumed) || (pos.ended() && !pipe.tainted);
         if reader.mode != Mode::Active || !trusted {
             return self.wait(id, bytes_max > 0);
         }
@@ -124,8 +125,14 @@ impl Engine {
                     if too_large && pipe.raw && matches!(cell.piece, Piece::Data(_)) {
                         to = at.offset + left;
                     }
-                    let piece = cell.slice(at.offset, to);
-                    debug_assert!(size(&piece) > 0 || piece == Piece::FileEnd);
+                    let mut piece = cell.slice(at.offset, to);
+                    // A small slice would keep the whole cell alive after the budget has stopped counting it.
+                    if let Piece::Data(part) = &mut piece
+                        && pipe.raw
+                        && part.len() * 2 < size(&cell.piece)
+                    {
+                        *part = Bytes::copy_from_slice(part);
+                    }
                     at = if to == cell.end.offset { cell.end } else { at.after(&piece) };
                     pieces.push((piece, at));
                     if to < cell.end.offset {
@@ -183,7 +190,7 @@ impl Engine {
         if !pipe.tainted {
             return true;
         }
-        if reader.mode == Mode::Stopped && reader.check == Check::Good && pipe.head.ended() {
+        if reader.mode == Mode::Stopped && reader.check == Check::Good && pipe.head.ended() && !pipe.presumed {
             (reader.pos, reader.waiting) = (pipe.head, Waiting::No);
             return true;
         }

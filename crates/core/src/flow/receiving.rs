@@ -58,6 +58,7 @@ impl Engine {
         let start = claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank());
         if let Some(start) = start.filter(|&start| start != pipe.head && pipe.buffer.base().is_none() && !pipe.block) {
             self.restart_at(id, start);
+            self.pipes[id].presumed = self.pipes[id].tainted && start.ended();
             self.check_readers(id);
         }
         let (channel, credit) = (self.new_id(), self.credit(id));

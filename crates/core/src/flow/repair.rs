@@ -39,7 +39,8 @@ impl Engine {
                 }
                 Verdict::Differs => {
                     let message = "it is meant to be repeatable, but gave different data when it ran again";
-                    return self.fail(Outcome::of(&self.blame(pipe), Status::Diverged, message));
+                    let name = self.suspect(pipe).unwrap_or_else(|| self.pipe_name(pipe));
+                    return self.fail(Outcome::of(&name, Status::Diverged, message));
                 }
             }
         }
@@ -152,7 +153,7 @@ impl Engine {
         let pipe = &mut self.pipes[id];
         pipe.buffer.truncate(keep, &mut self.spool.dropped);
         while pipe.boundaries.pop_back_if(|boundary| boundary.offset > keep.offset).is_some() {}
-        pipe.head = head;
+        (pipe.head, pipe.presumed) = (head, false);
         for &reader in &pipe.readers {
             let reader = &mut self.readers[reader];
             if reader.check == Check::Good && reader.pos.is_past(keep.offset) {

@@ -91,11 +91,12 @@ impl Engine {
     }
 
     fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
-        let credit = self.channel(id)?.credit;
+        let Channel { credit, batches: sent, .. } = *self.channel(id)?;
         let reader = &self.readers[id];
         let (pipe, from) = (reader.pipe, reader.pos);
         if reader.mode == Mode::Stopped {
-            let ended = self.pipes[pipe].tainted && self.settle(id) && self.readers[id].pos != from;
+            // A consumer that sought the very end is told that it was right.
+            let ended = self.pipes[pipe].tainted && self.settle(id) && (self.readers[id].pos != from || sent == 0);
             return ended.then(|| Batch { end: Some(self.readers[id].pos), confirm: true, ..Batch::default() });
         }
         if from.ended() {
@@ -143,7 +144,12 @@ impl Engine {
         match &reader.slot.as_ref().expect("it is a slot").channel {
             None => matches!(self.offer(id), Source::Ended(_)),
             Some(channel) if channel.credit.stopped && !pipe.tainted => true,
-            Some(channel) => pipe.head.ended() && channel.credit.received == pipe.head && reader.check == Check::Good,
+            Some(channel) => {
+                pipe.head.ended()
+                    && channel.credit.received == pipe.head
+                    && reader.check == Check::Good
+                    && !pipe.presumed
+            }
         }
     }
 }

@@ -114,7 +114,7 @@ impl Engine {
                 return;
             }
             let pressed = memory.saturating_sub(self.spool.writing_bytes) >= buffer / 8 * 7;
-            let progress = self.write_page(pressed) || (pressed && self.unload_some(LOADED_PATIENCE)) || self.evict();
+            let progress = self.unload_some(LOADED_PATIENCE) || self.write_page(pressed) || self.evict();
             self.spool.fruitless_at = (!progress).then_some(memory);
         }
     }

@@ -8,7 +8,7 @@ use super::{Check, Mode, PipeId, Reader};
 use crate::Engine;
 
 /// A window that fits in a processor's cache, and is enough unless a round trip is long.
-const FIRST_WINDOW_CHUNKS: u64 = 8;
+const FIRST_WINDOW_CHUNKS: u64 = 4;
 
 /// Hand-offs that wait for an engine count as flowing, or the first to start would take windows that can't be taken
 /// back. Many more than this must be waiting for capacity, and won't start together.

@@ -59,7 +59,7 @@ impl Limits {
             value_bytes_max: memory / 16,
             window_bytes_max: (buffer_bytes / 4).min(32 * MIB),
             window_bytes_min: 4 * KIB,
-            chunk_bytes_max: 256 * KIB,
+            chunk_bytes_max: (buffer_bytes / 64).min(MIB),
             page_bytes: (buffer_bytes / 32).min(2 * MIB),
             mark_every_bytes: 4 * MIB,
             whole_bytes_max: 4 * KIB,

@@ -126,6 +126,8 @@ pub(crate) struct Start {
     pub place: Place,
     pub args: Vec<Value>,
     pub inputs: Vec<Source>,
+    /// For each input, the command to name if a replay of it differs.
+    pub suspects: Vec<Option<String>>,
     pub marks: Vec<Update>,
     /// Whether the host may be given more items afterwards.
     pub pooled: bool,
@@ -287,4 +289,6 @@ pub(crate) enum FromRoot {
     Shutdown {
         orphaned: Option<String>,
     },
+    /// Let go of idle engines: the run needs their places.
+    Shed,
 }

@@ -113,6 +113,18 @@ impl Engine {
         self.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt }));
     }
 
+    pub(crate) fn shed_if_short(&mut self) {
+        let root = self.as_root();
+        if root.broker.is_blocked() {
+            let parents = root.members.values().filter(|member| !member.children.is_empty());
+            parents
+                .map(|member| member.peer)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|to| self.tell(to, FromRoot::Shed));
+        }
+    }
+
     /// The engine, and then all below it.
     fn subtree(&mut self, engine: EngineId) -> Vec<EngineId> {
         let members = &self.as_root().members;

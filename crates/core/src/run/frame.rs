@@ -34,6 +34,8 @@ pub(crate) struct Hosted {
     pub job: u64,
     pub place: Place,
     pub pooled: bool,
+    /// For each input, the command to name if a replay of it differs.
+    pub suspects: Vec<Option<String>>,
     /// One for each output.
     pub slots: Vec<ReaderId>,
 }

@@ -7,6 +7,9 @@ use crate::marks::{self, Path};
 use crate::message::Place;
 use crate::plan::Contents;
 
+/// How many connections upstream a command is looked for.
+const SUSPECTS_MAX: usize = 64;
+
 fn add_label(name: &mut String, label: &str) {
     if !name.is_empty() && !label.is_empty() {
         name.push('/');
@@ -92,14 +95,26 @@ impl Engine {
         }
     }
 
-    /// The name of the nearest command upstream of a pipe on this engine, or else of the pipe.
-    pub(crate) fn blame(&self, id: PipeId) -> String {
+    /// The name of the nearest command upstream of an untainted pipe, which is what can make a replay differ.
+    pub(crate) fn suspect(&self, id: PipeId) -> Option<String> {
         let (mut pipes, mut at) = (vec![id], 0);
-        while let Some(&pipe) = pipes.get(at) {
+        while let Some(&pipe) = pipes.get(at).filter(|_| at < SUSPECTS_MAX) {
             at += 1;
-            let (Producer::Node(node) | Producer::Item(node, _)) = self.pipes[pipe].producer else { continue };
+            let node = match self.pipes[pipe].producer {
+                Producer::Node(node) => node,
+                Producer::Item(each, _) => {
+                    pipes.push(self.readers[self.nodes[each].inputs()[0]].pipe);
+                    continue;
+                }
+                Producer::Port(frame, port) => match &self.frames[frame].parent {
+                    Parent::Owner(hosted) if hosted.suspects[port as usize].is_some() => {
+                        return hosted.suspects[port as usize].clone();
+                    }
+                    _ => continue,
+                },
+            };
             if self.nodes[node].step().contents.has(Contents::COMMAND) {
-                return self.node_name(node);
+                return Some(self.node_name(node));
             }
             for &reader in &self.nodes[node].readers {
                 if !pipes.contains(&self.readers[reader].pipe) {
@@ -107,6 +122,6 @@ impl Engine {
                 }
             }
         }
-        self.pipe_name(id)
+        None
     }
 }

@@ -1,6 +1,6 @@
 //! What each running step is waiting for.
 
-use super::{NodeId, Site, State};
+use super::{Home, NodeId, Site, State};
 use crate::flow::{ReaderId, Waiting};
 use crate::{Engine, Part, Wait};
 
@@ -14,6 +14,7 @@ impl Engine {
         let hungry = |&other: &ReaderId| other != reader && self.readers[other].waiting == Waiting::Data;
         match node.state {
             State::Waiting => true,
+            State::Scope(ref scope) => matches!(scope.home, Home::Pool(pool) if self.is_pool_full(pool)),
             State::Each(_) => node.inputs()[1..].iter().any(|&outer| self.is_awaited(self.readers[outer].pipe)),
             _ => node.readers.iter().any(hungry),
         }

@@ -42,7 +42,14 @@ impl Engine {
         let inputs: Vec<PipeId> = (0..plan.inputs).map(&mut pipe).collect();
         let outputs: Vec<PipeId> = plan.outputs.iter().copied().map(pipe).collect();
         let slots: Vec<_> = outputs.iter().map(|&output| self.add_reader(output, None)).collect();
-        let hosted = Hosted { owner, job, place: start.place, pooled: start.pooled, slots: slots.clone() };
+        let hosted = Hosted {
+            owner,
+            job,
+            place: start.place,
+            pooled: start.pooled,
+            suspects: start.suspects,
+            slots: slots.clone(),
+        };
         let id = self.start_frame(start.plan, Parent::Owner(Box::new(hosted)), start.args, &inputs, &outputs);
         self.family.hosted.insert((owner.id, job), id);
         for ((port, pipe), source) in (0..).zip(inputs).zip(start.inputs) {

@@ -48,6 +48,7 @@ impl Engine {
             self.tell_root(ToRoot::Working(working));
         }
         if self.root.is_some() {
+            self.shed_if_short();
             // The guard stops the root's own commands if it freezes.
             return self.act(Action::LeaseUntil(self.now + self.settings.lease));
         }

@@ -121,6 +121,7 @@ impl Engine {
                 let found = self.move_named(&name);
                 self.tell_root(ToRoot::Moving { query, found });
             }
+            FromRoot::Shed => self.shed_idle_members(),
             FromRoot::Shutdown { orphaned } => self.exit(orphaned),
         }
     }

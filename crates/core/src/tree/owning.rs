@@ -109,10 +109,12 @@ impl Engine {
         let (plan, args, pooled) = (scope.body, scope.args.clone(), matches!(scope.home, Home::Pool(_)));
         let inputs = self.nodes[id].inputs().to_vec().into_iter().map(|slot| self.new_offer(slot).unwrap_or_default());
         let inputs = inputs.collect();
+        let suspects = self.nodes[id].inputs().iter().map(|&slot| self.suspect(self.readers[slot].pipe)).collect();
         let place = self.body_place(id);
         let mut marks = self.marks.export(&place.path);
         marks.retain(|update| update.path().len() > place.path.len());
-        let start = Start { plans: self.unsent_plans(host.id, plan), plan, place, args, inputs, marks, pooled };
+        let start =
+            Start { plans: self.unsent_plans(host.id, plan), plan, place, args, inputs, suspects, marks, pooled };
         self.tell_host(id, ToHost::Start(Box::new(start)));
     }
 

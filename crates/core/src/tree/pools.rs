@@ -106,6 +106,20 @@ impl Engine {
         id
     }
 
+    /// Whether an item that waits in the pool waits for other items, and not for an engine.
+    pub(crate) fn is_pool_full(&self, id: PoolId) -> bool {
+        let pool = &self.family.pools[id];
+        pool.staying().next().is_some() && pool.free_member().is_none()
+    }
+
+    /// Capacity is short, so pools let go of the engines that they aren't using.
+    pub(super) fn shed_idle_members(&mut self) {
+        let pools = self.family.pools.values_mut().filter(|pool| pool.waiting.is_empty());
+        let idle = pools.flat_map(|pool| pool.members.extract_if(.., |_, member| member.running.is_empty()));
+        let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
+        idle.into_iter().for_each(|engine| self.release_child(engine));
+    }
+
     fn review_pool(&mut self, id: PoolId) {
         if !std::mem::replace(&mut self.family.pools[id].queued, true) {
             self.agenda.defer(Errand::Pool(id));

@@ -170,6 +170,12 @@ impl Broker {
         self.stock.engine_time(now).as_secs_f64()
     }
 
+    /// Whether a want that the run can't do without has been waiting for capacity.
+    pub fn is_blocked(&self) -> bool {
+        let mut essential = self.claims.queued_kinds().filter(|needs| !self.claims.queue(needs).essential.is_empty());
+        essential.any(|needs| self.shortage(needs).is_some())
+    }
+
     /// Each want that has no engine yet, and why.
     pub fn waiting(&self) -> impl Iterator<Item = (&Want, String)> {
         self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want)))

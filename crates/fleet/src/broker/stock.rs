@@ -9,6 +9,10 @@ use std::time::Duration;
 /// A start that takes longer than this is worth hedging. A process on a busy machine takes less.
 const SLOW_START: Duration = Duration::from_secs(1);
 
+/// An engine may die on its way with nobody to say so. Another is asked for after this long, and each time that
+/// proves too soon, because starts do take minutes, after twice as long.
+const OVERDUE_FIRST: Duration = Duration::from_secs(45);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     /// The orchestrator hasn't answered.
@@ -111,6 +115,8 @@ pub(super) struct Stock {
     last: EngineId,
     checks: BTreeSet<(Duration, EngineId)>,
     overdue_after: Duration,
+    overdue_after_max: Duration,
+    any_arrived: bool,
     quick_starts: u64,
     slow_starts: u64,
     /// The time of the engines that have been released.
@@ -118,8 +124,9 @@ pub(super) struct Stock {
 }
 
 impl Stock {
-    pub fn new(root: EngineId, overdue_after: Duration) -> Self {
-        Self { last: root, overdue_after: overdue_after.max(2 * SLOW_START), ..Self::default() }
+    pub fn new(root: EngineId, overdue_after_max: Duration) -> Self {
+        let overdue_after_max = overdue_after_max.max(2 * SLOW_START);
+        Self { last: root, overdue_after: overdue_after_max.min(OVERDUE_FIRST), overdue_after_max, ..Self::default() }
     }
 
     pub fn get(&self, engine: EngineId) -> Option<&Engine> {
@@ -162,6 +169,8 @@ impl Stock {
             record.since = now;
         }
         if stage == Stage::Idle {
+            self.any_arrived = true;
+            self.overdue_after = self.overdue_after.max(2 * (now - record.since)).min(self.overdue_after_max);
             self.start_time_max = self.start_time_max.max(now - record.since);
             self.quick_starts += u64::from(now - record.since < SLOW_START);
         }
@@ -189,6 +198,7 @@ impl Stock {
 
     /// Notes the starts that have become slow or overdue.
     pub fn check_starts(&mut self, now: Duration) {
+        let mut none_has_come = false;
         while let Some(&(at, engine)) = self.checks.first().filter(|(at, _)| *at <= now) {
             let record = &self.engines[&engine];
             let overdue_at = record.since.saturating_add(self.overdue_after);
@@ -197,7 +207,11 @@ impl Stock {
                 self.check_at(engine, Some(overdue_at));
             } else {
                 self.advance(now, engine, Stage::Overdue);
+                none_has_come = !self.any_arrived;
             }
+        }
+        if none_has_come {
+            self.overdue_after = (self.overdue_after * 2).min(self.overdue_after_max);
         }
         let late = self.kinds.values().flat_map(|kind| [kind.at(Stage::Starting), kind.at(Stage::Overdue)]);
         let waited = late.filter_map(BTreeSet::first).map(|engine| now - self.engines[engine].since).max();
