@@ -14,7 +14,7 @@ use std::io::{self, Read};
 pub struct Sources {
     pub main: String,
     /// By the names that the compiler asks for.
-    files: BTreeMap<String, String>,
+    pub files: BTreeMap<String, String>,
 }
 
 impl Sources {

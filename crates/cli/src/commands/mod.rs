@@ -14,7 +14,10 @@ mod new;
 mod orchestrator;
 mod resume;
 mod run;
+mod serve;
 mod status;
+mod submit;
+mod view;
 
 use crate::Treatments;
 use crate::error::Result;
@@ -32,6 +35,9 @@ pub enum Command {
     Graph(graph::Args),
     Fmt(fmt::Args),
     New(new::Args),
+    View(view::Args),
+    Serve(serve::Args),
+    Submit(submit::Args),
     Orchestrator(orchestrator::Args),
     Host(host::Args),
     Completions(completions::Args),
@@ -56,6 +62,9 @@ impl Command {
             Self::Graph(args) => graph::run(args, treatments),
             Self::Fmt(args) => fmt::run(args),
             Self::New(args) => new::run(args),
+            Self::View(args) => view::run(args, treatments),
+            Self::Serve(args) => serve::run(args, treatments),
+            Self::Submit(args) => submit::run(args, treatments),
             Self::Orchestrator(args) => orchestrator::run(args),
             Self::Host(args) => host::run(args),
             Self::Completions(args) => completions::run(args),

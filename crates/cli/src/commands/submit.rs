@@ -1,0 +1,198 @@
+//! `offshoot submit`: gives a run to a service.
+
+use crate::Treatments;
+use crate::error::{Error, Result, status_name};
+use crate::options::Options;
+use crate::program::Sources;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command, CommandFactory};
+use offshoot_core::Status;
+use offshoot_service::model::{RUN_OPTIONS, Run, Submission};
+use offshoot_service::{Client, DATA_FOLDER, Destination, LOCAL_URL, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Component, Path, PathBuf};
+
+const EXAMPLES: &str = "It prints the run's id. With --wait it prints what `offshoot run` would, and ends with the \
+run's exit code.
+
+Examples:
+  offshoot submit build.flow source=src out=dist --wait
+  offshoot submit nightly.flow --service https://runs.example:7410 --token-file token --key nightly-2027-01-05
+  offshoot submit --resume 3f9c2a7be01d4c55 --wait";
+
+/// Give a program to `offshoot serve`, or resume or cancel a run there
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, group = clap::ArgGroup::new("what").required(true))]
+pub struct Args {
+    /// A .flow file. It is sent with the files that it uses
+    #[arg(group = "what")]
+    program: Option<String>,
+    /// The parameters of `main`
+    #[arg(value_name = "NAME=VALUE")]
+    arguments: Vec<String>,
+    /// Resume the run with this id, or take over the one whose state is at this s3:// URL
+    #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
+    resume: Option<String>,
+    /// Cancel the run with this id
+    #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
+    cancel: Option<String>,
+    /// Follow the run until it ends. Ctrl-C leaves it running
+    #[arg(short, long, visible_alias = "follow")]
+    wait: bool,
+    /// Submitting again with the same key gives the same run
+    #[arg(long)]
+    key: Option<String>,
+    /// What the run is called in lists [default: the program's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where relative paths start, on the service's machine [default: here if that is this machine, or else an
+    /// empty folder]
+    #[arg(long, value_name = "DIR")]
+    directory: Option<String>,
+
+    /// The service's URL
+    #[arg(long, value_name = "URL", env = "OFFSHOOT_SERVICE", default_value = LOCAL_URL)]
+    #[arg(help_heading = "Service")]
+    service: Destination,
+    /// A file that holds its token [default: OFFSHOOT_SERVICE_TOKEN, or else that of a service started here]
+    #[arg(long, value_name = "FILE", help_heading = "Service")]
+    token_file: Option<PathBuf>,
+    /// The certificates to trust instead of the system's, in PEM
+    #[arg(long, value_name = "FILE", env = "OFFSHOOT_SERVICE_CA", help_heading = "Service")]
+    ca_file: Option<PathBuf>,
+    #[command(flatten)]
+    options: RunOptions,
+}
+
+pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
+    let submission = args.program.as_deref().map(|program| submission(program, &args, treatments)).transpose()?;
+    let client = Client::new(args.service.clone(), token(&args)?, args.ca_file.as_deref())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(Error::failed_to("start"))?.block_on(async {
+        let Run { id, .. } = match (submission, args.resume, args.cancel) {
+            (Some(submission), ..) => client.submit(&submission, args.key).await,
+            (_, Some(url), _) if offshoot_storage::is_object(url.as_bytes()) => client.take_over(url, args.key).await,
+            (_, Some(id), _) => client.resume(&id).await,
+            (.., id) => client.cancel(&id.unwrap_or_default()).await,
+        }?;
+        if args.wait { wait(&client, &id).await } else { crate::print(id + "\n") }
+    })
+}
+
+async fn wait(client: &Client, id: &str) -> Result {
+    say!("following run {id}");
+    let (stdout, stderr) = (RunFile::Stdout, RunFile::Stderr);
+    tokio::try_join!(client.follow(id, stdout, io::stdout()), client.follow(id, stderr, io::stderr()))?;
+    let Run { status, message, .. } = client.run(id).await?;
+    match serde_json::from_value(serde_json::json!(status)) {
+        Ok(Status::Succeeded) => Ok(()),
+        Ok(status) => {
+            let (name, message) = (status_name(status), message.unwrap_or_default());
+            let text =
+                format!("offshoot: {name}: {message}\nTo carry on in the service: offshoot submit --resume {id}");
+            Err(Error { status, text, coloured: None })
+        }
+        Err(_) => Err(Error::failed(format!("run {id} ended, and somebody has resumed it since"))),
+    }
+}
+
+fn token(args: &Args) -> Result<String> {
+    let local = Path::new(DATA_FOLDER).join(TOKEN_FILE);
+    match (&args.token_file, std::env::var(TOKEN_VARIABLE)) {
+        (Some(path), _) => Ok(read_tokens(path)?.swap_remove(0)),
+        (_, Ok(token)) if !token.trim().is_empty() => Ok(token.trim().into()),
+        _ if args.service.is_this_machine() && local.exists() => Ok(read_tokens(&local)?.swap_remove(0)),
+        _ => Err(Error::invalid(format!("the service needs a token: set {TOKEN_VARIABLE} or give --token-file"))),
+    }
+}
+
+fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Submission> {
+    let (sources, program) = Sources::read(path, &treatments.detached())?;
+    offshoot_lang::bind_arguments(&program, &args.arguments).map_err(Error::invalid)?;
+    let here = std::env::current_dir().map_err(Error::failed_to("find the working directory"))?;
+    let directory = match (&args.directory, args.service.is_this_machine()) {
+        (given, true) => Some(here.join(given.as_deref().unwrap_or_default()).to_string_lossy().into()),
+        (given, false) => given.clone(),
+    };
+    let rename = relative_names(&here, sources.files.keys());
+    let parameters = args.arguments.iter().filter_map(|argument| argument.split_once('='));
+    Ok(Submission {
+        program: rename(&sources.main),
+        files: sources.files.iter().map(|(name, text)| (rename(name), text.clone())).collect(),
+        parameters: parameters.map(|(name, value)| (name.into(), value.into())).collect(),
+        options: args.options.0.clone(),
+        directory,
+        name: args.name.clone(),
+    })
+}
+
+/// Names files from the deepest folder that none of their paths leaves, so that each `use` still finds its file.
+fn relative_names<'a>(here: &Path, names: impl Iterator<Item = &'a String>) -> impl Fn(&String) -> String {
+    let resolve = move |name: &String| {
+        let (mut parts, mut turns) = (Vec::new(), Vec::new());
+        for part in here.join(name).components() {
+            match part {
+                Component::Normal(part) => parts.push(part.to_string_lossy().into_owned()),
+                Component::ParentDir => turns.push((parts.pop(), parts.clone()).1),
+                _ => {}
+            }
+        }
+        turns.push(parts[..parts.len().saturating_sub(1)].to_vec());
+        (parts, turns)
+    };
+    let shared = |one: Vec<String>, other: Vec<String>| {
+        one.into_iter().zip(other).map_while(|(one, other)| (one == other).then_some(one)).collect()
+    };
+    let depth = names.flat_map(|name| resolve(name).1).reduce(shared).map_or(0, |folder| folder.len());
+    move |name| resolve(name).0[depth..].join("/")
+}
+
+impl From<offshoot_service::Error> for Error {
+    fn from(error: offshoot_service::Error) -> Self {
+        match error {
+            offshoot_service::Error::Invalid(_) => Self::invalid(error),
+            offshoot_service::Error::Busy(_) => Self { status: Status::OverLimit, ..Self::invalid(error) },
+            _ => Self::failed(error),
+        }
+    }
+}
+
+/// Those options of `run` that a submission may give, as text by their long names.
+struct RunOptions(BTreeMap<String, String>);
+
+impl RunOptions {
+    fn arguments() -> Vec<clap::Arg> {
+        let is_allowed = |option: &&clap::Arg| option.get_long().is_some_and(|name| RUN_OPTIONS.contains(&name));
+        Options::command().get_arguments().filter(is_allowed).cloned().collect()
+    }
+
+    fn ids() -> Vec<clap::Id> {
+        Self::arguments().iter().map(|option| option.get_id().clone()).collect()
+    }
+}
+
+impl clap::Args for RunOptions {
+    fn augment_args(command: Command) -> Command {
+        command.args(Self::arguments())
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for RunOptions {
+    fn from_arg_matches(matches: &ArgMatches) -> std::result::Result<Self, clap::Error> {
+        let given = |option: clap::Arg| {
+            let id = option.get_id().as_str();
+            matches.value_source(id).filter(|source| *source != ValueSource::DefaultValue)?;
+            Some((option.get_long()?.into(), matches.get_raw(id)?.next_back()?.to_string_lossy().into()))
+        };
+        Ok(Self(Self::arguments().into_iter().filter_map(given).collect()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> std::result::Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|newer| self.0.extend(newer.0))
+    }
+}

@@ -1,0 +1,122 @@
+//! The service and the roots are killed.
+
+use crate::support::{Service, assert_contains};
+use offshoot_os::{kill_process, terminate_process};
+use std::fs;
+
+#[test]
+fn runs_carry_on_while_the_service_is_dead_and_are_found_again() {
+    let mut service = Service::new(&["--concurrency", "2"]);
+    let [kept, cancelled] = ["a", "b"].map(|name| service.submit_held(name));
+    let (queued, root) = (service.submit(&service.submission("c")), service.root_pid(&kept));
+    service.kill();
+    service.start(&["--concurrency", "2"]);
+    assert_eq!(service.get(&format!("/v1/runs/{queued}"))["status"], "queued");
+    service.order(&cancelled, "cancel", 200);
+    service.expect(&cancelled, "cancelled");
+    service.expect_output(&queued, "c");
+    service.release("a");
+    assert_eq!(service.expect_output(&kept, "a")["deaths"], 0);
+    assert_eq!((service.starts("a"), service.root_pid(&kept)), (1, root));
+}
+
+#[test]
+fn a_run_that_ends_while_the_service_is_dead_is_not_run_again() {
+    let mut service = Service::new(&[]);
+    let id = service.submit_held("a");
+    service.kill();
+    service.write("a.fail", "");
+    service.release("a");
+    service.await_root_end(&id);
+    service.start(&[]);
+    assert_eq!((service.expect(&id, "failed")["deaths"].as_u64(), service.starts("a")), (Some(0), 1));
+}
+
+#[test]
+fn a_root_is_resumed_whether_it_is_killed_or_shut_down_and_whoever_started_it() {
+    let mut service = Service::new(&[]);
+    let id = service.submit_held("a");
+    kill_process(service.root_pid(&id)).unwrap();
+    service.await_starts("a", 2);
+    terminate_process(service.root_pid(&id)).unwrap();
+    service.await_starts("a", 3);
+    let root = service.root_pid(&id);
+    service.kill();
+    service.start(&[]);
+    kill_process(root).unwrap();
+    service.await_starts("a", 4);
+    service.release("a");
+    assert_eq!(service.expect_output(&id, "a")["deaths"], 3);
+}
+
+#[test]
+fn resumes_are_bounded_and_an_old_ending_is_not_taken_for_a_new_one() {
+    let service = Service::new(&["--resumes", "1"]);
+    service.write("a.fail", "");
+    let id = service.submit(&service.submission("a"));
+    service.expect(&id, "failed");
+    fs::remove_file(service.path("a.fail")).unwrap();
+    service.write("a.hold", "");
+    service.order(&id, "resume", 200);
+    for starts in [2, 3] {
+        service.await_starts("a", starts);
+        kill_process(service.root_pid(&id)).unwrap();
+    }
+    assert_contains(&service.expect(&id, "failed")["message"], "root died again after 1 resumes");
+    service.release("a");
+    service.order(&id, "resume", 200);
+    service.expect_output(&id, "a");
+}
+
+/// A power loss can leave any of these, since a run starts before its own files are synced.
+#[test]
+fn an_accepted_run_survives_the_loss_of_all_that_was_not_synced() {
+    let mut service = Service::new(&[]);
+    let names = ["whole", "no folder", "empty journal"];
+    let ids = names.map(|name| service.submit_held(name));
+    let roots = ids.each_ref().map(|id| service.root_pid(id));
+    service.kill();
+    for (id, root) in ids.iter().zip(roots) {
+        kill_process(root).unwrap();
+        service.await_root_end(id);
+    }
+    fs::remove_dir_all(service.run_path(&ids[1], "")).unwrap();
+    fs::write(service.run_path(&ids[2], "state/journal"), "").unwrap();
+    service.start(&[]);
+    for (id, name) in ids.iter().zip(names) {
+        service.release(name);
+        assert_eq!(service.expect_output(id, name)["deaths"], 1);
+    }
+}
+
+#[test]
+fn a_damaged_record_is_never_taken_for_a_run_that_has_not_begun() {
+    let service = Service::new(&["--resumes", "0"]);
+    service.write("a.fail", "");
+    let id = service.submit(&service.submission("a"));
+    service.expect(&id, "failed");
+    fs::write(service.run_path(&id, "state/journal"), [b'x'; 100]).unwrap();
+    service.order(&id, "resume", 200);
+    assert_contains(&service.expect(&id, "invalid")["message"], "holds no run");
+    assert_eq!(service.starts("a"), 1);
+}
+
+#[test]
+fn every_accepted_run_succeeds_once_though_the_service_is_killed_again_and_again() {
+    let options = ["--concurrency", "4", "--resumes", "20"];
+    let (mut service, mut random) = (Service::new(&options), fastrand::Rng::with_seed(1));
+    let mut runs = Vec::new();
+    for _ in 0..8 {
+        for _ in 0..3 {
+            let name = format!("run{}", runs.len());
+            runs.push((service.submit(&service.submission(&name)), name));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(random.u64(..60)));
+        service.kill();
+        service.start(&options);
+    }
+    for (id, name) in &runs {
+        service.expect_output(id, name);
+        assert_eq!(service.text(&format!("/v1/runs/{id}/events")).matches("run_finished").count(), 1);
+    }
+}

@@ -1,0 +1,10 @@
+//! `offshoot serve`, `submit` and `view` as real processes, with real runs.
+#![cfg(unix)]
+
+mod api;
+mod faults;
+mod object_storage;
+mod submit;
+mod support;
+
+use object_storage::in_own_process;

@@ -1,0 +1,62 @@
+//! `offshoot submit`.
+
+use crate::support::{HELD, Process, Service, assert_contains, eventually};
+use std::fs::File;
+
+#[test]
+fn it_sends_the_files_that_a_program_uses_and_arguments_stay_arguments() {
+    const WORD: &str = "--state=x 'a b' $(c); é\n";
+    let service = Service::new(&[]);
+    service.write("shared/lib.flow", "\u{feff}treatment show(word: String) {\r\n word | bytes() | stdout()\r\n}\r\n");
+    service.write("app/-main.flow", "use \"../shared/lib.flow\"\ntreatment main(word: String) { show(word) }");
+    let words = ["submit", "./app/-main.flow", &format!("word={WORD}"), "--single", "--memory", "64MiB", "--key", "k"];
+    let (id, _) = service.command(&words, 0);
+    let (printed, said) = service.command(&[&words[..], &["--wait"]].concat(), 0);
+    assert_eq!(printed, WORD);
+    assert_contains(said, id.trim());
+}
+
+#[test]
+fn it_ends_with_the_exit_code_of_the_run() {
+    let service = Service::new(&["--capacity", "0"]);
+    service.write("fails.flow", "treatment main() { sh('''echo oops >&2; exit 9''') }");
+    service.write("waits.flow", "treatment main() { exec([\"true\"]) on engine() }");
+    service.write("sleeps.flow", "treatment main() { exec([\"sleep\", \"100\"]) }");
+    assert_contains(service.command(&["submit", "fails.flow", "--wait"], 1).1, "] oops\n");
+    service.command(&["submit", "fails.flow", "x=1"], 2);
+    service.command(&["submit", "waits.flow", "--wait", "--deadline", "200ms"], 3);
+    let (id, _) = service.command(&["submit", "sleeps.flow"], 0);
+    service.command(&["submit", "--cancel", id.trim(), "--wait"], 130);
+    assert_contains(service.command(&["submit", "--resume", "none"], 2).1, "no such run");
+}
+
+#[test]
+fn waiting_outlasts_a_restart_of_the_service_and_shows_each_line_once() {
+    let mut service = Service::new(&[]);
+    service.write("held.flow", HELD);
+    service.write("a.hold", "");
+    let gate = format!("gate={}", service.path("a").display());
+    let mut command = service.offshoot(&["submit", "held.flow", &gate, "out=a.out", "--wait"]);
+    let mut waiting = Process(command.stderr(File::create(service.path("shown")).unwrap()).spawn().unwrap());
+    eventually("the first line", || service.read("shown").contains("waiting").then_some(()));
+    service.kill();
+    service.release("a");
+    service.start(&[]);
+    assert!(eventually("the end", || waiting.0.try_wait().unwrap()).success(), "{}", service.read("shown"));
+    assert_eq!((service.read("shown").matches("waiting").count(), &*service.read("a.out")), (1, "DONE\n"));
+}
+
+#[test]
+fn it_speaks_tls_to_a_service_that_it_trusts() {
+    let mut service = Service::stopped();
+    for name in ["own", "other"] {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        service.write(&format!("{name}.pem"), &made.cert.pem());
+        service.write(&format!("{name}.key"), &made.signing_key.serialize_pem());
+    }
+    service.start(&["--tls-cert", "own.pem", "--tls-key", "own.key"]);
+    assert!(service.url.starts_with("https://"));
+    service.write("p.flow", "treatment main() { \"safe\" | bytes() | stdout() }");
+    assert_eq!(service.command(&["submit", "p.flow", "--wait", "--ca-file", "own.pem"], 0).0, "safe");
+    assert_contains(service.command(&["submit", "p.flow", "--ca-file", "other.pem"], 1).1, "certificate");
+}

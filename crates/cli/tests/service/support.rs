@@ -1,0 +1,234 @@
+//! A service in a folder of its own, and a program that can be held part-way.
+
+use reqwest::Method;
+use reqwest::blocking::{Client, RequestBuilder};
+use serde_json::{Value, json};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const PORT_TRIES_MAX: usize = 10;
+
+/// Its first step notes each attempt in `NAME.starts` and waits while `NAME.hold` exists. Its second needs a new
+/// engine after that.
+pub const HELD: &str = r#"
+treatment main(gate: String, out: String) {
+    let held = sh('''
+        echo waiting >&2
+        echo >> "$GATE.starts"
+        while [ -e "$GATE.hold" ]; do sleep 0.05; done
+        [ ! -e "$GATE.fail" ] || { echo broken >&2; exit 3; }
+        echo done
+    ''', env: { GATE: gate }) on engine()
+    let word = held | text()
+    let loud = word | bytes() | exec(["tr", "a-z", "A-Z"]) on engine(tags: [trim(word)])
+    loud | write(out)
+}
+"#;
+
+pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        match look() {
+            Some(found) => return found,
+            None => assert!(began.elapsed() < PATIENCE, "waited in vain for {what}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Killed when it is dropped.
+pub struct Process(pub Child);
+
+impl Process {
+    /// Also gives the first line that it prints.
+    pub fn announced(command: &mut Command) -> (Self, String) {
+        let mut process = Self(command.stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
+        (process, line.map(Result::unwrap).unwrap_or_default())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+pub struct Service {
+    process: Option<Process>,
+    pub folder: TempDir,
+    pub url: String,
+    http: Client,
+}
+
+impl Service {
+    pub fn stopped() -> Self {
+        Self {
+            process: None,
+            folder: tempfile::Builder::new().prefix("a földer ").tempdir().unwrap(),
+            url: String::new(),
+            http: Client::builder()
+                .no_proxy()
+                .tls_certs_only([])
+                .pool_max_idle_per_host(0)
+                .timeout(PATIENCE)
+                .build()
+                .unwrap(),
+        }
+    }
+
+    pub fn new(options: &[&str]) -> Self {
+        let mut service = Self::stopped();
+        service.start(options);
+        service
+    }
+
+    pub fn start(&mut self, options: &[&str]) {
+        // A restart keeps the port, which is below those that the system gives to outgoing connections.
+        let ports = match self.url.rsplit_once(':') {
+            Some((_, port)) => vec![port.parse().unwrap()],
+            None => (0..PORT_TRIES_MAX).map(|_| fastrand::u16(10_000..20_000)).collect(),
+        };
+        let started = ports.into_iter().find_map(|port| {
+            let log = File::options().append(true).create(true).open(self.path("service.log")).unwrap();
+            let mut command = self.offshoot(&["serve", "--listen", &format!("127.0.0.1:{port}")]);
+            Some(Process::announced(command.args(options).stderr(log))).filter(|(_, url)| !url.is_empty())
+        });
+        let (process, url) = started.unwrap_or_else(|| panic!("{}", self.read("service.log")));
+        (self.process, self.url) = (Some(process), url);
+    }
+
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    pub fn offshoot(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_offshoot"));
+        command.args(words).current_dir(&self.folder).stdin(Stdio::null());
+        command.env("OFFSHOOT_SERVICE", &self.url).env_remove("OFFSHOOT_SERVICE_TOKEN");
+        command.envs(crate::object_storage::settings());
+        command
+    }
+
+    /// Checks the exit code, and gives stdout and stderr.
+    pub fn command(&self, words: &[&str], code: i32) -> (String, String) {
+        let output = self.offshoot(words).output().unwrap();
+        let [out, error] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+        assert_eq!(output.status.code(), Some(code), "offshoot {words:?}\n{error}");
+        (out, error)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn run_path(&self, id: &str, name: &str) -> PathBuf {
+        self.path(".offshoot/service/runs").join(id).join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap_or_default()
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    pub fn token(&self) -> String {
+        self.read(".offshoot/service/token").trim().into()
+    }
+
+    pub fn anonymous(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.anonymous(method, path).bearer_auth(self.token())
+    }
+
+    pub fn text(&self, path: &str) -> String {
+        self.request(Method::GET, path).send().unwrap().error_for_status().unwrap().text().unwrap()
+    }
+
+    pub fn get(&self, path: &str) -> Value {
+        answer(self.request(Method::GET, path), 200)
+    }
+
+    pub fn order(&self, id: &str, order: &str, code: u16) -> Value {
+        answer(self.request(Method::POST, &format!("/v1/runs/{id}/{order}")), code)
+    }
+
+    pub fn submit(&self, submission: &Value) -> String {
+        answer(self.request(Method::POST, "/v1/runs").json(submission), 201)["id"].as_str().unwrap().into()
+    }
+
+    /// A run of [`HELD`] that writes `NAME.out`.
+    pub fn submission(&self, name: &str) -> Value {
+        let parameters = json!({ "gate": self.path(name), "out": format!("{name}.out") });
+        json!({
+            "program": "held.flow", "files": { "held.flow": HELD }, "parameters": parameters, "name": name,
+            "directory": self.folder.path(),
+        })
+    }
+
+    /// Returns once the run's first step is waiting.
+    pub fn submit_held(&self, name: &str) -> String {
+        self.write(&format!("{name}.hold"), "");
+        let id = self.submit(&self.submission(name));
+        self.await_starts(name, 1);
+        id
+    }
+
+    pub fn starts(&self, name: &str) -> usize {
+        self.read(&format!("{name}.starts")).len()
+    }
+
+    pub fn await_starts(&self, name: &str, count: usize) {
+        eventually("the step to start", || (self.starts(name) >= count).then_some(()));
+    }
+
+    pub fn release(&self, name: &str) {
+        fs::remove_file(self.path(&format!("{name}.hold"))).unwrap();
+    }
+
+    pub fn root_pid(&self, id: &str) -> u32 {
+        eventually("the root's id", || fs::read_to_string(self.run_path(id, "root.pid")).ok()?.parse().ok())
+    }
+
+    pub fn await_root_end(&self, id: &str) {
+        eventually("the root to end", || File::open(self.run_path(id, "root.lock")).unwrap().try_lock().ok());
+    }
+
+    /// Waits for the run to end, and checks how it did.
+    pub fn expect(&self, id: &str, status: &str) -> Value {
+        let stderr = self.text(&format!("/v1/runs/{id}/stderr?follow=true"));
+        let run = self.get(&format!("/v1/runs/{id}"));
+        assert_eq!(run["status"], status, "{run}\n{stderr}\n{}", self.read("service.log"));
+        run
+    }
+
+    pub fn expect_output(&self, id: &str, name: &str) -> Value {
+        let run = self.expect(id, "succeeded");
+        assert_eq!(self.read(&format!("{name}.out")), "DONE\n");
+        run
+    }
+}
+
+pub fn answer(request: RequestBuilder, code: u16) -> Value {
+    let response = request.send().unwrap();
+    let (status, body) = (response.status(), response.json::<Value>().unwrap());
+    assert_eq!(status, code, "{body}");
+    body
+}
+
+pub fn assert_contains(text: impl ToString, part: &str) {
+    let text = text.to_string();
+    assert!(text.contains(part), "`{part}` is not in: {text}");
+}

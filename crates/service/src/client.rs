@@ -1,0 +1,184 @@
+//! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
+
+use crate::model::{Problem, Run, Submission, TakeOver};
+use crate::{Error, Result, random_hex};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use std::io::Write;
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
+/// Longer than the service takes to answer. A followed file that stays silent this long is asked for again.
+const SILENCE_MAX: Duration = Duration::from_secs(90);
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// How long a service that has never answered is tried, and how long one that has a run of ours.
+const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
+const OUTAGE_MAX: Duration = Duration::from_secs(600);
+const KEY_BYTES: usize = 16;
+
+/// A file that a run's roots write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunFile {
+    Events,
+    Stdout,
+    Stderr,
+}
+
+impl RunFile {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Events => "events",
+            Self::Stdout => "stdout",
+            Self::Stderr => "stderr",
+        }
+    }
+}
+
+/// A service's URL, to which a token can be sent safely.
+#[derive(Clone, Debug)]
+pub struct Destination(Url);
+
+impl Destination {
+    pub fn is_this_machine(&self) -> bool {
+        let host = self.0.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+}
+
+impl std::str::FromStr for Destination {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const FORM: &str = "expected https://HOST:PORT or http://127.0.0.1:PORT";
+        let destination = Self(text.parse().map_err(|_| FORM)?);
+        match destination.0.scheme() {
+            "http" if !destination.is_this_machine() => Err("the token would cross the network unencrypted: use https"),
+            "http" | "https" => Ok(destination),
+            _ => Err(FORM),
+        }
+    }
+}
+
+pub struct Client {
+    http: reqwest::Client,
+    url: Url,
+    token: String,
+}
+
+impl Client {
+    /// With `authority`, a PEM file, only the certificates that it has signed are trusted.
+    pub fn new(destination: Destination, token: String, authority: Option<&Path>) -> Result<Self> {
+        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIME_MAX).read_timeout(SILENCE_MAX);
+        if destination.is_this_machine() {
+            builder = builder.no_proxy();
+        }
+        if let Some(path) = authority {
+            let action = format!("read certificates from `{}`", path.display());
+            let pem = std::fs::read(path).map_err(Error::cannot(&action))?;
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::cannot(&action))?);
+        } else if destination.0.scheme() == "http" {
+            // The system's certificates are slow to load, and a small container has none.
+            builder = builder.tls_certs_only([]);
+        }
+        Ok(Self { http: builder.build().map_err(explain)?, url: destination.0, token })
+    }
+
+    /// Without a key it makes one, so that its own retries give one run.
+    pub async fn submit(&self, submission: &Submission, key: Option<String>) -> Result<Run> {
+        self.create("runs", submission, key).await
+    }
+
+    pub async fn take_over(&self, state: String, key: Option<String>) -> Result<Run> {
+        self.create("take-overs", &TakeOver { state }, key).await
+    }
+
+    pub async fn resume(&self, id: &str) -> Result<Run> {
+        self.run_from(|| self.request(Method::POST, &["runs", id, "resume"]), FIRST_OUTAGE_MAX).await
+    }
+
+    pub async fn cancel(&self, id: &str) -> Result<Run> {
+        self.run_from(|| self.request(Method::POST, &["runs", id, "cancel"]), FIRST_OUTAGE_MAX).await
+    }
+
+    pub async fn run(&self, id: &str) -> Result<Run> {
+        self.run_from(|| self.request(Method::GET, &["runs", id]), OUTAGE_MAX).await
+    }
+
+    /// Copies the file from its start until the run ends. A reader that stops early is no error.
+    pub async fn follow(&self, id: &str, file: RunFile, mut out: impl Write) -> Result {
+        let mut offset = 0;
+        loop {
+            let query = format!("follow=true&offset={offset}");
+            let request = || self.request_with(Method::GET, &["runs", id, file.name()], Some(&query));
+            let mut response = self.send(request, OUTAGE_MAX).await?;
+            while let Ok(chunk) = response.chunk().await {
+                let Some(chunk) = chunk else { return Ok(()) };
+                offset += chunk.len();
+                match out.write_all(&chunk).and_then(|()| out.flush()) {
+                    Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {}
+                    written => written.map_err(Error::cannot("print"))?,
+                }
+            }
+            sleep(RETRY_PAUSE_MAX.mul_f64(fastrand::f64())).await;
+        }
+    }
+
+    async fn create(&self, path: &str, body: &impl serde::Serialize, key: Option<String>) -> Result<Run> {
+        let key = key.map_or_else(|| random_hex(KEY_BYTES), Ok)?;
+        let request = || self.request(Method::POST, &[path]).header("idempotency-key", &key).json(body);
+        self.run_from(request, FIRST_OUTAGE_MAX).await
+    }
+
+    fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
+        self.request_with(method, path, None)
+    }
+
+    fn request_with(&self, method: Method, path: &[&str], query: Option<&str>) -> RequestBuilder {
+        let mut url = self.url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path);
+        url.set_query(query);
+        self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    async fn run_from(&self, request: impl Fn() -> RequestBuilder, outage_max: Duration) -> Result<Run> {
+        self.send(request, outage_max).await?.json().await.map_err(explain)
+    }
+
+    async fn send(&self, request: impl Fn() -> RequestBuilder, outage_max: Duration) -> Result<Response> {
+        let (first, mut pause) = (Instant::now(), RETRY_PAUSE_MIN);
+        loop {
+            let error = match request().send().await {
+                Ok(response) if response.status().is_success() => return Ok(response),
+                Ok(response) if response.status().is_client_error() => return Err(refusal(response).await),
+                Ok(response) => refusal(response).await,
+                Err(error) if error.is_builder() => return Err(explain(error)),
+                Err(error) => explain(error),
+            };
+            if first.elapsed() > outage_max {
+                return Err(error);
+            }
+            sleep(pause.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+            pause = RETRY_PAUSE_MAX.min(pause * 2);
+        }
+    }
+}
+
+async fn refusal(response: Response) -> Error {
+    let status = response.status();
+    let text = response.json().await.map_or_else(|_| format!("the server said {status}"), |Problem { error }| error);
+    match status {
+        StatusCode::TOO_MANY_REQUESTS => Error::Busy(text),
+        _ if status.is_client_error() => Error::Invalid(text),
+        _ => Error::Failed(text),
+    }
+}
+
+/// The library's own message leaves out the cause.
+fn explain(error: reqwest::Error) -> Error {
+    let place = error.url().map(|url| format!(" at {}", url.origin().ascii_serialization())).unwrap_or_default();
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    Error::Failed(format!("cannot reach the service{place}: {}", causes.last().unwrap_or(&error)))
+}

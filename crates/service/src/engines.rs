@@ -1,0 +1,57 @@
+//! The orchestrator that all runs share.
+
+use crate::folder::save_private;
+use crate::tokens::{ensure_token_file, read_tokens};
+use crate::{Error, Result, ServeOptions};
+use clap::{Args, FromArgMatches};
+use offshoot_orchestrator::{LocalOptions, Service, ServiceOptions};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// Roots that outlive the service come back to the same port. Systems give none of these to outgoing connections, so
+/// it is likely to be free still.
+const PORTS: Range<u16> = 20_000..32_000;
+const PORT_TRIES_MAX: usize = 100;
+
+pub struct Engines {
+    pub url: String,
+    pub token_file: PathBuf,
+    _embedded: Option<Service>,
+}
+
+impl Engines {
+    pub async fn start(options: &ServeOptions) -> Result<Self> {
+        if let (Some(url), Some(token_file)) = (&options.orchestrator, &options.orchestrator_token_file) {
+            read_tokens(token_file)?;
+            let token_file = std::path::absolute(token_file).map_err(Error::cannot("find the working directory"))?;
+            return Ok(Self { url: url.clone(), token_file, _embedded: None });
+        }
+        let token_file = options.data.join("orchestrator.token");
+        ensure_token_file(&token_file)?;
+        let token = read_tokens(&token_file)?.swap_remove(0);
+        let defaults = ServiceOptions::augment_args(clap::Command::new("")).get_matches_from(["", "--backend=local"]);
+        let scratch = options.local.scratch.clone().or_else(|| Some(options.data.join("engines")));
+        let settings = ServiceOptions {
+            listen: (Ipv4Addr::LOCALHOST, choose_port(&options.data.join("orchestrator.port"))?).into(),
+            common: LocalOptions { scratch, ..options.local.clone() },
+            ..ServiceOptions::from_arg_matches(&defaults).expect("every option has a default")
+        };
+        let embedded = Service::start(settings, token.clone(), token).await;
+        let embedded = embedded.map_err(Error::cannot("start the orchestrator"))?;
+        // With TLS, a root tells its token to nothing else that takes the port while the service is down.
+        Ok(Self { url: format!("tls://{}", embedded.address()), token_file, _embedded: Some(embedded) })
+    }
+}
+
+fn choose_port(file: &Path) -> Result<u16> {
+    let is_free = |port: &u16| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok();
+    match std::fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok()) {
+        Some(port) if is_free(&port) => return Ok(port),
+        Some(port) => log!("port {port} is taken now, so runs that are under way get no more engines until resumed"),
+        None => {}
+    }
+    let port = std::iter::repeat_with(|| fastrand::u16(PORTS)).take(PORT_TRIES_MAX).find(is_free);
+    let port = port.ok_or(Error::Failed(format!("no port in {PORTS:?} is free for the orchestrator")))?;
+    save_private(file, &format!("{port}\n")).map(|()| port)
+}

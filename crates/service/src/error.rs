@@ -1,0 +1,34 @@
+//! Why a request wasn't carried out, by what the caller should do next.
+
+use std::fmt::Display;
+
+pub type Result<T = (), E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// It will never be accepted as it is.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("there is no such run: its id is wrong, or it has expired")]
+    NotFound,
+    /// It doesn't suit the run's status, or reuses a key.
+    #[error("{0}")]
+    Conflict(String),
+    /// Try again later.
+    #[error("{0}")]
+    Busy(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Error {
+    pub(crate) fn cannot<E: Display>(action: impl Display) -> impl Fn(E) -> Self {
+        move |error| Self::Failed(format!("cannot {action}: {error}"))
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::cannot("use the queue's database")(error)
+    }
+}

@@ -1,0 +1,75 @@
+//! The requests that change something.
+
+use super::{App, Shared};
+use crate::model::{Problem, Run, Submission, TakeOver};
+use crate::queue::Request;
+use crate::{Error, Result};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode};
+
+const KEY_BYTES_MAX: usize = 255;
+
+type Accepted = Result<(StatusCode, Json<Run>)>;
+
+/// Submit a run
+///
+/// The answer comes once the run is on disk.
+#[utoipa::path(post, path = "/v1/runs", request_body = Submission,
+    params(("Idempotency-Key" = Option<String>, Header, description = "A repeat with this key gives the same run")),
+    responses(
+        (status = 201, description = "The new run", body = Run),
+        (status = 200, description = "The run that this key made before", body = Run),
+        (status = 409, description = "The key was used for another request", body = Problem),
+        (status = 413, description = "The request is over 4 MiB", body = Problem),
+        (status = 422, description = "The program, a parameter or an option is wrong", body = Problem),
+        (status = 429, description = "The queue is full", body = Problem)))]
+pub async fn submit(State(app): Shared, headers: HeaderMap, Json(submission): Json<Submission>) -> Accepted {
+    accept(&app, &headers, Request::Submit(submission)).await
+}
+
+/// Take over a run whose state is in object storage
+///
+/// Its old root, if that still lives, can acknowledge nothing more.
+#[utoipa::path(post, path = "/v1/take-overs", request_body = TakeOver,
+    params(("Idempotency-Key" = Option<String>, Header, description = "A repeat with this key gives the same run")),
+    responses(
+        (status = 201, description = "The run, with a new id", body = Run),
+        (status = 200, description = "The run that this key made before", body = Run),
+        (status = 409, description = "The key or the state is in use", body = Problem),
+        (status = 422, description = "The URL holds no run", body = Problem),
+        (status = 429, description = "The queue is full", body = Problem)))]
+pub async fn take_over(State(app): Shared, headers: HeaderMap, Json(take_over): Json<TakeOver>) -> Accepted {
+    accept(&app, &headers, Request::TakeOver(take_over)).await
+}
+
+async fn accept(app: &App, headers: &HeaderMap, request: Request) -> Accepted {
+    let key = match headers.get("idempotency-key").map(|key| key.to_str()) {
+        None => None,
+        Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(key.to_owned()),
+        Some(_) => return Err(Error::Invalid(format!("an idempotency key has 1 to {KEY_BYTES_MAX} ASCII characters"))),
+    };
+    let (run, is_new) = app.runs.queue()?.accept(request, key, app.product.clone()).await?;
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(run)))
+}
+
+/// Cancel a run
+///
+/// A running one is `cancelling` until its commands have stopped. One that has ended is left as it is.
+#[utoipa::path(post, path = "/v1/runs/{id}/cancel", params(("id" = String, Path)),
+    responses((status = 200, description = "The run", body = Run)))]
+pub async fn cancel(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>> {
+    app.runs.queue()?.cancel(&id).await.map(Json)
+}
+
+/// Resume a run that failed or was cancelled
+///
+/// It joins the queue again, and keeps what it has acknowledged. One that is under way is left as it is.
+#[utoipa::path(post, path = "/v1/runs/{id}/resume", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "The run", body = Run),
+        (status = 409, description = "It has succeeded, or is still being cancelled", body = Problem),
+        (status = 429, description = "The queue is full", body = Problem)))]
+pub async fn resume(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>> {
+    app.runs.queue()?.resume(&id).await.map(Json)
+}

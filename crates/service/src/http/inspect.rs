@@ -1,0 +1,102 @@
+//! The requests that tell how things stand.
+
+use super::Shared;
+use crate::model::{About, Graph, Problem, Run, RunPage, RunStatus};
+use crate::runs::Runs;
+use crate::tokens::Right;
+use crate::{Error, Result, blocking, queue};
+use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use serde::Deserialize;
+
+const PAGE_RUNS_DEFAULT: u32 = 50;
+const PAGE_RUNS_MAX: u32 = 1000;
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// Only runs with this status.
+    status: Option<RunStatus>,
+    /// The `next` of the page before.
+    before: Option<i64>,
+    #[param(minimum = 1, maximum = 1000, default = 50)]
+    limit: Option<u32>,
+}
+
+/// Describe the service and this token
+#[utoipa::path(get, path = "/v1/about", responses((status = 200, description = "The description", body = About)))]
+pub async fn about(State(app): Shared, Extension(right): Extension<Right>) -> Json<About> {
+    let version = env!("CARGO_PKG_VERSION").into();
+    Json(About { version, has_queue: app.runs.queue().is_ok(), may_write: right == Right::Write })
+}
+
+/// List runs
+#[utoipa::path(get, path = "/v1/runs", params(Paging), responses((status = 200, description = "A page", body = RunPage)))]
+pub async fn list(State(app): Shared, Query(paging): Query<Paging>) -> Result<Json<RunPage>> {
+    match paging.limit.unwrap_or(PAGE_RUNS_DEFAULT) {
+        limit @ 1..=PAGE_RUNS_MAX => app.runs.list(paging.status, paging.before, limit).await.map(Json),
+        _ => Err(Error::Invalid(format!("`limit` is from 1 to {PAGE_RUNS_MAX}"))),
+    }
+}
+
+/// Get a run
+#[utoipa::path(get, path = "/v1/runs/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "The run", body = Run)))]
+pub async fn run(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>> {
+    Ok(Json(app.runs.find(&id).await?.0))
+}
+
+/// Get what is saved, what runs where, and what each part waits for
+#[utoipa::path(get, path = "/v1/runs/{id}/status", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "What `offshoot status --json` prints", body = Object),
+        (status = 409, description = "The run has saved nothing yet", body = Problem)))]
+pub async fn status(State(app): Shared, Path(id): Path<String>) -> Result<impl IntoResponse> {
+    let (run, folder) = app.runs.find(&id).await?;
+    let _turn = app.inspections.acquire().await;
+    // A process of its own can be stopped when a frozen root doesn't answer, and takes its memory with it.
+    let mut command = tokio::process::Command::new(&app.executable);
+    command.args(["status", "--json", "--"]).arg(run.state).kill_on_drop(true);
+    command.env(offshoot_engine::LOCAL_STATE_VARIABLE, folder.local_state);
+    let output = command.output().await.map_err(Error::cannot("ask for the status"))?;
+    if !output.status.success() {
+        let reason = String::from_utf8_lossy(&output.stderr);
+        return Err(Error::Conflict(format!("the run has no status: {}", reason.trim_start_matches("error: ").trim())));
+    }
+    Ok(([(CONTENT_TYPE, "application/json")], output.stdout))
+}
+
+/// Get the program's graph
+#[utoipa::path(get, path = "/v1/runs/{id}/graph", params(("id" = String, Path)),
+    responses((status = 200, description = "The graph", body = Graph)))]
+pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Graph>> {
+    let (run, _) = app.runs.find(&id).await?;
+    let submission = match &app.runs {
+        Runs::Queue(queue) => queue.submission(&id).await?,
+        Runs::One { .. } => None,
+    };
+    let (_turn, product) = (app.inspections.acquire().await, app.product.clone());
+    blocking(move || {
+        let recorded = || {
+            let record = offshoot_storage::recorded_run(run.state.as_ref()).map_err(|error| error.0)?;
+            (product.recorded_program)(&record.ok_or("the run has saved nothing")?, &product.registry)
+        };
+        let program = match submission {
+            Some(submission) => queue::compile(&submission, &product)?,
+            None => recorded().map_err(Error::Conflict)?,
+        };
+        Ok(Json(Graph::of(&program)))
+    })
+    .await
+}
+
+/// Get metrics for Prometheus
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")))]
+pub async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
+    let text = app.runs.queue()?.render_metrics().await?;
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}

@@ -1,0 +1,148 @@
+//! Sends what commands printed, by command and attempt.
+
+use super::follow::{CHUNK_BYTES_MAX, Follower, JSON_LINES};
+use super::{App, Shared};
+use crate::folder::RunFolder;
+use crate::model::LogLine;
+use crate::{Error, Result, blocking};
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use offshoot_engine::{LogEntry, LogReader};
+use serde::Deserialize;
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+/// A read holds a thread, so a client that takes nothing for this long is dropped.
+const STALL_TIME_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Only the commands within this subgraph.
+    name: Option<String>,
+    /// Only this attempt of each command.
+    attempt: Option<u32>,
+    /// Keep sending until the run ends.
+    follow: Option<bool>,
+}
+
+/// Get what the run's commands printed
+#[utoipa::path(get, path = "/v1/runs/{id}/logs", params(("id" = String, Path), Selection),
+    responses((status = 200, description = "One a line", body = LogLine, content_type = "application/jsonl")))]
+pub async fn logs(
+    State(app): Shared,
+    Path(id): Path<String>,
+    Query(selection): Query<Selection>,
+) -> Result<impl IntoResponse> {
+    let follower =
+        Follower::new(app.clone(), id, RunFolder::commands_log, selection.follow.unwrap_or_default()).await?;
+    let (sender, mut chunks) = mpsc::channel(1);
+    let reading = Reading { selection, reader: None, encoder: Encoder::default(), sender: sender.clone() };
+    tokio::spawn(async move {
+        tokio::select! {
+            // An error breaks the response, so that a short log never looks whole.
+            result = reading.run(app, follower) => if let Err(error) = result { _ = sender.send(Err(error)).await },
+            () = sender.closed() => {}
+        }
+    });
+    let body = Body::from_stream(futures::stream::poll_fn(move |context| chunks.poll_recv(context)));
+    Ok(([(CONTENT_TYPE, JSON_LINES)], body))
+}
+
+struct Reading {
+    selection: Selection,
+    /// `None` until the log exists.
+    reader: Option<LogReader>,
+    encoder: Encoder,
+    sender: mpsc::Sender<Result<Vec<u8>>>,
+}
+
+impl Reading {
+    async fn run(mut self, app: Arc<App>, mut follower: Follower) -> Result {
+        loop {
+            let (turn, folder) = (app.inspections.acquire().await, follower.folder.clone());
+            self =
+                blocking(move || self.send_new(&folder).map(|()| self).map_err(Error::cannot("send the log"))).await?;
+            drop(turn);
+            if !follower.wait().await? {
+                _ = self.sender.send(Ok(self.encoder.finish())).await;
+                return Ok(());
+            }
+        }
+    }
+
+    fn send_new(&mut self, folder: &RunFolder) -> io::Result<()> {
+        let Self { selection, reader, encoder, sender } = self;
+        if reader.is_none() && folder.commands_log().exists() {
+            *reader = Some(LogReader::open(&folder.local_state, selection.name.as_deref().unwrap_or_default())?);
+        }
+        let Some(reader) = reader else { return Ok(()) };
+        let send = |encoder: &mut Encoder| {
+            let sent = sender.send_timeout(Ok(std::mem::take(&mut encoder.lines)), STALL_TIME_MAX);
+            Handle::current().block_on(sent).map_err(|_| io::Error::other("the client has stopped reading"))
+        };
+        reader.read_new(|entry| {
+            if selection.attempt.is_none_or(|attempt| attempt == entry.attempt) {
+                encoder.add(entry);
+            }
+            if encoder.lines.len() < CHUNK_BYTES_MAX { Ok(()) } else { send(encoder) }
+        })?;
+        send(encoder)
+    }
+}
+
+/// Turns entries into JSON lines, and keeps whole a character that is split between two of them.
+#[derive(Default)]
+struct Encoder {
+    lines: Vec<u8>,
+    /// The first bytes of a character, by command and attempt.
+    unfinished: HashMap<(String, u32), Vec<u8>>,
+}
+
+impl Encoder {
+    fn add(&mut self, LogEntry { name, attempt, text }: LogEntry<'_>) {
+        let key = (name.to_owned(), attempt);
+        let mut bytes = self.unfinished.remove(&key).unwrap_or_default();
+        bytes.extend_from_slice(text);
+        let tail = bytes.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
+        if str::from_utf8(tail).is_err_and(|error| error.error_len().is_none()) {
+            self.unfinished.insert(key.clone(), bytes.split_off(bytes.len() - tail.len()));
+        }
+        self.write(key, &bytes);
+    }
+
+    fn write(&mut self, (name, attempt): (String, u32), bytes: &[u8]) {
+        let line = LogLine { name, attempt, text: String::from_utf8_lossy(bytes).into() };
+        serde_json::to_writer(&mut self.lines, &line).expect("a line is plain data");
+        self.lines.push(b'\n');
+    }
+
+    fn finish(mut self) -> Vec<u8> {
+        std::mem::take(&mut self.unfinished).into_iter().for_each(|(key, bytes)| self.write(key, &bytes));
+        self.lines
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_character_that_is_split_between_entries_stays_whole() {
+        let mut encoder = Encoder::default();
+        for (name, text) in [("a", &b"caf\xc3"[..]), ("b", b"\xff"), ("a", b"\xa9 \xe2\x82")] {
+            encoder.add(LogEntry { name, attempt: 1, text });
+        }
+        let lines = encoder.finish();
+        let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<LogLine>().map(Result::unwrap);
+        let shown: Vec<_> = lines.map(|line| format!("{}:{}", line.name, line.text)).collect();
+        assert_eq!(shown, ["a:caf", "b:\u{fffd}", "a:é ", "a:\u{fffd}"]);
+    }
+}

@@ -1,0 +1,149 @@
+//! The HTTP API. Every path but the page's own files needs a token.
+
+mod control;
+mod follow;
+mod inspect;
+mod listener;
+mod logs;
+mod openapi;
+
+pub use listener::Listener;
+
+use crate::model::Problem;
+use crate::runs::Runs;
+use crate::signals::FileWatcher;
+use crate::tokens::{Right, Tokens};
+use crate::{Error, Product};
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{HeaderName, Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+/// A program's files may hold half of this, which leaves room for JSON's escapes.
+const REQUEST_BYTES_MAX: usize = 4 << 20;
+/// Requests that may hold a body in memory at once.
+const WRITES_AT_ONCE_MAX: usize = 64;
+/// Until the headers of a response. A followed file may then go on for ever.
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
+/// Requests that take a process or a thread for a while, so that these never hold up the start of a run.
+const INSPECTIONS_AT_ONCE_MAX: usize = 16;
+const REJECTION_BYTES_MAX: usize = 4 << 10;
+
+/// Nothing but the page's own files may run or load, and no text can become markup.
+const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+    img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+pub struct App {
+    runs: Runs,
+    tokens: Tokens,
+    product: Arc<Product>,
+    watcher: FileWatcher,
+    executable: PathBuf,
+    writes: Semaphore,
+    inspections: Semaphore,
+}
+
+type Shared = State<Arc<App>>;
+
+impl App {
+    pub fn new(runs: Runs, tokens: Tokens, product: Product, watcher: FileWatcher, executable: PathBuf) -> Self {
+        let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
+        Self { runs, tokens, product: product.into(), watcher, executable, writes, inspections }
+    }
+}
+
+fn router(app: App) -> Router {
+    let app = Arc::new(app);
+    Router::new()
+        .route("/v1/about", get(inspect::about))
+        .route("/v1/runs", get(inspect::list).post(control::submit))
+        .route("/v1/take-overs", post(control::take_over))
+        .route("/v1/runs/{id}", get(inspect::run))
+        .route("/v1/runs/{id}/cancel", post(control::cancel))
+        .route("/v1/runs/{id}/resume", post(control::resume))
+        .route("/v1/runs/{id}/status", get(inspect::status))
+        .route("/v1/runs/{id}/graph", get(inspect::graph))
+        .route("/v1/runs/{id}/events", get(follow::events))
+        .route("/v1/runs/{id}/stdout", get(follow::stdout))
+        .route("/v1/runs/{id}/stderr", get(follow::stderr))
+        .route("/v1/runs/{id}/logs", get(logs::logs))
+        .route("/v1/openapi.json", get(openapi::document))
+        .route("/metrics", get(inspect::metrics))
+        .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
+        .layer(middleware::from_fn_with_state(app.clone(), admit))
+        .layer(middleware::map_response_with_state(app.clone(), finish))
+        .with_state(app)
+}
+
+/// Checks the token and the limits, before any of the body is read.
+async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response {
+    let token = header_text(&request, header::AUTHORIZATION).and_then(|value| value.split_once(' '));
+    let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let Some(right) = token.and_then(|(_, token)| app.tokens.right_of(token.trim())) else {
+        let refusal = problem(StatusCode::UNAUTHORIZED, "the service's token is missing or wrong".into());
+        return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
+    };
+    let is_write = ![Method::GET, Method::HEAD].contains(request.method());
+    if is_write && right < Right::Write {
+        return problem(StatusCode::FORBIDDEN, "this token may only read".into());
+    }
+    if header_text(&request, header::CONTENT_LENGTH).and_then(|length| length.parse().ok()) > Some(REQUEST_BYTES_MAX) {
+        return problem(StatusCode::PAYLOAD_TOO_LARGE, format!("a request may hold {} MiB", REQUEST_BYTES_MAX >> 20));
+    }
+    request.extensions_mut().insert(right);
+    let answer = async {
+        let _turn = app.writes.acquire_many(is_write.into()).await;
+        next.run(request).await
+    };
+    let late = |_| problem(StatusCode::SERVICE_UNAVAILABLE, format!("there was no answer in {REQUEST_TIME_MAX:?}"));
+    tokio::time::timeout(REQUEST_TIME_MAX, answer).await.unwrap_or_else(late)
+}
+
+fn header_text(request: &Request, name: HeaderName) -> Option<&str> {
+    request.headers().get(name)?.to_str().ok()
+}
+
+/// Gives every error the same form, and every response the headers that keep a browser safe.
+async fn finish(State(app): Shared, mut response: Response) -> Response {
+    let status = response.status();
+    if status.is_client_error()
+        && response.headers().get(header::CONTENT_TYPE).is_none_or(|it| it != "application/json")
+    {
+        let text = axum::body::to_bytes(response.into_body(), REJECTION_BYTES_MAX).await.unwrap_or_default();
+        let text = if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into() };
+        response = problem(status, text);
+    }
+    if let Runs::Queue(queue) = &app.runs {
+        queue.metrics.responses.get_or_create(&[("code", status.as_str().into())]).inc();
+    }
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    (headers, response).into_response()
+}
+
+fn problem(status: StatusCode, error: String) -> Response {
+    (status, Json(Problem { error })).into_response()
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Self::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::Busy(_) => StatusCode::TOO_MANY_REQUESTS,
+            Self::Failed(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        problem(status, self.to_string())
+    }
+}

@@ -1,0 +1,33 @@
+//! The API's description, made from its handlers and types.
+
+use super::{control, follow, inspect, logs};
+use axum::Json;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Offshoot run service"),
+    security(("token" = [])),
+    paths(
+        control::submit, control::take_over, control::cancel, control::resume,
+        inspect::about, inspect::list, inspect::run, inspect::status, inspect::graph, inspect::metrics,
+        follow::events, follow::stdout, follow::stderr, logs::logs,
+    )
+)]
+struct Api;
+
+pub async fn document() -> Json<openapi::OpenApi> {
+    let mut api = Api::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    api.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let problem = ResponseBuilder::new()
+        .description("400: malformed. 401: no valid token. 403: the token may only read. 404: no such run")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    for operation in api.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
+        operation.responses.responses.insert("default".into(), problem.clone().into());
+    }
+    Json(api)
+}

@@ -1,0 +1,61 @@
+//! The run service: a durable queue of runs, its HTTP API and its page.
+//!
+//! The service holds nothing that a run needs. Each run's root is a process of its own that outlives the service, and
+//! all that the service knows is in its database or in a run's [`folder`]. So it has no shutdown: it may be killed
+//! at any moment.
+
+/// Tells the operator, on standard error. One that has gone away is no reason to stop.
+macro_rules! log {
+    ($($words:tt)*) => {{
+        let line = format!("offshoot: {}\n", format_args!($($words)*));
+        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    }};
+}
+
+mod client;
+mod engines;
+mod error;
+mod folder;
+mod http;
+mod metrics;
+pub mod model;
+mod options;
+mod queue;
+mod runs;
+mod signals;
+mod start;
+mod tokens;
+
+pub use client::{Client, Destination, RunFile};
+pub use error::{Error, Result};
+pub use options::{DATA_FOLDER, LOCAL_URL, ServeOptions};
+pub use start::{serve, view};
+pub use tokens::{TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
+
+use offshoot_graph::Program;
+use offshoot_treatment::Registry;
+
+/// What only the command line knows.
+pub struct Product {
+    pub registry: Registry,
+    /// Whether `offshoot run` would accept these options.
+    pub check_options: fn(&[String]) -> Result<(), String>,
+    /// Compiles the program in a run's record.
+    pub recorded_program: fn(&[u8], &Registry) -> Result<Program, String>,
+}
+
+/// Unix seconds, as in events.
+fn now() -> f64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as f64 / 1e6
+}
+
+/// Runs work that waits for a disk, off the runtime's workers.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Error::Failed(error.to_string()))?
+}
+
+fn random_hex(bytes: usize) -> Result<String> {
+    let mut random = vec![0; bytes];
+    getrandom::fill(&mut random).map_err(Error::cannot("get random numbers"))?;
+    Ok(random.iter().map(|byte| format!("{byte:02x}")).collect())
+}

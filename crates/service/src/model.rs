@@ -1,0 +1,185 @@
+//! What the API takes and gives.
+
+use offshoot_lang::render::{Cluster, Edge, Line, Part, Picture};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+/// The options of `offshoot run` that a submission may give. The service chooses the rest.
+pub const RUN_OPTIONS: [&str; 10] =
+    ["single", "memory", "spool", "lease", "deadline", "attempts", "no-ask-ahead", "extra", "spares", "relay"];
+
+/// A program to run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Submission {
+    /// The name of the file that holds `main`.
+    pub program: String,
+    /// The text of that file and of every file that it uses, by relative names without `..`.
+    pub files: BTreeMap<String, String>,
+    /// The parameters of `main`, as on a command line.
+    #[serde(default)]
+    pub parameters: BTreeMap<String, String>,
+    /// Options of `offshoot run` without their dashes, such as `{"memory": "64MiB", "single": "true"}`.
+    #[serde(default)]
+    pub options: BTreeMap<String, String>,
+    /// The folder on the service's machine where relative paths start. By default, an empty one that expires with
+    /// the run.
+    pub directory: Option<String>,
+    /// What the run is called in lists. By default, `program`.
+    pub name: Option<String>,
+}
+
+impl Submission {
+    pub(crate) fn arguments(&self) -> Vec<String> {
+        self.parameters.iter().map(|(name, value)| format!("{name}={value}")).collect()
+    }
+
+    pub(crate) fn option_words(&self) -> Vec<String> {
+        self.options.iter().map(|(name, value)| format!("--{name}={value}")).collect()
+    }
+}
+
+/// A run that was started elsewhere.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TakeOver {
+    /// The run's `s3://` state.
+    pub state: String,
+}
+
+/// `interrupted` is a state folder whose root died. Only `offshoot view` gives it, since the service resumes such runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RunStatus {
+    #[default]
+    Queued,
+    Running,
+    Interrupted,
+    Succeeded,
+    Failed,
+    Invalid,
+    NoEngine,
+    Diverged,
+    OverLimit,
+    Cancelled,
+}
+
+impl RunStatus {
+    pub fn is_over(self) -> bool {
+        !matches!(self, Self::Queued | Self::Running)
+    }
+
+    pub fn name(self) -> String {
+        serde_json::json!(self).as_str().unwrap_or_default().into()
+    }
+}
+
+/// Times are Unix seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    pub id: String,
+    pub name: String,
+    pub status: RunStatus,
+    /// Why it ended.
+    pub message: Option<String>,
+    /// It has been asked to stop, and hasn't yet.
+    pub cancelling: bool,
+    pub submitted_at: f64,
+    /// When it last left the queue.
+    pub started_at: Option<f64>,
+    pub finished_at: Option<f64>,
+    /// How many of its roots have died since it last left the queue.
+    pub deaths: u32,
+    /// Its state folder on the service's machine, or its `s3://` URL.
+    pub state: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct RunPage {
+    /// Newest first.
+    pub runs: Vec<Run>,
+    /// Give it as `before` for the next page. The last page has none.
+    pub next: Option<i64>,
+}
+
+/// Something that one attempt at a command printed.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct LogLine {
+    pub name: String,
+    pub attempt: u32,
+    /// Bytes that aren't UTF-8 are replaced.
+    pub text: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct About {
+    pub version: String,
+    /// False for `offshoot view`, which has one run.
+    pub has_queue: bool,
+    /// Whether this token may submit, cancel and resume.
+    pub may_write: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub error: String,
+}
+
+/// A program's steps, in the boxes that its `let`s, calls and hand-offs make.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Graph {
+    /// A box comes before what it holds.
+    pub parts: Vec<GraphPart>,
+    pub edges: Vec<GraphEdge>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct GraphPart {
+    pub id: usize,
+    /// The box that holds it.
+    pub parent: Option<usize>,
+    /// `step`, `box`, or `cut` for a box that runs on another engine.
+    pub kind: &'static str,
+    pub label: String,
+    /// As in events and logs, without the numbers of items.
+    pub name: String,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct GraphEdge {
+    pub from: usize,
+    pub to: usize,
+    /// `stream`, `block` or `recursion`.
+    pub kind: &'static str,
+    pub label: String,
+}
+
+impl Graph {
+    pub(crate) fn of(program: &offshoot_graph::Program) -> Self {
+        let Picture { parts, edges } = Picture::of(program);
+        let edge = |Edge { from, to, line, label }| {
+            let kind = match line {
+                Line::Stream => "stream",
+                Line::Block => "block",
+                Line::Recursion => "recursion",
+            };
+            GraphEdge { from, to, kind, label }
+        };
+        let mut graph = Self { parts: Vec::new(), edges: edges.into_iter().map(edge).collect() };
+        graph.add(parts, None);
+        graph
+    }
+
+    fn add(&mut self, parts: Vec<Part>, parent: Option<usize>) {
+        for part in parts {
+            match part {
+                Part::Step { id, label, name } => self.parts.push(GraphPart { id, parent, kind: "step", label, name }),
+                Part::Cluster(Cluster { id, label, name, cut, parts }) => {
+                    self.parts.push(GraphPart { id, parent, kind: if cut { "cut" } else { "box" }, label, name });
+                    self.add(parts, Some(id));
+                }
+            }
+        }
+    }
+}

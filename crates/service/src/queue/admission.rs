@@ -1,0 +1,84 @@
+//! Checks a submission before it is accepted, so that a mistake is told to its author at once.
+
+use crate::model::{RUN_OPTIONS, Submission};
+use crate::{Error, Product, Result};
+use offshoot_graph::Program;
+use std::io;
+use std::path::{Component, Path};
+
+const NAME_BYTES_MAX: usize = 200;
+/// Most file systems allow 255 for each part.
+const FILE_NAME_BYTES_MAX: usize = 255;
+/// Parameters and options go on the root's command line, where Linux allows 128 KiB for a word.
+const WORDS_BYTES_MAX: usize = 100 << 10;
+
+pub fn check(submission: &Submission, product: &Product) -> Result {
+    check_names(submission).and_then(|()| check_words(submission, product)).map_err(Error::Invalid)?;
+    let program = compile(submission, product)?;
+    offshoot_lang::bind_arguments(&program, &submission.arguments()).map(drop).map_err(Error::Invalid)
+}
+
+fn check_names(Submission { program, files, directory, name, .. }: &Submission) -> Result<(), String> {
+    if files.len() > offshoot_lang::limits::FILES_MAX {
+        return Err(format!("a program may have at most {} files", offshoot_lang::limits::FILES_MAX));
+    }
+    for file in files.keys().chain([program]) {
+        if file.len() > FILE_NAME_BYTES_MAX {
+            return Err(format!("a file's name may have at most {FILE_NAME_BYTES_MAX} bytes"));
+        }
+        offshoot_filetree::check_relative(file.as_bytes())?;
+        if let Some((end, _)) = file.match_indices('/').find(|(end, _)| files.contains_key(&file[..*end])) {
+            return Err(format!("`{}` is both a file and a folder", &file[..end]));
+        }
+    }
+    if name.as_ref().is_some_and(|name| name.len() > NAME_BYTES_MAX) {
+        return Err(format!("a run's name may have at most {NAME_BYTES_MAX} bytes"));
+    }
+    match directory.as_deref().map(Path::new) {
+        Some(path) if !path.is_absolute() || !path.is_dir() => {
+            Err(format!("`{}` is not the absolute path of a folder on the service's machine", path.display()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_words(submission: &Submission, product: &Product) -> Result<(), String> {
+    if let Some(name) = submission.options.keys().find(|name| !RUN_OPTIONS.contains(&name.as_str())) {
+        return Err(format!("a submission can't set `{name}`. Its options are {}", RUN_OPTIONS.join(", ")));
+    }
+    let (options, arguments) = (submission.option_words(), submission.arguments());
+    let words = || options.iter().chain(&arguments);
+    if words().map(String::len).sum::<usize>() > WORDS_BYTES_MAX {
+        return Err(format!("parameters and options may hold at most {} KiB together", WORDS_BYTES_MAX >> 10));
+    }
+    if words().any(|word| word.contains('\0')) {
+        return Err("a parameter or an option has a zero byte".into());
+    }
+    (product.check_options)(&options)
+}
+
+/// Never reads the service's own disk.
+pub fn compile(submission: &Submission, product: &Product) -> Result<Program> {
+    let load = |name: &str| {
+        let text = plain_name(name).and_then(|name| submission.files.get(&name));
+        text.map(|text| text.clone().into()).ok_or_else(|| io::Error::other("it is not among the submitted files"))
+    };
+    offshoot_lang::compile(&submission.program, &load, &product.registry).map_err(|diagnostics| {
+        let text = diagnostics.render(false);
+        Error::Invalid(text.strip_prefix("error: ").unwrap_or(&text).into())
+    })
+}
+
+/// Resolves `.` and `..`. `None` if the path leaves its folder.
+fn plain_name(path: &str) -> Option<String> {
+    let mut parts = Vec::new();
+    for part in Path::new(path).components() {
+        match part {
+            Component::Normal(name) => parts.push(name.to_str()?),
+            Component::ParentDir => _ = parts.pop()?,
+            Component::CurDir => {}
+            Component::RootDir | Component::Prefix(_) => return None,
+        }
+    }
+    Some(parts.join("/"))
+}

@@ -1,0 +1,108 @@
+//! SQLite on a thread of its own. Jobs that arrive together share one transaction, and so one sync.
+
+use crate::{Error, Result};
+use rusqlite::Connection;
+use std::path::Path;
+use tokio::sync::{mpsc, oneshot};
+
+/// Each takes the schema to the next version.
+const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
+/// Callers wait beyond this. It also bounds a transaction.
+const JOBS_QUEUED_MAX: usize = 512;
+const STATEMENTS_CACHED_MAX: usize = 32;
+
+/// Does its work, and gives what tells its caller once the commit's result is known.
+type Job = Box<dyn FnOnce(&mut Connection) -> Answer + Send>;
+type Answer = Box<dyn FnOnce(Result)>;
+
+pub struct Database(mpsc::Sender<Job>);
+
+impl Database {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut connection = Connection::open(path)?;
+        connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON")?;
+        connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED_MAX);
+        migrate(&mut connection)?;
+        let (sender, jobs) = mpsc::channel(JOBS_QUEUED_MAX);
+        let thread = std::thread::Builder::new().name("database".into());
+        thread.spawn(move || work(connection, jobs)).map_err(Error::cannot("start a thread"))?;
+        Ok(Self(sender))
+    }
+
+    /// Returns once the job's changes are on disk. A job that fails changes nothing.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, reply) = oneshot::channel();
+        let job: Job = Box::new(move |connection| {
+            let result = in_savepoint(connection, job);
+            Box::new(move |committed| _ = sender.send(committed.and(result)))
+        });
+        _ = self.0.send(job).await;
+        reply.await.map_err(Error::cannot("reach the queue's database"))?
+    }
+}
+
+fn in_savepoint<T>(connection: &mut Connection, job: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+    // Some failures, such as a full disk, end the whole transaction. A later job must not then commit by itself.
+    if connection.is_autocommit() {
+        return Err(Error::Failed("cannot use the queue's database: its transaction was rolled back".into()));
+    }
+    let savepoint = connection.savepoint()?;
+    let value = job(&savepoint)?;
+    savepoint.commit()?;
+    Ok(value)
+}
+
+fn work(mut connection: Connection, mut jobs: mpsc::Receiver<Job>) {
+    let mut batch = Vec::new();
+    while jobs.blocking_recv_many(&mut batch, JOBS_QUEUED_MAX) > 0 {
+        let begun = connection.execute_batch("BEGIN");
+        let answers: Vec<Answer> = batch.drain(..).map(|job| job(&mut connection)).collect();
+        let committed = begun.and_then(|()| connection.execute_batch("COMMIT")).map_err(Error::from);
+        if !connection.is_autocommit() {
+            _ = connection.execute_batch("ROLLBACK");
+        }
+        answers.into_iter().for_each(|answer| answer(committed.clone()));
+    }
+}
+
+fn migrate(connection: &mut Connection) -> Result {
+    let transaction = connection.transaction()?;
+    let version: u32 = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let latest = MIGRATIONS.len() as u32;
+    let missing = MIGRATIONS.get(version as usize..).ok_or_else(|| {
+        Error::Invalid(format!("the queue's database has version {version}, and this offshoot reads up to {latest}"))
+    })?;
+    missing.iter().try_for_each(|migration| transaction.execute_batch(migration))?;
+    transaction.pragma_update(None, "user_version", latest)?;
+    Ok(transaction.commit()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failed_job_undoes_only_itself_and_a_newer_schema_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("queue.db");
+        let database = Database::open(&path).unwrap();
+        let add = |id: u32| {
+            database.run(move |connection| {
+                connection.execute("INSERT INTO expired VALUES (?)", [id.to_string()])?;
+                if id.is_multiple_of(2) { Ok(()) } else { Err(Error::NotFound) }
+            })
+        };
+        let results = futures::future::join_all((0..100).map(add)).await;
+        assert!(results.iter().enumerate().all(|(id, result)| result.is_ok() == id.is_multiple_of(2)));
+
+        let other = Connection::open(&path).unwrap();
+        let kept =
+            other.query_row("SELECT count(*), sum(CAST(id AS INTEGER) % 2) FROM expired", [], |row| row.try_into());
+        assert_eq!(kept, Ok((50, 0)));
+        other.pragma_update(None, "user_version", 2).unwrap();
+        assert!(Database::open(&path).err().unwrap().to_string().contains("version 2"));
+    }
+}

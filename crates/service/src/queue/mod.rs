@@ -1,0 +1,219 @@
+//! The durable queue. Its database is the only record of which runs exist and which have a place.
+
+mod admission;
+mod database;
+mod retention;
+mod root;
+mod rows;
+mod supervisor;
+
+pub use admission::compile;
+
+use crate::engines::Engines;
+use crate::folder::RunFolder;
+use crate::metrics::Metrics;
+use crate::model::{Run, RunPage, RunStatus, Submission, TakeOver};
+use crate::signals::{FileWatcher, Signals};
+use crate::{Error, Product, Result, ServeOptions, blocking, now, random_hex};
+use database::Database;
+use rows::{NewRun, Row};
+use rusqlite::Connection;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Notify, Semaphore};
+
+const ID_BYTES: usize = 8;
+/// Each takes a thread for a moment, and holds its program in memory.
+const STARTS_AT_ONCE_MAX: usize = 8;
+/// The pause before the database is tried again, after a failure such as a full disk.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Queue {
+    pub metrics: Metrics,
+    /// Raised with a run's id when its row has changed.
+    pub changes: Signals<String>,
+    options: ServeOptions,
+    database: Database,
+    engines: Engines,
+    watcher: FileWatcher,
+    executable: PathBuf,
+    /// Raised when a run may have joined the queue or left a place.
+    dispatch: Notify,
+    starts: Semaphore,
+}
+
+pub enum Request {
+    Submit(Submission),
+    TakeOver(TakeOver),
+}
+
+impl Queue {
+    /// Carries on where the last service stopped. The caller holds the lock on `options.data`, which is absolute.
+    pub async fn start(options: ServeOptions, watcher: FileWatcher, executable: PathBuf) -> Result<Arc<Self>> {
+        let queue = Arc::new(Self {
+            metrics: Metrics::new(),
+            changes: Signals::default(),
+            database: Database::open(&options.data.join("queue.db"))?,
+            engines: Engines::start(&options).await?,
+            options,
+            watcher,
+            executable,
+            dispatch: Notify::new(),
+            starts: Semaphore::new(STARTS_AT_ONCE_MAX),
+        });
+        for row in queue.database.run(|db| rows::list(db, Some(RunStatus::Running), i64::MAX, u32::MAX)).await? {
+            tokio::spawn(supervisor::supervise(queue.clone(), row, true));
+        }
+        tokio::spawn(queue.clone().keep_dispatching());
+        tokio::spawn(retention::keep_expiring(queue.clone()));
+        Ok(queue)
+    }
+
+    async fn keep_dispatching(self: Arc<Self>) {
+        let running_max = self.options.concurrency;
+        loop {
+            let mut claimed = persist(|| self.database.run(move |db| rows::claim(db, running_max))).await;
+            claimed.sort_by_key(|row| row.number);
+            for row in claimed {
+                self.metrics.wait_seconds.observe(now() - row.queued_at);
+                tokio::spawn(supervisor::supervise(self.clone(), row, false));
+            }
+            self.dispatch.notified().await;
+        }
+    }
+
+    /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
+    pub async fn accept(
+        self: &Arc<Self>,
+        request: Request,
+        key: Option<String>,
+        product: Arc<Product>,
+    ) -> Result<(Run, bool)> {
+        let new = self.describe(&request, key)?;
+        let (key, digest) = (new.key.clone(), new.digest.clone());
+        if let Some(row) = self.database.run(move |db| rows::repeat(db, key.as_deref(), &digest)).await? {
+            return Ok((self.located(row).run, false));
+        }
+        blocking(move || match request {
+            Request::Submit(submission) => admission::check(&submission, &product),
+            Request::TakeOver(TakeOver { state }) => check_holds_run(&state),
+        })
+        .await?;
+        let (id, queued_max) = (new.id.clone(), self.options.queue);
+        let (row, is_new) = self.change(&id, move |db, _| rows::insert(db, new, queued_max)).await?;
+        self.metrics.accepted.inc_by(is_new.into());
+        Ok((self.located(row).run, is_new))
+    }
+
+    fn describe(&self, request: &Request, key: Option<String>) -> Result<NewRun> {
+        let id = random_hex(ID_BYTES)?;
+        let (name, state_url, submission) = match request {
+            Request::Submit(submission) => (
+                submission.name.as_ref().unwrap_or(&submission.program).clone(),
+                self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
+                Some(serde_json::to_string(submission).expect("a submission is plain data")),
+            ),
+            Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
+        };
+        let digest = blake3::hash(submission.as_ref().unwrap_or(&name).as_bytes()).to_string();
+        Ok(NewRun { id, key, digest, name, state_url, submission })
+    }
+
+    pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
+        let (row, has_ended) = self.change(id, rows::cancel).await?;
+        if has_ended {
+            self.count_finished(RunStatus::Cancelled);
+        }
+        Ok(self.located(row).run)
+    }
+
+    pub async fn resume(self: &Arc<Self>, id: &str) -> Result<Run> {
+        let queued_max = self.options.queue;
+        Ok(self.located(self.change(id, move |db, id| rows::resume(db, id, queued_max)).await?).run)
+    }
+
+    pub async fn run(&self, id: &str) -> Result<Run> {
+        Ok(self.row(id).await?.run)
+    }
+
+    pub async fn submission(&self, id: &str) -> Result<Option<Submission>> {
+        let id = id.to_owned();
+        self.database.run(move |db| rows::submission(db, &id)).await
+    }
+
+    pub async fn list(&self, status: Option<RunStatus>, before: Option<i64>, limit: u32) -> Result<RunPage> {
+        let before = before.unwrap_or(i64::MAX);
+        let mut found = self.database.run(move |db| rows::list(db, status, before, limit + 1)).await?;
+        let has_more = found.len() > limit as usize;
+        found.truncate(limit as usize);
+        let next = found.last().filter(|_| has_more).map(|row| row.number);
+        Ok(RunPage { runs: found.into_iter().map(|row| self.located(row).run).collect(), next })
+    }
+
+    pub async fn render_metrics(&self) -> Result<String> {
+        let count = |db: &Connection| Ok((rows::count(db, RunStatus::Queued)?, rows::count(db, RunStatus::Running)?));
+        let (queued, running) = self.database.run(count).await?;
+        self.metrics.queued.set(queued.into());
+        self.metrics.running.set(running.into());
+        Ok(self.metrics.render())
+    }
+
+    /// The id must be that of a row.
+    pub fn folder(&self, id: &str) -> RunFolder {
+        RunFolder::in_service(&self.options.data, id)
+    }
+
+    async fn row(&self, id: &str) -> Result<Row> {
+        let id = id.to_owned();
+        Ok(self.located(self.database.run(move |db| rows::get(db, &id)).await?))
+    }
+
+    fn located(&self, mut row: Row) -> Row {
+        if row.run.state.is_empty() {
+            row.run.state = self.folder(&row.run.id).local_state.to_string_lossy().into();
+        }
+        row
+    }
+
+    /// Changes a row and tells those who wait, even if the caller has hung up meanwhile.
+    async fn change<T: Send + 'static>(
+        self: &Arc<Self>,
+        id: &str,
+        job: impl FnOnce(&Connection, &str) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (queue, id) = (self.clone(), id.to_owned());
+        let task = tokio::spawn(async move {
+            let row_id = id.clone();
+            let value = queue.database.run(move |db| job(db, &row_id)).await?;
+            queue.changes.raise(&id);
+            queue.dispatch.notify_one();
+            Ok(value)
+        });
+        task.await.map_err(Error::cannot("change the run"))?
+    }
+
+    fn count_finished(&self, status: RunStatus) {
+        self.metrics.finished.get_or_create(&[("status", status.name())]).inc();
+    }
+}
+
+fn check_holds_run(state: &str) -> Result {
+    if !offshoot_storage::is_object(state.as_bytes()) {
+        return Err(Error::Invalid("only a run whose state is at an s3:// URL can be taken over".into()));
+    }
+    let record = offshoot_storage::recorded_run(Path::new(state)).map_err(|error| Error::Invalid(error.0))?;
+    record.map(drop).ok_or_else(|| Error::Invalid(format!("`{state}` holds no run")))
+}
+
+/// For what an accepted run can't do without. Giving up would lose the run, so it is tried until the operator has
+/// mended the cause.
+async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => log!("{error}"),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,127 @@
+//! A run's root process: starting it, finding it again, and waiting for its end.
+
+use super::Queue;
+use super::rows::Row;
+use crate::folder::RunFolder;
+use crate::model::Submission;
+use crate::signals::{FileListener, FileWatcher, file_change};
+use crate::{Error, Result, RunFile, TOKEN_VARIABLE};
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+/// The system reports that a file is closed just before it frees the lock, and some systems don't report it at all.
+/// So the lock is also tried after pauses that double from the first to the second of these.
+const RECHECK_MIN: Duration = Duration::from_millis(10);
+const RECHECK_MAX: Duration = Duration::from_secs(if cfg!(target_os = "linux") { 60 } else { 1 });
+
+pub enum Root {
+    Child(tokio::process::Child),
+    /// An earlier service started it.
+    Found {
+        lock: File,
+        closes: Option<FileListener>,
+        pid: Option<u32>,
+    },
+}
+
+impl Root {
+    pub fn find(folder: &RunFolder, watcher: &FileWatcher) -> Result<Option<Self>> {
+        let lock = match File::open(folder.root_lock()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other.map_err(Error::cannot("open the root's lock"))?,
+        };
+        let pid = fs::read_to_string(folder.root_pid()).ok().and_then(|text| text.parse().ok());
+        Ok(is_held(&lock).then(|| Self::Found { lock, closes: watcher.listen(&folder.root_lock()), pid }))
+    }
+
+    /// Resumes the run if anything of it was saved.
+    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>) -> Result<Self> {
+        let (run, is_first) = (&row.run, row.turns == 1 && row.run.deaths == 0);
+        let (folder, state) = (queue.folder(&run.id), Path::new(&run.state));
+        offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot("make the run's folder"))?;
+        let lock = File::options().read(true).append(true).create(true).open(folder.root_lock());
+        let lock = lock.map_err(Error::cannot("open the root's lock"))?;
+        lock.try_lock().map_err(Error::cannot("lock the run's folder"))?;
+
+        let mut command = Command::new(&queue.executable);
+        let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
+        match submission {
+            Some(submission) if is_first || (!row.has_run && is_saved()?.is_none()) => {
+                // A root that died at once may have left names that a new run refuses.
+                offshoot_engine::remove_run(&folder.local_state);
+                let (program, directory) = lay_out(&folder, &submission).map_err(Error::cannot("save the program"))?;
+                command.current_dir(directory).args(["run", "--state"]).arg(state).args(submission.option_words());
+                add_service_options(&mut command, queue, &folder).arg(program).args(submission.arguments())
+            }
+            _ => add_service_options(command.current_dir(&folder.path).arg("resume"), queue, &folder).arg(state),
+        };
+        spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot("start the root"))
+    }
+
+    /// Says how it ended. Cancelling this loses nothing.
+    pub async fn wait(&mut self) -> String {
+        match self {
+            Self::Child(child) => {
+                child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
+            }
+            Self::Found { lock, closes, .. } => {
+                let mut pause = RECHECK_MIN;
+                while is_held(lock) {
+                    let closed = tokio::time::timeout(pause, file_change(closes)).await.is_ok();
+                    pause = if closed { RECHECK_MIN } else { RECHECK_MAX.min(pause * 2) };
+                }
+                "it ended without a result".into()
+            }
+        }
+    }
+
+    /// `None` once it has ended, and if the service that started it died before noting its id.
+    pub fn pid(&self) -> Option<u32> {
+        match self {
+            Self::Child(child) => child.id(),
+            Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock)),
+        }
+    }
+}
+
+fn is_held(lock: &File) -> bool {
+    let is_held = matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
+    // Closing wouldn't free it at once, since another root that is being started has a copy of every open file.
+    _ = lock.unlock();
+    is_held
+}
+
+/// Gives the program's path and the working directory. Nothing is synced: the database has the files, and the root
+/// keeps its own copy.
+fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, PathBuf)> {
+    let programs = folder.path.join("program");
+    for (name, text) in &submission.files {
+        let path = programs.join(name);
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::write(path, text)?;
+    }
+    let own = || fs::create_dir_all(folder.path.join("work")).map(|()| folder.path.join("work"));
+    Ok((programs.join(&submission.program), submission.directory.clone().map_or_else(own, |given| Ok(given.into()))?))
+}
+
+/// They are given on every start, since they may have changed. What follows them is never read as an option.
+fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, folder: &RunFolder) -> &'a mut Command {
+    command.arg("--events").arg(folder.file(RunFile::Events));
+    command.arg("--orchestrator").arg(&queue.engines.url).arg("--token-file").arg(&queue.engines.token_file);
+    command.arg("--listen").arg(queue.options.root_address.to_string()).arg("--")
+}
+
+fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tokio::process::Child> {
+    let output = |file| File::options().append(true).create(true).open(folder.file(file));
+    command.stdin(lock).stdout(output(RunFile::Stdout)?).stderr(output(RunFile::Stderr)?);
+    command.env(offshoot_engine::LOCAL_STATE_VARIABLE, &folder.local_state).env_remove(TOKEN_VARIABLE);
+    offshoot_os::own_process_group(&mut command);
+    // Emptied first, so that it never names an earlier root.
+    let mut pid_file = File::create(folder.root_pid())?;
+    let child = tokio::process::Command::from(command).spawn()?;
+    _ = child.id().map(|pid| io::Write::write_all(&mut pid_file, pid.to_string().as_bytes()));
+    Ok(child)
+}

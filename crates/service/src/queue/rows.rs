@@ -1,0 +1,191 @@
+//! Every statement on the queue's tables. A run's status changes only here.
+//!
+//! `queued` leads to `running` or `cancelled`, and `running` to any ending. Any ending but `succeeded` may lead back
+//! to `queued`.
+
+use crate::model::{Run, RunStatus, Submission};
+use crate::{Error, Result, now};
+use rusqlite::{Connection, OptionalExtension, Params, params};
+
+#[derive(Clone, Debug)]
+pub struct Row {
+    /// Its `state` is empty unless that is a URL.
+    pub run: Run,
+    pub number: i64,
+    pub digest: String,
+    pub turns: u32,
+    pub has_run: bool,
+    pub known_ending: Option<f64>,
+    pub queued_at: f64,
+}
+
+pub struct NewRun {
+    pub id: String,
+    pub key: Option<String>,
+    pub digest: String,
+    pub name: String,
+    pub state_url: Option<String>,
+    /// In JSON.
+    pub submission: Option<String>,
+}
+
+fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
+    let status = serde_json::from_value(row.get::<_, String>("status")?.into());
+    let run = Run {
+        id: row.get("id")?,
+        name: row.get("name")?,
+        status: status.map_err(|error| rusqlite::types::FromSqlError::Other(error.into()))?,
+        message: row.get("message")?,
+        cancelling: row.get("cancelling")?,
+        submitted_at: row.get("submitted_at")?,
+        started_at: row.get("started_at")?,
+        finished_at: row.get("finished_at")?,
+        deaths: row.get("deaths")?,
+        state: row.get::<_, Option<String>>("state_url")?.unwrap_or_default(),
+    };
+    Ok(Row {
+        run,
+        number: row.get("number")?,
+        digest: row.get("digest")?,
+        turns: row.get("turns")?,
+        has_run: row.get("has_run")?,
+        known_ending: row.get("known_ending")?,
+        queued_at: row.get("queued_at")?,
+    })
+}
+
+fn all(db: &Connection, sql: &str, values: impl Params) -> Result<Vec<Row>> {
+    Ok(db.prepare_cached(sql)?.query_map(values, read)?.collect::<Result<_, _>>()?)
+}
+
+fn one(db: &Connection, sql: &str, values: impl Params) -> Result<Row> {
+    all(db, sql, values)?.pop().ok_or(Error::NotFound)
+}
+
+pub fn get(db: &Connection, id: &str) -> Result<Row> {
+    one(db, "SELECT * FROM runs WHERE id = ?", [id])
+}
+
+pub fn submission(db: &Connection, id: &str) -> Result<Option<Submission>> {
+    let mut statement = db.prepare_cached("SELECT json FROM submissions WHERE id = ?")?;
+    let json: Option<String> = statement.query_row([id], |row| row.get(0)).optional()?;
+    json.map(|json| serde_json::from_str(&json)).transpose().map_err(Error::cannot("read the run's submission"))
+}
+
+/// Newest first.
+pub fn list(db: &Connection, status: Option<RunStatus>, before: i64, limit: u32) -> Result<Vec<Row>> {
+    const ANY: &str = "SELECT * FROM runs WHERE number < ? ORDER BY number DESC LIMIT ?";
+    const SOME: &str = "SELECT * FROM runs WHERE status = ? AND number < ? ORDER BY number DESC LIMIT ?";
+    match status {
+        None => all(db, ANY, params![before, limit]),
+        Some(status) => all(db, SOME, params![status.name(), before, limit]),
+    }
+}
+
+pub fn count(db: &Connection, status: RunStatus) -> Result<u32> {
+    let mut statement = db.prepare_cached("SELECT count(*) FROM runs WHERE status = ?")?;
+    Ok(statement.query_row([status.name()], |row| row.get(0))?)
+}
+
+/// The run that an earlier request with this key made.
+pub fn repeat(db: &Connection, key: Option<&str>, digest: &str) -> Result<Option<Row>> {
+    match all(db, "SELECT * FROM runs WHERE idempotency_key = ?", [key])?.pop() {
+        Some(row) if row.digest != digest => {
+            Err(Error::Conflict(format!("this idempotency key was used for another request: run {}", row.run.id)))
+        }
+        earlier => Ok(earlier),
+    }
+}
+
+/// Also says whether the run is new.
+pub fn insert(db: &Connection, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
+    let NewRun { id, key, digest, name, state_url, submission } = new;
+    if let Some(earlier) = repeat(db, key.as_deref(), &digest)? {
+        return Ok((earlier, false));
+    }
+    check_room(db, queued_max)?;
+    if let (Some(url), None) = (&state_url, &submission) {
+        check_unused(db, url)?;
+    }
+    let sql = "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6) RETURNING *";
+    let row = one(db, sql, params![id, key, digest, name, state_url, now()])?;
+    if let Some(json) = submission {
+        db.prepare_cached("INSERT INTO submissions VALUES (?, ?)")?.execute([id, json])?;
+    }
+    Ok((row, true))
+}
+
+fn check_room(db: &Connection, queued_max: u32) -> Result {
+    match count(db, RunStatus::Queued)? {
+        queued if queued >= queued_max => Err(Error::Busy(format!("the queue is full: {queued} runs are waiting"))),
+        _ => Ok(()),
+    }
+}
+
+/// Two roots of one run would fence each other.
+fn check_unused(db: &Connection, state_url: &str) -> Result {
+    let sql = "SELECT * FROM runs WHERE status IN ('queued', 'running') AND state_url = ?";
+    match all(db, sql, [state_url])?.pop() {
+        Some(other) => Err(Error::Conflict(format!("run {} is using `{state_url}`", other.run.id))),
+        None => Ok(()),
+    }
+}
+
+/// Gives free places to the oldest runs that wait.
+pub fn claim(db: &Connection, running_max: u32) -> Result<Vec<Row>> {
+    let sql = "UPDATE runs SET status = 'running', started_at = ?, turns = turns + 1
+        WHERE number IN (SELECT number FROM runs WHERE status = 'queued' ORDER BY number LIMIT ?) RETURNING *";
+    all(db, sql, params![now(), running_max.saturating_sub(count(db, RunStatus::Running)?)])
+}
+
+pub fn count_death(db: &Connection, id: &str, ending: Option<f64>) -> Result<Row> {
+    let sql = "UPDATE runs SET deaths = deaths + 1, known_ending = coalesce(?, known_ending) WHERE id = ? RETURNING *";
+    one(db, sql, params![ending, id])
+}
+
+pub fn finish(db: &Connection, id: &str, status: RunStatus, message: &str, ending: Option<f64>) -> Result<Row> {
+    let sql = "UPDATE runs SET status = ?1, message = ?2, finished_at = ?3, cancelling = 0,
+        known_ending = coalesce(?4, known_ending), has_run = has_run OR (?4 IS NOT NULL AND ?1 != 'invalid')
+        WHERE id = ?5 RETURNING *";
+    one(db, sql, params![status.name(), message, now(), ending, id])
+}
+
+/// Also says whether this ended the run.
+pub fn cancel(db: &Connection, id: &str) -> Result<(Row, bool)> {
+    let row = get(db, id)?;
+    Ok(match row.run.status {
+        RunStatus::Queued => (finish(db, id, RunStatus::Cancelled, "it was cancelled in the queue", None)?, true),
+        RunStatus::Running => (one(db, "UPDATE runs SET cancelling = 1 WHERE id = ? RETURNING *", [id])?, false),
+        _ => (row, false),
+    })
+}
+
+/// A run that is under way is left as it is, so that the request can be repeated.
+pub fn resume(db: &Connection, id: &str, queued_max: u32) -> Result<Row> {
+    let row = get(db, id)?;
+    match row.run.status {
+        RunStatus::Succeeded => return Err(Error::Conflict("the run has already succeeded".into())),
+        _ if row.run.cancelling => return Err(Error::Conflict("the run is still being cancelled".into())),
+        status if !status.is_over() => return Ok(row),
+        _ => check_room(db, queued_max).and_then(|()| check_unused(db, &row.run.state))?,
+    }
+    let sql = "UPDATE runs SET status = 'queued', queued_at = ?, message = NULL, started_at = NULL, finished_at = NULL,
+        deaths = 0 WHERE id = ? RETURNING *";
+    one(db, sql, params![now(), id])
+}
+
+/// Forgets up to `limit` runs that ended before a time or beyond the newest `kept_max`. Gives runs whose folders are
+/// to be removed.
+pub fn expire(db: &Connection, ended_before: f64, kept_max: u32, limit: u32) -> Result<Vec<String>> {
+    let sql = "INSERT INTO expired SELECT id FROM runs WHERE finished_at <= max(?1, coalesce(
+        (SELECT finished_at FROM runs WHERE finished_at IS NOT NULL ORDER BY finished_at DESC LIMIT 1 OFFSET ?2), 0))
+        LIMIT ?3";
+    db.prepare_cached(sql)?.execute(params![ended_before, kept_max, limit])?;
+    db.prepare_cached("DELETE FROM runs WHERE id IN (SELECT id FROM expired)")?.execute([])?;
+    Ok(db.prepare_cached("SELECT id FROM expired")?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+}
+
+pub fn clear_expired(db: &Connection) -> Result {
+    Ok(db.execute_batch("DELETE FROM expired")?)
+}

@@ -1,0 +1,142 @@
+//! Sees one run through from its place in the queue to its end, over as many roots as that takes.
+
+use super::root::Root;
+use super::rows::{self, Row};
+use super::{Queue, persist};
+use crate::folder::{Ending, RunFolder};
+use crate::model::RunStatus;
+use crate::signals::Listener;
+use crate::{Result, blocking, now};
+use offshoot_core::Request;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// The pause before a dead root is replaced grows fourfold from the first of these to the second.
+const PAUSE_MIN: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+/// How long a cancelled root has to end by itself, before it is killed.
+const CANCEL_TIME_MAX: Duration = Duration::from_secs(60);
+/// How often a cancelled root whose process id isn't known is asked again.
+const CANCEL_REPEAT: Duration = Duration::from_secs(1);
+
+struct Supervisor {
+    queue: Arc<Queue>,
+    row: Row,
+    folder: RunFolder,
+    changes: Listener<String>,
+}
+
+/// `was_running` is true for a run that an earlier service left running.
+pub async fn supervise(queue: Arc<Queue>, row: Row, mut was_running: bool) {
+    let (folder, changes) = (queue.folder(&row.run.id), queue.changes.listen(row.run.id.clone()));
+    let mut this = Supervisor { queue, row, folder, changes };
+    loop {
+        this.refresh().await;
+        let how = match std::mem::take(&mut was_running) {
+            true => this.adopt().await,
+            false => this.start().await,
+        };
+        this.refresh().await;
+        let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
+        let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.engine_seconds)).unzip();
+        this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
+        match verdict(&this.row, ending, &how, this.queue.options.resumes) {
+            Some((status, message)) => return this.finish(status, message, time).await,
+            None => this.mourn(&how, time).await,
+        }
+    }
+}
+
+/// How the run ends now that its root has, or `None` if it gets another.
+fn verdict(row: &Row, ending: Option<Ending>, how: &str, resumes_max: u32) -> Option<(RunStatus, String)> {
+    match ending {
+        // A root also ends as cancelled when its machine shuts down, which must not lose the run.
+        Some(ending) if ending.status != RunStatus::Cancelled || row.run.cancelling => {
+            Some((ending.status, ending.message))
+        }
+        _ if row.run.cancelling => Some((RunStatus::Cancelled, "it was cancelled".into())),
+        _ if row.run.deaths >= resumes_max => {
+            Some((RunStatus::Failed, format!("its root died again after {resumes_max} resumes: {how}")))
+        }
+        _ => None,
+    }
+}
+
+impl Supervisor {
+    async fn refresh(&mut self) {
+        self.row = persist(|| self.queue.row(&self.row.run.id)).await;
+    }
+
+    async fn adopt(&mut self) -> Result<String> {
+        let find = || {
+            let (folder, watcher) = (self.folder.clone(), self.queue.watcher.clone());
+            blocking(move || Root::find(&folder, &watcher))
+        };
+        match persist(find).await {
+            Some(root) => Ok(self.watch(root).await),
+            None => Ok("it was gone when the service started".into()),
+        }
+    }
+
+    async fn start(&mut self) -> Result<String> {
+        if self.row.run.cancelling {
+            return Ok("it was never started".into());
+        }
+        let (queue, row) = (self.queue.clone(), self.row.clone());
+        let turn = self.queue.starts.acquire().await;
+        let submission = queue.submission(&row.run.id).await?;
+        let root = blocking(move || Root::start(&queue, &row, submission)).await?;
+        drop(turn);
+        // The run's folder exists now, for those who follow its files.
+        self.queue.changes.raise(&self.row.run.id);
+        Ok(self.watch(root).await)
+    }
+
+    async fn watch(&mut self, mut root: Root) -> String {
+        while !self.row.run.cancelling {
+            tokio::select! {
+                how = root.wait() => return how,
+                () = self.changes.next() => self.refresh().await,
+            }
+        }
+        let asked = Instant::now();
+        // Unlike a request, a signal also reaches a root that is still starting.
+        _ = root.pid().map(offshoot_os::terminate_process);
+        loop {
+            match (timeout(CANCEL_REPEAT, root.wait()).await, root.pid()) {
+                (Ok(how), _) => return how,
+                (_, Some(pid)) if asked.elapsed() > CANCEL_TIME_MAX => _ = offshoot_os::kill_process(pid),
+                (_, Some(_)) => {}
+                (_, None) => {
+                    let state = self.folder.local_state.clone();
+                    _ = blocking(move || Ok(offshoot_engine::ask_root(&state, Request::Cancel))).await;
+                }
+            }
+        }
+    }
+
+    async fn new_ending(&self) -> Option<Ending> {
+        let folder = self.folder.clone();
+        let ending = blocking(move || Ok(folder.ending())).await.ok()??;
+        (Some(ending.time) != self.row.known_ending).then_some(ending)
+    }
+
+    async fn mourn(&mut self, how: &str, ending: Option<f64>) {
+        let id = &self.row.run.id;
+        log!("resuming run {id}, whose root died: {how}");
+        self.queue.metrics.root_deaths.inc();
+        persist(|| self.queue.change(id, move |db, id| rows::count_death(db, id, ending))).await;
+        sleep(PAUSE_MIN.saturating_mul(4u32.saturating_pow(self.row.run.deaths)).min(PAUSE_MAX)).await;
+    }
+
+    async fn finish(self, status: RunStatus, message: String, ending: Option<f64>) {
+        let save = || {
+            let message = message.clone();
+            self.queue.change(&self.row.run.id, move |db, id| rows::finish(db, id, status, &message, ending))
+        };
+        persist(save).await;
+        self.queue.count_finished(status);
+        self.queue.metrics.run_seconds.observe(now() - self.row.run.started_at.unwrap_or_else(now));
+    }
+}

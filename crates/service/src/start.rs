@@ -1,0 +1,105 @@
+//! Puts `offshoot serve` and `offshoot view` together.
+
+use crate::folder::RunFolder;
+use crate::http::{App, Listener};
+use crate::queue::Queue;
+use crate::runs::Runs;
+use crate::signals::FileWatcher;
+use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token, read_tokens};
+use crate::{Error, Product, Result, ServeOptions};
+use std::fs::{File, TryLockError};
+use std::io;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+const WORKERS: usize = 2;
+const BLOCKING_THREADS_MAX: usize = 64;
+/// That of a main thread, for which the compiler's limit on nesting was chosen. Only what is used takes memory.
+const STACK_BYTES: usize = 8 << 20;
+
+/// Serves until SIGTERM or Ctrl-C, which stops no run. `ready` is given the service's URL.
+pub fn serve(mut options: ServeOptions, product: Product, ready: impl FnOnce(&str)) -> Result {
+    until_stopped(async {
+        let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
+        let _lock;
+        (options.data, _lock) = lock_data(&options.data)?;
+        let tokens = load_tokens(&options)?;
+        let (watcher, executable) = (watcher()?, executable()?);
+        let queue = Queue::start(options, watcher.clone(), executable.clone()).await?;
+        ready(&listener.url());
+        listener.serve(App::new(Runs::Queue(queue), tokens, product, watcher, executable)).await
+    })
+}
+
+/// Shows one run until SIGTERM or Ctrl-C. `ready` is given the page's URL, which holds a token made for this view.
+pub fn view(state: &Path, port: u16, product: Product, ready: impl FnOnce(&str)) -> Result {
+    until_stopped(async {
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, port).into(), None)?;
+        let (mut tokens, token) = (Tokens::default(), new_token()?);
+        tokens.grant(Right::Read, std::slice::from_ref(&token));
+        let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
+        let app = App::new(Runs::One { state: state.into(), folder }, tokens, product, watcher()?, executable()?);
+        ready(&format!("{}/#token={token}", listener.url()));
+        listener.serve(app).await
+    })
+}
+
+fn until_stopped(work: impl Future<Output = Result>) -> Result {
+    offshoot_os::tune_allocator();
+    offshoot_os::raise_open_file_limit().map_err(Error::cannot("raise the limit on open files"))?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(WORKERS).max_blocking_threads(BLOCKING_THREADS_MAX).thread_stack_size(STACK_BYTES);
+    let runtime = builder.enable_all().build().map_err(Error::cannot("start threads"))?;
+    let mut work = std::pin::pin!(work);
+    let result = runtime.block_on(async {
+        let mut signals = offshoot_os::StopSignals::listen().map_err(Error::cannot("listen for signals"))?;
+        tokio::select! {
+            result = &mut work => result,
+            _ = signals.next() => Ok(()),
+        }
+    });
+    // Winding down would look to the supervisors like failures of their runs. The process's exit ends them cleanly.
+    std::mem::forget(runtime);
+    result
+}
+
+/// Makes the folder durably, and gives its absolute path.
+fn lock_data(data: &Path) -> Result<(PathBuf, File)> {
+    let open = || -> io::Result<_> {
+        let data = std::path::absolute(data)?;
+        let new_folders = data.ancestors().take_while(|folder| !folder.exists()).count();
+        offshoot_os::create_private_dir(&data.join("runs"))?;
+        data.ancestors().take(new_folders + 1).try_for_each(offshoot_os::sync_dir)?;
+        Ok((data.canonicalize()?, File::create(data.join("lock"))?))
+    };
+    let (data, lock) = open().map_err(Error::cannot(format!("use `{}`", data.display())))?;
+    match lock.try_lock() {
+        _ if data.to_str().is_none() => Err(Error::Invalid(format!("the path `{}` isn't UTF-8", data.display()))),
+        Ok(()) => Ok((data, lock)),
+        Err(TryLockError::WouldBlock) => Err(Error::Invalid(format!("another service is using `{}`", data.display()))),
+        Err(error) => Err(Error::cannot("lock the data folder")(error)),
+    }
+}
+
+fn load_tokens(options: &ServeOptions) -> Result<Tokens> {
+    let own = options.data.join(TOKEN_FILE);
+    if options.token_file.is_none() {
+        ensure_token_file(&own)?;
+        log!("the token is in {}", own.display());
+    }
+    let mut tokens = Tokens::default();
+    tokens.grant(Right::Write, &read_tokens(options.token_file.as_ref().unwrap_or(&own))?);
+    if let Some(path) = &options.read_token_file {
+        tokens.grant(Right::Read, &read_tokens(path)?);
+    }
+    Ok(tokens)
+}
+
+fn watcher() -> Result<FileWatcher> {
+    FileWatcher::new().map_err(Error::cannot("watch files"))
+}
+
+/// Asked once, since the answer is of no use after the file is replaced.
+fn executable() -> Result<PathBuf> {
+    std::env::current_exe().map_err(Error::cannot("find this program's file"))
+}
