@@ -48,7 +48,7 @@ impl Engine {
         else {
             return;
         };
-        if !pipe.block && self.counted_readers(id).all(|reader| reader.mode == Mode::Unsought) {
+        if !pipe.block && !pipe.head.ended() && self.counted_readers(id).all(|reader| reader.mode == Mode::Unsought) {
             return;
         }
         let (producer, slot, mut ticket) = (*engine, *slot, ticket.clone());

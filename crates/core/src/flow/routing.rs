@@ -66,6 +66,9 @@ impl Engine {
         if slot.announced == here {
             return here;
         }
+        if matches!(&slot.announced, Source::Ended(Ending { pos, pieces: Some(_) }) if *pos == pipe.head) {
+            return slot.announced.clone();
+        }
         if let Some(pieces) = self.whole(reader.pipe) {
             return Source::Ended(Ending { pos: pipe.head, pieces: Some(pieces) });
         }

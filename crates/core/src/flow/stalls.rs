@@ -99,7 +99,8 @@ impl Engine {
         let full = still && stuck && starving && !self.may_run_ahead(id) && self.spool.is_idle();
         let stall = &mut self.pipes[id].stall;
         stall.full_since = full.then(|| stall.full_since.unwrap_or(self.now));
-        if stall.full_since.take_if(|since| self.now >= *since + OVERFLOW_PATIENCE).is_some() {
+        let patience = if stall.overflows == 0 { OVERFLOW_PATIENCE } else { Duration::ZERO };
+        if stall.full_since.take_if(|since| self.now >= *since + patience).is_some() {
             stall.overflows += 1;
             self.readers[slow].abandoned = true;
         }

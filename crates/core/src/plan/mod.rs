@@ -54,6 +54,8 @@ pub(crate) struct Step {
     pub node: Node,
     /// Of the step and everything inside it.
     pub contents: Contents,
+    /// Whether it holds a sink, or a command whose outputs the root stores.
+    pub acknowledges: bool,
     pub tainted: bool,
     /// Whether the values that it starts with could differ between attempts.
     pub tainted_blocks: bool,

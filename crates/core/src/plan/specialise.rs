@@ -175,7 +175,9 @@ impl Planner<'_> {
             let context = Context { args, blanket: blanket || tainted_blocks, tainted_inputs, outputs: uses };
             self.plan_bodies(&mut node, context, wires);
         }
-        Step { node, contents, tainted, tainted_blocks, group: None, after: None }
+        let stores = contents.has(Contents::ONCE) || (stored && contents.has(Contents::UNREPEATABLE));
+        let acknowledges = stores || contents.has(Contents::SINK);
+        Step { node, contents, acknowledges, tainted, tainted_blocks, group: None, after: None }
     }
 
     fn plan_bodies(&mut self, node: &mut Node, mut context: Context, wires: &[Wire]) {

@@ -195,9 +195,9 @@ impl Engine {
     pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
         let node = &self.nodes[id];
         let State::Each(each) = &node.state else { return None };
-        let acknowledges = node.step().contents.has(Contents::SINK) || node.step().contents.has(Contents::ONCE);
+
         let may_repeat = !node.outs.is_empty() || node.step().tainted;
-        (each.head > 0 && !(acknowledges && may_repeat))
+        (each.head > 0 && !(node.step().acknowledges && may_repeat))
             .then(|| Update::ForgetItems { each: self.body_path(id), below: each.head })
     }
 

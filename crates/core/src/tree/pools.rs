@@ -5,13 +5,16 @@ use crate::agenda::Errand;
 use crate::message::ToRoot;
 use crate::plan::{Contents, PlanId};
 use crate::run::{NodeId, Parent};
-use crate::{Engine, EngineId};
+use crate::{Engine, EngineId, Time};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
 
 slotmap::new_key_type! {
     pub(crate) struct PoolId;
 }
+
+/// How long a pool stands still, with the spool's share used up, before an item is made to give way.
+const PREEMPT_PATIENCE: Time = Time::from_secs(5);
 
 /// How long a pool may be needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +52,8 @@ pub(super) struct Pool {
     /// How many items have come, and the most that their `each` runs at once.
     items: usize,
     width: usize,
+    /// When it last gave an item a slot.
+    placed_at: Time,
     queued: bool,
 }
 
@@ -86,7 +91,7 @@ impl Engine {
         let same = |pool: &Pool| (pool.step, pool.tenure, &pool.needs) == (step, tenure, &needs);
         let found = self.family.pools.iter().find(|(_, pool)| same(pool)).map(|(id, _)| id);
         let id = found.unwrap_or_else(|| {
-            let (members, waiting, wants, items, queued) = Default::default();
+            let (members, waiting, wants, items, placed_at, queued) = Default::default();
             self.family.pools.insert(Pool {
                 step,
                 tenure,
@@ -98,6 +103,7 @@ impl Engine {
                 wants,
                 items,
                 width,
+                placed_at,
                 queued,
             })
         });
@@ -198,7 +204,7 @@ impl Engine {
             let Some((_, scope)) = pool.waiting.pop_first() else { break };
             let member = pool.members.get_mut(&engine).expect("it is a member");
             member.running.push(scope);
-            member.used = pool.items;
+            (member.used, pool.placed_at) = (pool.items, self.now);
             self.start_job(scope, self.family.children[&engine].peer);
         }
         self.shrink_pool(id);
@@ -271,7 +277,10 @@ impl Engine {
         }
         for id in self.family.pools.keys().collect::<Vec<_>>() {
             let pool = &self.family.pools[id];
-            let Some((urgent, _)) = pool.waiting.first() else { continue };
+            let Some((urgent, _)) = pool.waiting.first().filter(|_| self.now >= pool.placed_at + PREEMPT_PATIENCE)
+            else {
+                continue;
+            };
             let running: Vec<(Vec<u64>, NodeId)> =
                 pool.running().map(|scope| (self.item_numbers(scope), scope)).collect();
             if running.iter().all(|(items, _)| items > urgent)
