@@ -7,7 +7,9 @@ use crate::support::{Encoding, Limit, item_type};
 use bumpalo::collections::Vec as ArenaVec;
 use offshoot_graph::{Arena, Type, View};
 use offshoot_treatment::{Cost, Fault};
-use serde::de::{Deserialize, DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{
+    Deserialize, DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
+};
 use std::cell::Cell;
 use std::fmt;
 use std::time::Duration;
@@ -41,6 +43,9 @@ fn parse<'a>(line: &'a [u8], number: u64, ty: &Type, arena: &'a Arena, limit: Li
     parsed.and_then(|value| json.end().map(|()| value)).map_err(|error| {
         if number == 1 && (line.starts_with(b"\xFF\xFE") || line.starts_with(b"\xFE\xFF")) {
             return Fault::Failed("the JSON is UTF-16: save it as UTF-8".into());
+        }
+        if number == 1 && line.starts_with(b"\x1F\x8B") {
+            return Fault::Failed("the JSON is gzipped: put `gunzip()` before `parse_json`".into());
         }
         // The library counts lines within the one line that it was given.
         let message = error.to_string();
@@ -111,7 +116,7 @@ impl<'a> DeserializeSeed<'a> for Wanted<'_, 'a> {
     fn deserialize<D: Deserializer<'a>>(self, json: D) -> Result<View<'a>, D::Error> {
         match self.ty {
             Type::Bool => bool::deserialize(json).map(View::Bool),
-            Type::Int => i64::deserialize(json).map(View::Int),
+            Type::Int => json.deserialize_i64(self),
             Type::Byte => u8::deserialize(json).map(|byte| View::Int(byte.into())),
             // Adding zero turns `-0.0` into `0.0`, so that equal values have equal bytes.
             Type::Float => f64::deserialize(json).map(|number| View::Float(number + 0.0)),
@@ -134,11 +139,26 @@ impl<'a> Visitor<'a> for Wanted<'_, 'a> {
 
     fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self.ty {
+            Type::Int => "a whole number of 64 bits",
             Type::String => "a string",
             Type::Record(_) => "an object",
             Type::Map(key, _) if is_object_key(key) => "an object",
             _ => "a list",
         })
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<View<'a>, E> {
+        Ok(View::Int(number))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<View<'a>, E> {
+        number.try_into().map(View::Int).map_err(|_| E::invalid_value(Unexpected::Unsigned(number), &self))
+    }
+
+    /// Data frames write whole numbers as `12.0`. From 2^53 on, digits may already have been lost.
+    fn visit_f64<E: Error>(self, number: f64) -> Result<View<'a>, E> {
+        let is_exact = number.fract() == 0.0 && number.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64;
+        if is_exact { Ok(View::Int(number as i64)) } else { Err(E::invalid_value(Unexpected::Float(number), &self)) }
     }
 
     fn visit_borrowed_str<E: Error>(self, text: &'a str) -> Result<View<'a>, E> {

@@ -127,6 +127,11 @@ fn json_lines_are_read_as_people_save_them() {
 fn bad_json_names_its_line() {
     let parse = |data: &[u8], shape| builtin("parse_json", [&Stream::of_bytes(data)], shape);
     parse(b"1\n\n\"2\"\n", INTS).fails_with("line 3, column 3: invalid type: string \"2\"");
+    assert_eq!(parse(b"12.0\n-1e3\n-0", INTS).run().items(), [int(12), int(-1000), int(0)]);
+    for inexact in ["1.5", "9007199254740993.0", "9223372036854775808"] {
+        parse(inexact.as_bytes(), INTS).fails_with("expected a whole number");
+    }
+    parse(b"\x1F\x8B\x08", INTS).fails_with("gunzip");
     parse(b"1 2", INTS).fails_with("trailing characters");
     parse(b"{}", event()).fails_with("`by_id` is missing");
     parse(b"{\n}", event()).fails_with("whole on one line");
