@@ -1,6 +1,6 @@
 """The rows, by group."""
 
-from groups import builtins, data, latency, memory, moves, recovery, storms, tools, waits
+from groups import builtins, data, examples, latency, memory, moves, recovery, storms, tools, waits
 
 GROUPS = {
     "waits": waits.ROWS,
@@ -9,4 +9,5 @@ GROUPS = {
     "recovery": recovery.ROWS + moves.ROWS,
     "builtins": builtins.ROWS,
     "tools": tools.ROWS,
+    "examples": examples.ROWS,
 }

@@ -1,6 +1,8 @@
 //! Whole runs of the `offshoot` binary on real processes. They are watched from outside, through `/proc`.
 #![cfg(target_os = "linux")]
 
+mod examples;
+mod progress;
 mod support;
 
 /// What a run does when nothing goes wrong with its engines.

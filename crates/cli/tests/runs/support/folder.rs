@@ -137,10 +137,11 @@ impl Folder {
         Run::start(self, state, &format!("resume {state} {options}"))
     }
 
-    /// A program that starts in this folder, and counts among its processes.
+    /// A program that starts in this folder, and counts among its processes. The folder's `bin` leads its `PATH`.
     pub fn command(&self, program: &str) -> Command {
         let mut command = Command::new(program);
-        let path = format!("{CRATE}/tests/runs/support/bin:{}", std::env::var("PATH").unwrap());
+        let path =
+            format!("{}:{CRATE}/tests/runs/support/bin:{}", self.path("bin").display(), std::env::var("PATH").unwrap());
         command.current_dir(self.root()).env(FOLDER_VARIABLE, self.root()).env("PATH", path);
         command.env_remove("OFFSHOOT_SCRATCH").env("OFFSHOOT_TOKEN", "the-token-of-a-test-orchestrator");
         command.stdin(Stdio::null());

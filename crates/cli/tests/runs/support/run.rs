@@ -243,7 +243,7 @@ impl<'a> Run<'a> {
         watched
     }
 
-    fn stderr(&self) -> String {
+    pub fn stderr(&self) -> String {
         String::from_utf8_lossy(&self.folder.read(&self.stderr_name)).into_owned()
     }
 

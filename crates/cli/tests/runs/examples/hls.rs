@@ -1,0 +1,52 @@
+use super::{example, shell};
+use crate::support::Folder;
+
+const SECONDS: usize = 8;
+const FRAMES_PER_SECOND: usize = 25;
+const HEIGHTS: [usize; 3] = [360, 240, 144];
+
+#[test]
+#[ignore = "needs ffmpeg"]
+fn every_rendition_plays_whole_after_the_cutter_and_an_encoder_die() {
+    let folder = Folder::new();
+    let sources =
+        format!("-f lavfi -i testsrc2=s=640x360:r={FRAMES_PER_SECOND}:d={SECONDS} -f lavfi -i sine=d={SECONDS}");
+    shell(&folder, &format!("ffmpeg -v error {sources} -c:v libx264 -g {FRAMES_PER_SECOND} film.mp4"));
+    // The real ffmpeg, held before it exits, when its output is already on its way.
+    let real = shell(&folder, "command -v ffmpeg");
+    let held = r#"case "$*" in *hls_time*) hold cut ;; *) hold encode ;; esac"#;
+    folder.write("bin/ffmpeg", format!("#!/bin/sh -e\n{} \"$@\"\n{held}\n", real.trim()));
+    shell(&folder, "chmod +x bin/ffmpeg");
+
+    let renditions = HEIGHTS.map(|height| format!(r#"{{"height":{height},"kbps":{}}}"#, 2 * height)).join(",");
+    let words = format!("source=film.mp4 out=out seconds=2 engines=2 renditions=[{renditions}]");
+    let mut run = folder.start(&example("hls"), &words);
+    for (step, commands, subgraph) in [("cut", 1, "pieces/cut"), ("encode", 6, "segments[0]/ladder")] {
+        run.until_held(step, commands);
+        let engine = run.engine(subgraph, 1);
+        run.lose(&engine);
+        folder.release(step);
+    }
+    assert_eq!(run.succeeds().events.restarted(), ["pieces/cut", "segments[0]/ladder"]);
+
+    assert_eq!(folder.files("out").len(), 1 + HEIGHTS.len() * (1 + SECONDS / 2));
+    shell(&folder, "ffmpeg -v warning -xerror -i out/master.m3u8 -map 0 -f null -");
+    let probe = |stream: &str, entries: &str, path: &str| {
+        let options = format!("-v warning -select_streams {stream} -count_frames -show_entries stream={entries}");
+        shell(&folder, &format!("ffprobe {options} -of csv=p=0 {path}")).lines().next().unwrap().to_owned()
+    };
+    for height in HEIGHTS {
+        let playlist = format!("out/{height}p/index.m3u8");
+        assert_eq!(probe("v", "height,nb_read_frames", &playlist), format!("{height},{}", SECONDS * FRAMES_PER_SECOND));
+        let sound_frames: usize = probe("a", "nb_read_frames", &playlist).parse().unwrap();
+        assert!((sound_frames * 1024).abs_diff(SECONDS * 44_100) < 3 * 1024, "{sound_frames} frames of sound");
+
+        // Segments that were swapped or shifted by a frame would look unlike the source.
+        let both = format!("[0:v]setpts=PTS-STARTPTS[seen]; [1:v]scale=-2:{height}[source]; [seen][source]psnr=f=-");
+        let frames =
+            shell(&folder, &format!("ffmpeg -v fatal -i {playlist} -i film.mp4 -lavfi '{both}' -an -f null -"));
+        let scores: Vec<f64> =
+            frames.split_whitespace().filter_map(|word| word.strip_prefix("psnr_y:")?.parse().ok()).collect();
+        assert!(scores.len() == SECONDS * FRAMES_PER_SECOND && scores.iter().all(|&score| score > 28.0), "{scores:?}");
+    }
+}

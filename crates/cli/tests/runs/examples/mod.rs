@@ -1,0 +1,32 @@
+//! The programs in `examples/`, at a small size and with engines killed on the way.
+
+mod build;
+mod hls;
+mod logs;
+
+use crate::support::{Folder, program};
+
+fn example(name: &str) -> String {
+    program(&format!("../examples/{name}"))
+}
+
+/// What a script prints. It must neither fail nor complain.
+#[track_caller]
+fn shell(folder: &Folder, script: &str) -> String {
+    let output = folder.command("sh").args(["-ec", script]).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && complaint.is_empty(), "{script}\n{complaint}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn hello_prints_the_checksums_of_its_pieces() {
+    use crate::support::{MIB, noise, sha256};
+    let part = |seed| {
+        let digests: String = noise(16 * MIB, seed).chunks(4 * MIB).map(sha256).collect();
+        format!("part {seed}: {}", sha256(digests.as_bytes()))
+    };
+    let ended = Folder::new().run(&example("hello"), "");
+    assert_eq!(ended.text(), (0..3).map(part).collect::<String>());
+    assert!(ended.events.started().iter().any(|engine| engine.depth == 2));
+}
