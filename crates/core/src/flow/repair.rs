@@ -8,6 +8,9 @@ use crate::{Engine, Outcome, Status};
 /// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
 const RERUNS_FOR_ROOM_MAX: u32 = 4;
 
+/// Built-ins cost less to replay, but readers that keep undoing one another's progress must still come to an end.
+const REWINDS_FOR_ROOM_MAX: u32 = 64;
+
 enum Verdict {
     Agrees,
     Differs,
@@ -119,7 +122,7 @@ impl Engine {
             _ if pipe.tainted => 0,
             Producer::Item(..) => 0,
             _ if pipe.costly => RERUNS_FOR_ROOM_MAX,
-            _ => u32::MAX,
+            _ => REWINDS_FOR_ROOM_MAX,
         };
         if pipe.stall.overflows > overflows_max {
             let message = format!(

@@ -10,6 +10,8 @@ use offshoot_graph::Piece;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+const PAGE_BYTES_MIN: u64 = 32 << 10;
+const BUFFER_BYTES_A_PAGE: u64 = 4 << 10;
 const WRITES_MAX: usize = 4;
 /// After a failed write the quota is what was in use, until it is worth trying for more.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
@@ -127,7 +129,10 @@ impl Engine {
                 && (pressed || waits_long || pipe.usage.unread > pipe.window)
         });
         let Some((id, _)) = candidates.max_by_key(|(_, pipe)| pipe.buffer.loose_bytes) else { return false };
-        let page_bytes = limits.page_bytes;
+        // With many readers, each can only use a window's worth of a page before another needs the memory. But the
+        // index of pages must stay a small part of the buffer.
+        let for_index = self.spool.bytes / (limits.buffer_bytes / BUFFER_BYTES_A_PAGE).max(1);
+        let page_bytes = self.share().max(PAGE_BYTES_MIN).max(for_index).min(limits.page_bytes);
         if self.spool.bytes + self.pipes[id].buffer.next_page_bytes(page_bytes) > self.spool_quota() {
             return false;
         }

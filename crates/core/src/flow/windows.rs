@@ -82,12 +82,16 @@ impl Engine {
         FIRST_WINDOW_CHUNKS * self.settings.limits.chunk_bytes_max
     }
 
+    pub(super) fn share(&self) -> u64 {
+        let sharers = self.usage.flowing + self.family.pending().min(PENDING_SHARES_MAX);
+        self.settings.limits.buffer_bytes / 2 / sharers.max(1)
+    }
+
     /// The window that the pipe would like, as far as its share allows.
     pub(super) fn shared_window(&self, id: PipeId) -> u64 {
         let limits = &self.settings.limits;
         let full = self.usage.memory >= limits.buffer_bytes;
-        let sharers = self.usage.flowing + self.family.pending().min(PENDING_SHARES_MAX);
-        let share = if full { 0 } else { limits.buffer_bytes / 2 / sharers.max(1) };
+        let share = if full { 0 } else { self.share() };
         share.min(self.pipes[id].window).min(limits.window_bytes_max).max(limits.window_bytes_min)
     }
 

@@ -9,7 +9,7 @@ use std::io::{self, IoSlice, Read, Write};
 
 const ENTRY_BYTES: usize = 9;
 /// Pieces that are read back share allocations of about this size, so that one which lingers pins little.
-const ALLOCATION_BYTES: u64 = 256 << 10;
+const ALLOCATION_BYTES: u64 = 8 << 10;
 
 const DATA: u8 = 0;
 const FILE_START: u8 = 1;
