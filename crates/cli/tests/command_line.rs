@@ -1,5 +1,7 @@
 //! What the commands do before any engine runs.
 
+mod places;
+
 use serde_json::Value;
 use std::fs;
 use std::process::{Command, Stdio};
@@ -36,7 +38,7 @@ impl Folder {
 
     /// Checks the exit code, and gives stdout and stderr.
     fn offshoot(&self, line: &str, code: i32) -> (String, String) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_offshoot"));
+        let mut command = Command::new(places::binary());
         command.args(line.split(' ')).current_dir(&self.0).env_remove("OFFSHOOT_TOKEN").stdin(Stdio::null());
         let output = command.output().unwrap();
         let [out, error] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());

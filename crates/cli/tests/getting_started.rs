@@ -1,7 +1,8 @@
 //! Types the getting-started page into a shell, and compares what is printed.
 #![cfg(target_os = "linux")]
 
-use std::path::Path;
+mod places;
+
 use std::process::Command;
 
 const PAGE: &str = include_str!("../../../docs/getting-started.md");
@@ -17,7 +18,7 @@ fn every_command_prints_what_the_page_shows() {
         let name = program.lines().next().unwrap().strip_prefix("# ").unwrap();
         std::fs::write(folder.path().join(name), program).unwrap();
     }
-    let installed = Path::new(env!("CARGO_BIN_EXE_offshoot")).parent().unwrap();
+    let installed = places::built();
     let path = format!("{}:{}", installed.display(), std::env::var("PATH").unwrap());
     let transcript = format!("\n{}", blocks("console").collect::<String>());
     let steps: Vec<_> = transcript.split("\n$ ").skip(1).collect();

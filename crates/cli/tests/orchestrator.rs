@@ -3,6 +3,7 @@
 
 #[path = "../../orchestrator/tests/orchestrator/cluster.rs"]
 mod cluster;
+mod places;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -10,7 +11,6 @@ use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_offshoot");
 const WAIT_MAX: Duration = Duration::from_secs(120);
 
 /// Two items wait at a gate, two engines deep. The third needs its engines only after that.
@@ -43,7 +43,7 @@ impl Site {
     }
 
     fn start(&self, line: &str, path: Option<&Path>) -> Child {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(places::binary());
         command.args(line.split_whitespace()).args(path).args(["--token-file", "token"]).current_dir(&self.0);
         command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
     }
@@ -111,7 +111,7 @@ async fn a_run_on_hosts_outlives_its_orchestrator() {
 #[ignore = "needs etcd and kube-apiserver on the PATH"]
 async fn a_run_on_kubernetes_outlives_its_orchestrator() {
     let (site, cluster) = (Site::new(), cluster::Cluster::start().await);
-    tokio::spawn(cluster.kubelet(vec![BINARY.into(), "engine".into()]));
+    tokio::spawn(cluster.kubelet(vec![places::binary(), "engine".into()]));
     let line = format!("--backend kubernetes --image any --kube-url {} --kube-account", cluster.admin.url);
     let (orchestrator, url) = site.orchestrator(&any_address(), &line, Some(&cluster.account())).await;
     let _successor = site.run_through_restart(orchestrator, &url, &line, Some(&cluster.account())).await;

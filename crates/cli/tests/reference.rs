@@ -6,7 +6,7 @@ fn the_reference_page_is_current() {
     offshoot_builtins::register(&mut registry);
     offshoot_storage::register(&mut registry, offshoot_storage::Store::detached());
     let page = offshoot_builtins::reference_page(&registry);
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/builtins.md");
+    let path = "../../docs/builtins.md";
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(path, &page).unwrap();
     }

@@ -1,6 +1,9 @@
 //! The example's own binary, as the root and as every engine.
 #![cfg(target_os = "linux")]
 
+#[path = "../../../crates/cli/tests/places/mod.rs"]
+mod places;
+
 use serde_json::Value;
 use std::fmt::Write as _;
 use std::io::{BufRead, BufReader};
@@ -15,8 +18,8 @@ const WINDOW: usize = 8;
 
 fn spikes(folder: &Path, parameters: &str) -> Command {
     let mut command = Command::new("timeout");
-    command.args(["-s", "KILL", "300", env!("CARGO_BIN_EXE_spikes"), "run"]).current_dir(folder);
-    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/spikes.flow")).args(parameters.split(' '));
+    command.args(["-s", "KILL", "300"]).arg(places::built().join("spikes")).arg("run").current_dir(folder);
+    command.arg(std::path::absolute("spikes.flow").unwrap()).args(parameters.split(' '));
     command
 }
 
@@ -31,7 +34,7 @@ fn last_event(folder: &Path, kind: &str) -> Value {
 
 #[test]
 fn a_killed_engine_is_replaced_by_one_that_carries_on_from_a_mark() {
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let folder = tempfile::tempdir_in(places::disk()).unwrap();
     let mut random = fastrand::Rng::with_seed(1);
     let values: Vec<f64> = (0..READINGS).map(|_| random.u8(..).into()).collect();
     let mut source = String::new();
@@ -67,7 +70,7 @@ fn a_killed_engine_is_replaced_by_one_that_carries_on_from_a_mark() {
 
 #[test]
 fn a_wrong_parameter_fails_the_run_in_the_treatments_own_words() {
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let folder = tempfile::tempdir_in(places::disk()).unwrap();
     std::fs::write(folder.path().join("readings"), "").unwrap();
     let output = spikes(folder.path(), "source=readings window=0").output().unwrap();
     assert_eq!(output.status.code(), Some(1));

@@ -2,6 +2,8 @@
 #![cfg(target_os = "linux")]
 
 mod examples;
+#[path = "../places/mod.rs"]
+mod places;
 mod progress;
 mod support;
 

@@ -32,7 +32,7 @@ fn on_a_terminal_the_panel_stays_below_the_logs_and_leaves_no_trace() {
     let tmux =
         |words: &[&str]| folder.command("tmux").args(["-S", "tmux", "-f", "/dev/null"]).args(words).output().unwrap();
     let script = r#""$0" run talk.flow --state state; echo "exit $?"; hold window"#;
-    assert!(tmux(&["new-session", "-d", "sh", "-c", script, env!("CARGO_BIN_EXE_offshoot")]).status.success());
+    assert!(tmux(&["new-session", "-d", "sh", "-c", script, &crate::places::binary()]).status.success());
     let screen_with = |words: &str| {
         let mut screen = String::new();
         wait_until(&format!("the terminal showed {words:?}"), || {

@@ -4,6 +4,8 @@
 mod api;
 mod faults;
 mod object_storage;
+#[path = "../places/mod.rs"]
+mod places;
 mod submit;
 mod support;
 

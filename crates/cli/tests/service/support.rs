@@ -109,7 +109,7 @@ impl Service {
     }
 
     pub fn offshoot(&self, words: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_offshoot"));
+        let mut command = Command::new(crate::places::binary());
         command.args(words).current_dir(&self.folder).stdin(Stdio::null());
         command.env("OFFSHOOT_SERVICE", &self.url).env_remove("OFFSHOOT_SERVICE_TOKEN");
         command.envs(crate::object_storage::settings());

@@ -87,7 +87,7 @@ fn check(input: &str, action: &str) -> String {
 }
 
 fn files_in(folder: &str, extension: &str) -> Vec<(PathBuf, String)> {
-    let folder = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(folder)).unwrap();
+    let folder = fs::read_dir(folder).unwrap();
     let mut paths: Vec<_> = folder.map(|entry| entry.unwrap().path()).collect();
     paths.retain(|path| path.extension().is_some_and(|own| own == extension));
     paths.sort();

@@ -66,7 +66,7 @@ fn follow_prints_until_the_run_ends() {
     let folder = Folder::new();
     let mut run = folder.start_body("sh('''echo before; hold go; echo after''') on engine()", "");
     run.until_held("go", 1);
-    let mut command = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+    let mut command = folder.command(&crate::places::binary());
     command.args(["logs", &run.state, "--follow"]).stdout(std::fs::File::create(folder.path("followed")).unwrap());
     let mut follower = command.spawn().unwrap();
     run.until("the first line was followed", |_| folder.text("followed").contains("before"));

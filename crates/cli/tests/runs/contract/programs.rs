@@ -135,7 +135,7 @@ fn tree_uses_80_engines() {
 
 #[test]
 fn every_program_has_a_test_here() {
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs")).unwrap() {
+    for entry in std::fs::read_dir("../../programs").unwrap() {
         let name = entry.unwrap().file_name().into_string().unwrap();
         let Some(stem) = name.strip_suffix(".flow") else { continue };
         assert!(include_str!("programs.rs").contains(&format!("fn {stem}()")), "{name}");

@@ -104,7 +104,7 @@ struct Shared {
 impl Shared {
     fn start(words: &[&str]) -> Self {
         let folder = Folder::new();
-        let mut command = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+        let mut command = folder.command(&crate::places::binary());
         command.args(["orchestrator", "--backend", "local", "--listen", "127.0.0.1:0", "--scratch", "scratch"]);
         let printed = File::create(folder.path("url")).unwrap();
         let process = command.args(words).stdout(printed).stderr(Stdio::null()).spawn().unwrap();

@@ -11,11 +11,10 @@ use tempfile::TempDir;
 
 /// The default lease, a command's grace period, and slack for a loaded machine.
 const LINGER_MAX: Duration = Duration::from_secs(30);
-const CRATE: &str = env!("CARGO_MANIFEST_DIR");
 
 /// The text of a program in `programs/`.
 pub fn program(name: &str) -> String {
-    fs::read_to_string(format!("{CRATE}/../../programs/{name}.flow")).unwrap()
+    fs::read_to_string(format!("../../programs/{name}.flow")).unwrap()
 }
 
 /// The same with `stdout()` as its sink, so that a test decides how far it gets.
@@ -45,7 +44,7 @@ pub struct Folder {
 impl Folder {
     pub fn new() -> Self {
         // The system's temporary folder may be in memory.
-        let parent = Path::new(env!("CARGO_TARGET_TMPDIR")).canonicalize().unwrap();
+        let parent = crate::places::disk().canonicalize().unwrap();
         Self { directory: tempfile::Builder::new().prefix("a rün ").tempdir_in(parent).unwrap(), names: Cell::new(0) }
     }
 
@@ -140,8 +139,8 @@ impl Folder {
     /// A program that starts in this folder, and counts among its processes. The folder's `bin` leads its `PATH`.
     pub fn command(&self, program: &str) -> Command {
         let mut command = Command::new(program);
-        let path =
-            format!("{}:{CRATE}/tests/runs/support/bin:{}", self.path("bin").display(), std::env::var("PATH").unwrap());
+        let (own, scripts) = (self.path("bin"), std::path::absolute("tests/runs/support/bin").unwrap());
+        let path = format!("{}:{}:{}", own.display(), scripts.display(), std::env::var("PATH").unwrap());
         command.current_dir(self.root()).env(FOLDER_VARIABLE, self.root()).env("PATH", path);
         command.env_remove("OFFSHOOT_SCRATCH").env("OFFSHOOT_TOKEN", "the-token-of-a-test-orchestrator");
         command.stdin(Stdio::null());
@@ -152,7 +151,7 @@ impl Folder {
     pub fn offshoot(&self, line: &str) -> Output {
         let limit = super::TIME_LIMIT.as_secs().to_string();
         let mut command = self.command("timeout");
-        command.args(["-s", "KILL", &limit, env!("CARGO_BIN_EXE_offshoot")]).args(line.split_whitespace());
+        command.args(["-s", "KILL", &limit]).arg(crate::places::binary()).args(line.split_whitespace());
         command.output().unwrap()
     }
 

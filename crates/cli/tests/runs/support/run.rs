@@ -76,7 +76,7 @@ fn watch(root: u32, folder: &Path, stop: &Receiver<()>) -> Watched {
 impl<'a> Run<'a> {
     pub(super) fn start(folder: &'a Folder, state: &str, line: &str) -> Self {
         let (events_name, stderr_name) = (folder.fresh_name("events"), folder.fresh_name("stderr"));
-        let mut command = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+        let mut command = folder.command(&crate::places::binary());
         command.args(line.split_whitespace()).args(["--events", &events_name]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(File::create(folder.path(&stderr_name)).unwrap());
         let root = command.spawn().unwrap();
