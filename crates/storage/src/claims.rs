@@ -1,4 +1,9 @@
 //! Which paths the run reads and writes, so that it writes none twice, and none that it reads.
+//!
+//! Only an acknowledgement makes a path a sink's own. Before that, the sink may belong to an attempt that is abandoned,
+//! and the next attempt may write the path from another branch or item. So the sink that started last goes on, and an
+//! earlier one fails at its next step, which nobody hears of if it is abandoned. Neither is acknowledged while the other
+//! is alive.
 
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
@@ -6,6 +11,9 @@ use crate::table::Table;
 use offshoot_os::path_bytes;
 use std::collections::HashMap;
 use std::path::Path;
+
+/// What standard output is claimed as. No canonical path is relative.
+pub const STDOUT: &str = "stdout";
 
 /// Owners that aren't sinks.
 const READ: u64 = 0;
@@ -16,12 +24,27 @@ const FOLDER: u64 = 3;
 /// Says whether a glob covers a path, which is given relative to the glob's base.
 pub type Covers = Box<dyn Fn(&[u8]) -> bool + Send>;
 
-/// Paths must be canonical. A conflict is remembered, so the sink that came first can't publish either.
+/// Paths must be canonical. A conflict with an owner is remembered, so that the owner can't publish more either.
 #[derive(Default)]
 pub struct Claims {
     owners: Table,
+    /// For paths that have no owner yet.
+    contests: HashMap<u64, Contest>,
     /// By their base folder, with their own keys. A glob claims whatever it could match, at no cost for each file.
     globs: HashMap<u64, Vec<(u64, Covers)>>,
+}
+
+/// One start of a sink that has nothing acknowledged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Bid {
+    path_key: u64,
+    sink: u64,
+    generation: u64,
+}
+
+struct Contest {
+    latest: Bid,
+    alive: Vec<Bid>,
 }
 
 impl Claims {
@@ -32,10 +55,11 @@ impl Claims {
     }
 
     pub fn check_unwritten(&mut self, path: &Path) -> Result<()> {
-        if matches!(self.owners.get(key(path)), None | Some(READ)) {
+        let key = key(path);
+        if matches!(self.owners.get(key), None | Some(READ)) && !self.contests.contains_key(&key) {
             return Ok(());
         }
-        self.owners.insert(key(path), READ_AND_WRITTEN);
+        self.owners.insert(key, READ_AND_WRITTEN);
         read_and_written(path)
     }
 
@@ -46,12 +70,48 @@ impl Claims {
         }
     }
 
-    /// The same owner may ask again.
-    pub fn write(&mut self, path: &Path, owner: u64) -> Result<()> {
-        if self.is_globbed(path) {
-            return read_and_written(path);
+    /// Fails if the path is read, or has another owner.
+    pub fn check_writable(&mut self, path: &Path, owner: u64) -> Result<()> {
+        if self.is_globbed(path) { read_and_written(path) } else { self.check_owner(path, key(path), owner) }
+    }
+
+    fn check_owner(&mut self, path: &Path, key: u64, owner: u64) -> Result<()> {
+        match self.owners.get(key) {
+            Some(READ | READ_AND_WRITTEN) => read_and_written(path),
+            Some(known) if known != owner => {
+                self.owners.insert(key, WRITTEN_TWICE);
+                written_twice(path)
+            }
+            _ => Ok(()),
         }
-        self.take(path, owner)
+    }
+
+    /// The bid stays alive until it is withdrawn.
+    pub fn bid(&mut self, path: &Path, sink: u64, generation: u64) -> Result<Bid> {
+        self.check_writable(path, sink)?;
+        let bid = Bid { path_key: key(path), sink, generation };
+        let contest = self.contests.entry(bid.path_key).or_insert(Contest { latest: bid, alive: Vec::new() });
+        if contest.latest.generation > generation {
+            return written_twice(path);
+        }
+        contest.latest = bid;
+        contest.alive.push(bid);
+        Ok(bid)
+    }
+
+    pub fn is_outbid(&self, bid: Bid) -> bool {
+        self.contests.get(&bid.path_key).is_some_and(|contest| contest.latest.sink != bid.sink)
+    }
+
+    pub fn withdraw(&mut self, bid: Bid) {
+        if let Some(contest) = self.contests.get_mut(&bid.path_key) {
+            contest.alive.retain(|alive| *alive != bid);
+        }
+    }
+
+    /// Takes a path for good. The same owner may ask again.
+    pub fn write(&mut self, path: &Path, owner: u64) -> Result<()> {
+        if self.is_globbed(path) { read_and_written(path) } else { self.take(path, owner) }
     }
 
     /// Any number of sinks may need one folder, but it can't be a file too.
@@ -61,21 +121,24 @@ impl Claims {
 
     fn take(&mut self, path: &Path, owner: u64) -> Result<()> {
         let key = key(path);
-        match self.owners.get(key) {
-            None => self.owners.insert(key, owner),
-            Some(known) if known == owner => {}
-            Some(READ | READ_AND_WRITTEN) => return read_and_written(path),
-            Some(_) => {
-                self.owners.insert(key, WRITTEN_TWICE);
-                return written_twice(path);
-            }
+        self.check_owner(path, key, owner)?;
+        if self.contests.remove(&key).is_some_and(|contest| contest.alive.iter().any(|bid| bid.sink != owner)) {
+            self.owners.insert(key, WRITTEN_TWICE);
+            return written_twice(path);
         }
+        self.owners.insert(key, owner);
         Ok(())
     }
 
-    pub fn release(&mut self, path: &Path, owner: u64) {
-        if self.owners.get(key(path)) == Some(owner) {
-            self.owners.remove(key(path));
+    pub fn is_owned(&self, path: &Path) -> bool {
+        self.owners.get(key(path)).is_some()
+    }
+
+    /// Forgets that a sink meant to write a path, unless another does too.
+    pub fn release(&mut self, path: &Path, sink: u64) {
+        let is_alone = |contest: &Contest| contest.alive.iter().chain([&contest.latest]).all(|bid| bid.sink == sink);
+        if self.contests.get(&key(path)).is_some_and(is_alone) {
+            self.contests.remove(&key(path));
         }
     }
 
@@ -101,5 +164,10 @@ pub fn read_and_written<T>(path: &Path) -> Result<T> {
 }
 
 pub fn written_twice<T>(path: &Path) -> Result<T> {
+    if path == Path::new(STDOUT) {
+        return fail(
+            "the run writes to `stdout` twice. Join the streams first, with `concat` or as the result of `each`",
+        );
+    }
     fail(format!("the run writes `{}` twice. Give each output its own path", path.display()))
 }

@@ -1,5 +1,6 @@
 //! Acknowledgement: check and sync, journal, publish.
 
+use crate::claims::STDOUT;
 use crate::encoding::decode;
 use crate::error::Result;
 use crate::journal::{Entry, Summary};
@@ -8,6 +9,7 @@ use crate::sinks::{Kind, SharedSink, SinkState, Sinks};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
 use std::collections::BTreeMap;
+use std::path::Path;
 
 pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     let mut newest = BTreeMap::<u64, SinkState>::new();
@@ -65,12 +67,16 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
 
 /// Takes over the sinks that the journal has open, and finishes their commits.
 pub fn recover(root: &Root, summary: Summary) -> Result<()> {
+    let printing = summary.sinks.values().map(|open| &open.acknowledged).filter(|state| state.kind == Kind::Stdout);
+    if let Some(state) = printing.max_by_key(|state| state.position()) {
+        root.stdout.resume(root, state.id, summary.printed, state.received.len)?;
+        if !state.is_first() {
+            root.claims.lock().write(Path::new(STDOUT), state.id)?;
+        }
+    }
     let mut unfinished = Vec::new();
     for open in summary.sinks.into_values() {
         let acknowledged = open.acknowledged.clone();
-        if acknowledged.kind == Kind::Stdout {
-            root.stdout.resume(root, acknowledged.id, summary.printed, acknowledged.received.len)?;
-        }
         let is_published = open.published.position() == acknowledged.position();
         let sink = root.sinks.lock().recall(open);
         if !is_published {

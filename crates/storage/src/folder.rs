@@ -1,4 +1,4 @@
-//! The state folder: its lock, its names, and the quota on the data that it holds.
+//! The state folder: its lock and its names.
 //!
 //! | Name | Content |
 //! |---|---|
@@ -8,13 +8,12 @@
 //! | `data/` | Standard input, stored streams, and what `append` and `stdout` have staged. |
 
 use crate::error::{Context, Result, fail, found};
+use crate::quota::Quota;
 use crate::remote::Mirror;
 use offshoot_os::read_at;
-use offshoot_treatment::Fault;
 use std::fs::{self, File, TryLockError};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub const JOURNAL: &str = "journal";
 pub const NEXT_JOURNAL: &str = "journal.next";
@@ -27,8 +26,7 @@ pub struct Folder {
     lock: File,
     /// With one, `path` is only a working copy.
     mirror: Option<Mirror>,
-    data_bytes: AtomicU64,
-    pub data_bytes_max: AtomicU64,
+    pub quota: Quota,
 }
 
 impl Folder {
@@ -42,8 +40,8 @@ impl Folder {
             }
             Err(TryLockError::Error(error)) => Err(error).cant("lock", &path)?,
         }
-        let data_bytes = size_of_tree(&path.join(DATA)).cant("read", &path)?.into();
-        Ok(Self { path, lock, mirror: None, data_bytes, data_bytes_max: u64::MAX.into() })
+        let quota = Quota::new(size_of_tree(&path.join(DATA)).cant("read", &path)?);
+        Ok(Self { path, lock, mirror: None, quota })
     }
 
     pub fn mirrored(mirror: Mirror) -> Result<Self> {
@@ -91,21 +89,6 @@ impl Folder {
 
     pub fn owns(&self, path: &Path) -> bool {
         path.starts_with(&self.path) && self.own_paths().iter().any(|own| path.starts_with(own))
-    }
-
-    /// Counts more data against the quota.
-    pub fn reserve(&self, bytes: u64, purpose: &str) -> Result<()> {
-        let quota = self.data_bytes_max.load(Relaxed);
-        match self.data_bytes.fetch_update(Relaxed, Relaxed, |used| Some(used + bytes).filter(|sum| *sum <= quota)) {
-            Ok(_) => Ok(()),
-            Err(_) => Err(Fault::OverLimit(format!(
-                "{purpose} must be kept in the state folder, and doesn't fit in the spool's {quota} bytes. Raise `--spool`"
-            ))),
-        }
-    }
-
-    pub fn release(&self, bytes: u64) {
-        let _ = self.data_bytes.fetch_update(Relaxed, Relaxed, |used| Some(used.saturating_sub(bytes)));
     }
 
     pub fn remove_data(&self) {

@@ -13,6 +13,7 @@ mod error;
 mod folder;
 mod journal;
 mod prefix;
+mod quota;
 mod remote;
 mod root;
 mod sinks;

@@ -4,9 +4,9 @@ use crate::claims::Claims;
 use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
 use crate::journal::{Header, Journal};
-use crate::sinks::{Printer, Sinks};
+use crate::sinks::{Printer, SinkState, Sinks};
 use crate::sources::{Identities, Intake};
-use crate::store::Observer;
+use crate::store::{Observer, OutputEvent};
 use crate::syncs::Syncs;
 use offshoot_os::path_from_bytes;
 use parking_lot::Mutex;
@@ -82,11 +82,17 @@ impl Root {
         }
     }
 
-    pub fn claim_output(&self, path: &Path, owner: u64) -> Result<()> {
+    pub fn check_outside_record(&self, path: &Path) -> Result<()> {
         if self.folder.owns(path) {
             return fail(format!("can't write `{}`: the run keeps its own record there", path.display()));
         }
-        self.claims.lock().write(path, owner)
+        Ok(())
+    }
+
+    pub fn report_progress(&self, state: &SinkState) {
+        if let Some(path) = state.shown_path() {
+            (self.observer)(OutputEvent::Progress { path, bytes: state.received.len });
+        }
     }
 
     /// What every name that this run stages under contains.

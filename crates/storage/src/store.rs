@@ -13,13 +13,12 @@ use offshoot_treatment::Fault;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 /// Paths are as the program gave them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OutputEvent {
-    /// A sink has received this much. Ten times a second at most, for each sink.
+    /// A sink has received this much. It comes after every piece of data.
     Progress { path: String, bytes: u64 },
     /// This much is saved for good.
     Acknowledged { path: String, bytes: u64, complete: bool },
@@ -102,7 +101,7 @@ impl Store {
     /// Limits what `stdin`, `stdout`, `append` and stored streams together may keep in the state folder.
     pub fn set_spool_quota(&self, bytes: u64) {
         if let Some(root) = &self.root {
-            root.folder.data_bytes_max.store(bytes, Relaxed);
+            root.folder.quota.set_limit(bytes);
         }
     }
 
@@ -129,12 +128,14 @@ impl Store {
     /// Acknowledges the saved states of sinks together with a record: after a crash, all of them count or none.
     /// A state at or below what is acknowledged changes nothing.
     pub fn commit(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
-        commit::commit(self.root()?, record, acks)
+        let root = self.root()?;
+        root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
     }
 
     /// Replaces all earlier records by this one, in one step.
     pub fn compact(&self, snapshot: &[u8]) -> Result<(), Fault> {
-        self.root()?.journal.compact(snapshot)
+        let root = self.root()?;
+        root.folder.quota.while_freeing(|| root.journal.compact(snapshot))
     }
 
     /// Ends the run, and wakes every step that waits. It first writes out what `stdout` has acknowledged: all of it
@@ -145,12 +146,12 @@ impl Store {
         root.stdin.stop();
         let drained = root.stdout.drain(root, succeeded);
         root.stdout.stop();
-        if succeeded {
-            drained?;
-            Sinks::discard_all(root);
+        let is_final = succeeded && drained.is_ok();
+        Sinks::close(root, is_final);
+        if is_final {
             root.folder.remove_data();
         }
-        Ok(())
+        if succeeded { drained } else { Ok(()) }
     }
 
     pub(crate) fn root(&self) -> Result<&Root> {

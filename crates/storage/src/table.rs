@@ -25,10 +25,4 @@ impl Table {
             }
         }
     }
-
-    pub fn remove(&mut self, key: u64) {
-        if let Some(shard) = self.0.get_mut(key as usize % SHARDS) {
-            shard.retain(|entry| entry.0 != key);
-        }
-    }
 }

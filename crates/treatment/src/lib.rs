@@ -20,7 +20,7 @@ pub trait Treatment: Send {
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault>;
 
     /// A small state from which it could carry on exactly here, or `None` if it can't just now. It must be cheap and
-    /// do no I/O. A sink always has one, and that is what gets acknowledged.
+    /// do no I/O. A sink's state is what gets acknowledged, so it must have one at its end.
     fn save(&self) -> Option<Vec<u8>> {
         None
     }

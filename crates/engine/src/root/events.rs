@@ -1,5 +1,6 @@
 //! The run's events as JSON Lines: one copy in the state folder, and one where the user asked.
 
+use super::progress::Progress;
 use offshoot_core::{EngineId, Event, Outcome, Status};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
@@ -7,7 +8,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 pub const FILE_NAME: &str = "events.jsonl";
 /// Seconds of the fastest run's events. A disk that falls further behind ends the run.
@@ -143,13 +144,31 @@ pub struct Events(Arc<(Mutex<Backlog>, Condvar)>);
 #[derive(Default)]
 struct Backlog {
     lines: Vec<u8>,
+    progress: Progress,
     overflowed: bool,
     closed: bool,
+}
+
+impl Backlog {
+    /// First adds the reports of progress that have come due.
+    fn has_lines(&mut self) -> bool {
+        while !self.closed
+            && let Some((path, bytes)) = self.progress.poll(Instant::now())
+        {
+            Line::OutputProgress { path, bytes }.encode(&mut self.lines);
+        }
+        !self.lines.is_empty()
+    }
 }
 
 impl Events {
     pub fn add(&self, line: Line) {
         let mut backlog = self.0.0.lock();
+        match &line {
+            Line::OutputProgress { path, bytes } if !backlog.progress.admit(Instant::now(), path, *bytes) => return,
+            Line::OutputAcknowledged { path, complete: true, .. } => backlog.progress.complete(path),
+            _ => {}
+        }
         backlog.overflowed |= backlog.lines.len() > BACKLOG_BYTES_MAX;
         if !backlog.overflowed && !backlog.closed {
             line.encode(&mut backlog.lines);
@@ -170,7 +189,12 @@ impl Events {
         let mut lines = Vec::new();
         loop {
             let mut backlog = self.0.0.lock();
-            self.0.1.wait_while(&mut backlog, |backlog| backlog.lines.is_empty());
+            while !backlog.has_lines() {
+                match backlog.progress.next_due() {
+                    Some(due) => _ = self.0.1.wait_until(&mut backlog, due),
+                    None => self.0.1.wait(&mut backlog),
+                }
+            }
             std::mem::swap(&mut lines, &mut backlog.lines);
             let (overflowed, closed) = (backlog.overflowed, backlog.closed);
             drop(backlog);

@@ -6,6 +6,7 @@ mod journal;
 mod live;
 pub mod logs;
 mod ports;
+mod progress;
 pub mod state;
 
 pub use ports::Ports;

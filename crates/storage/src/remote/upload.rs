@@ -9,7 +9,7 @@ use super::bucket::Location;
 use super::{REQUESTS_MAX, Task, runtime, wait};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
-use crate::sinks::{Kind, Progress, SinkState};
+use crate::sinks::{Kind, SinkState};
 use crate::store::{Store, now_ns};
 use bytes::Bytes;
 use object_store::multipart::MultipartStore;
@@ -57,7 +57,6 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         buffer: PutPayloadMut::new(),
         requests: VecDeque::new(),
         saved_at: None,
-        progress: Progress::default(),
         is_done: false,
     }))
 }
@@ -76,7 +75,6 @@ struct Uploader {
     buffer: PutPayloadMut,
     requests: VecDeque<Request>,
     saved_at: Option<Instant>,
-    progress: Progress,
     is_done: bool,
 }
 
@@ -194,8 +192,8 @@ impl Uploader {
             }
         }
         self.state.count(&piece);
-        if let (Ok(root), true) = (self.store.root(), self.progress.is_due()) {
-            Progress::report(root, &self.state);
+        if let (Ok(root), Piece::Data(_)) = (self.store.root(), piece) {
+            root.report_progress(&self.state);
         }
         Ok(())
     }

@@ -5,16 +5,13 @@ use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
-use crate::staging::{Label, LockedFile, Occupant, Spool, occupant};
+use crate::staging::{GROWING, Label, LockedFile, Occupant, Spool, occupant};
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
 use offshoot_os::{read_at, write_at};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-
-/// The label of a file that may still grow. That of a complete one has its length.
-const GROWING: u64 = u64::MAX;
 
 pub struct GrowingFile {
     id: u64,
@@ -32,8 +29,9 @@ impl GrowingFile {
     /// `state` is what has been acknowledged.
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
-        root.claim_output(&path, state.id)?;
-        let spool = Spool::new(root, state.id, format!("what isn't acknowledged of `{}`", state.name()));
+        root.check_outside_record(&path)?;
+        let mut spool = Spool::new(root, state.id);
+        spool.segments.trim(state.received.len..state.received.len);
         Ok(Self { id: state.id, path, spool, has_begun: !state.is_first(), is_verified: false, is_compared: false })
     }
 
@@ -43,7 +41,7 @@ impl GrowingFile {
         if self.has_begun {
             return Ok(());
         }
-        root.claim_output(&self.path, self.id)?;
+        root.claims.lock().check_writable(&self.path, self.id)?;
         let occupant = occupant(root, &self.path, self.id)?;
         if !matches!(occupant, Occupant::Ours(_)) {
             let empty = root.staging_beside(&self.path, self.id);
@@ -131,15 +129,20 @@ impl Publisher for GrowingFile {
         &self.spool.segments.path
     }
 
+    fn target(&self) -> Option<&Path> {
+        Some(&self.path)
+    }
+
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         Some(self)
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        root.claim_output(&self.path, self.id)?;
         if !self.spool.prepare(from.received, to.received, syncs)? {
             return not_staged(to, self.staging());
         }
+        // Until now, an abandoned sink could have put its own empty file there.
+        self.has_begun &= !from.is_first();
         self.begin(root)?;
         let (file, len) = self.open(from)?;
         self.compare(root, &file.0, len, from, to)?;
@@ -177,9 +180,9 @@ impl Publisher for GrowingFile {
 
     fn discard(&mut self, root: &Root) {
         self.spool.discard();
-        if self.has_begun && self.path.metadata().is_ok_and(|file| file.len() == 0) {
+        let claims = root.claims.lock();
+        if self.has_begun && !claims.is_owned(&self.path) && self.path.metadata().is_ok_and(|file| file.len() == 0) {
             let _ = fs::remove_file(&self.path);
         }
-        root.claims.lock().release(&self.path, self.id);
     }
 }

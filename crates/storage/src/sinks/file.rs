@@ -20,7 +20,7 @@ pub struct WholeFile {
 impl WholeFile {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
-        root.claim_output(&path, state.id)?;
+        root.check_outside_record(&path)?;
         Ok(Self { id: state.id, staged: Staged::new(root.staging_beside(&path, state.id), state.id), path })
     }
 
@@ -69,12 +69,15 @@ impl Publisher for WholeFile {
         &self.staged.path
     }
 
+    fn target(&self) -> Option<&Path> {
+        Some(&self.path)
+    }
+
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         Some(self)
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        root.claim_output(&self.path, self.id)?;
         if to.complete && is_published(root, &self.path, self.id, to.received)? {
             return Ok(());
         }
@@ -122,9 +125,8 @@ impl Publisher for WholeFile {
         Ok(())
     }
 
-    fn discard(&mut self, root: &Root) {
+    fn discard(&mut self, _root: &Root) {
         self.staged.close();
-        root.claims.lock().release(&self.path, self.id);
     }
 }
 

@@ -55,7 +55,8 @@ impl Layout {
             is_folder(folder)?;
         }
         if record.header.kind != FileKind::Folder {
-            root.claim_output(&path, self.owner(index))?;
+            root.check_outside_record(&path)?;
+            root.claims.lock().write(&path, self.owner(index))?;
             is_published(root, &path, self.owner(index), record.body)?;
         }
         Ok(())

@@ -6,7 +6,6 @@ mod file;
 mod layout;
 mod manifest;
 mod printer;
-mod progress;
 mod sink;
 mod state;
 mod stdout;
@@ -19,7 +18,6 @@ use crate::root::Root;
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
 pub use printer::Printer;
-pub use progress::Progress;
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
 use std::path::Path;
@@ -48,6 +46,11 @@ pub trait Publisher: Send {
     /// Where it stages.
     fn staging(&self) -> &Path;
 
+    /// The one path that it writes. Those that write many claim each in `prepare`.
+    fn target(&self) -> Option<&Path> {
+        None
+    }
+
     /// Its other half, unless that runs apart from the root.
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         None
@@ -62,16 +65,16 @@ pub trait Publisher: Send {
     /// Removes what is no longer needed, now that publishing is durable.
     fn tidy(&mut self, _from: &SinkState, _to: &SinkState) {}
 
-    /// Removes what is staged, and gives up its claim.
+    /// Removes what is staged.
     fn discard(&mut self, root: &Root);
 }
 
-/// Claims the path, and makes missing folders.
+/// Makes missing folders.
 fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Publisher>> {
     Ok(match state.kind {
         Kind::File => Box::new(file::WholeFile::new(root, state)?),
         Kind::Append => Box::new(append::GrowingFile::new(root, state)?),
-        Kind::Stdout => Box::new(stdout::Stdout::new(root, state)?),
+        Kind::Stdout => Box::new(stdout::Stdout::new(root, state)),
         Kind::Tree => Box::new(tree::Tree::new(root, state)?),
         Kind::Uploads => Box::new(crate::remote::Completion::new(state)?),
         Kind::Stored => Box::new(stored::Stored::new(root, state)),

@@ -1,8 +1,8 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
-use super::stdout::SPOOL;
 use crate::error::{Context, Result, fail};
 use crate::journal::{Entry, Journal};
+use crate::quota::Quota;
 use crate::root::Root;
 use crate::staging::Segments;
 use crate::store::OutputEvent;
@@ -30,7 +30,8 @@ pub struct Printer {
 
 #[derive(Default)]
 struct State {
-    sink: Option<u64>,
+    /// The sink that is acknowledged, once one is.
+    sink: u64,
     output: Option<Box<dyn Write + Send>>,
     acknowledged: u64,
     printed: u64,
@@ -43,19 +44,14 @@ impl Printer {
         self.state.lock().output = Some(output);
     }
 
-    pub fn claim(&self, sink: u64) -> Result<()> {
-        if *self.state.lock().sink.get_or_insert(sink) == sink {
-            return Ok(());
-        }
-        fail("the run writes to `stdout` twice. Join the streams first, with `concat` or as the result of `each`")
-    }
-
     /// Takes over from an earlier root. Printing starts with the next commit, step or drain.
     pub fn resume(&self, root: &Root, sink: u64, printed: u64, acknowledged: u64) -> Result<()> {
         // A power loss can drop the journal's last word, but segments are removed only once they are printed.
-        let printed = printed.max(Segments::new(root, SPOOL).trimmed_below(acknowledged)?);
+        let mut segments = Segments::new(root, sink);
+        let printed = printed.max(segments.trimmed_below(acknowledged)?);
+        segments.trim(printed..printed);
         let mut state = self.state.lock();
-        (state.sink, state.printed, state.acknowledged) = (Some(sink), printed, acknowledged);
+        (state.sink, state.printed, state.acknowledged) = (sink, printed, acknowledged);
         drop(state);
         (root.observer)(OutputEvent::Notice(format!("stdout continues from offset {printed}")));
         Ok(())
@@ -65,11 +61,11 @@ impl Printer {
         self.state.lock().fault.clone().map_or(Ok(()), Err)
     }
 
-    pub fn allow(self: &Arc<Self>, root: &Root, acknowledged: u64) -> Result<()> {
+    pub fn allow(self: &Arc<Self>, root: &Root, sink: u64, acknowledged: u64) -> Result<()> {
         let mut state = self.state.lock();
         // What `resume` took over waits, so that the engine can still choose where it goes.
         if acknowledged > state.acknowledged {
-            state.acknowledged = acknowledged;
+            (state.sink, state.acknowledged) = (sink, acknowledged);
             self.changed.notify_all();
             self.ensure_running(root, &mut state)?;
         }
@@ -111,10 +107,11 @@ impl Printer {
         if state.is_running || state.printed == state.acknowledged {
             return Ok(());
         }
-        let (printer, journal, segments) = (self.clone(), root.journal.clone(), Segments::new(root, SPOOL));
+        let (printer, journal, segments) = (self.clone(), root.journal.clone(), Segments::new(root, state.sink));
+        let folder = root.folder.clone();
         let output = state.output.take().unwrap_or_else(|| Box::new(std::io::stdout()));
         let run = move || {
-            if let Err(fault) = printer.print(&journal, segments, output) {
+            if let Err(fault) = printer.print(&journal, &folder.quota, segments, output) {
                 printer.state.lock().fault.get_or_insert(fault);
                 printer.changed.notify_all();
             }
@@ -124,7 +121,13 @@ impl Printer {
         Ok(())
     }
 
-    fn print(&self, journal: &Journal, mut segments: Segments, mut output: Box<dyn Write + Send>) -> Result<()> {
+    fn print(
+        &self,
+        journal: &Journal,
+        quota: &Quota,
+        mut segments: Segments,
+        mut output: Box<dyn Write + Send>,
+    ) -> Result<()> {
         loop {
             let mut state = self.state.lock();
             self.changed.wait_while(&mut state, |state| state.printed == state.acknowledged && state.fault.is_none());
@@ -135,7 +138,7 @@ impl Printer {
             if (block.len() as u64) < length {
                 return fail("acknowledged bytes of `stdout` are missing from the state folder");
             }
-            match output.write_all(&block).and_then(|()| output.flush()) {
+            match quota.while_freeing(|| output.write_all(&block).and_then(|()| output.flush())) {
                 Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
                     return fail(format!("`stdout` was closed by its reader, after offset {from}"));
                 }

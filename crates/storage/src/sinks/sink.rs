@@ -1,7 +1,8 @@
 //! What is known of a sink across its attempts.
 
-use super::{Kind, Progress, Publisher, SinkState, Stager, destination};
-use crate::error::{Result, diverged, fail};
+use super::{Kind, Publisher, SinkState, Stager, destination};
+use crate::claims::{Bid, written_twice};
+use crate::error::{Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
 use crate::syncs::Syncs;
@@ -12,7 +13,7 @@ use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub type SharedSink = Arc<Mutex<Sink>>;
@@ -24,6 +25,7 @@ pub struct Sinks {
     settled: Table,
     /// The length of each stored stream that has settled.
     stored: Table,
+    is_closed: bool,
 }
 
 impl Sinks {
@@ -31,6 +33,7 @@ impl Sinks {
     pub fn find(root: &Root, state: &SinkState) -> Result<Option<SharedSink>> {
         let mut sinks = root.sinks.lock();
         match sinks.settled.get(state.id) {
+            _ if sinks.is_closed => fail("the run has ended"),
             Some(digest) if state.complete && digest != state.digest() => diverged(state.name()),
             Some(_) => Ok(None),
             None => Ok(Some(sinks.open.entry(state.id).or_insert_with(|| Sink::shared(state.first())).clone())),
@@ -59,13 +62,19 @@ impl Sinks {
         shared
     }
 
-    /// Removes what abandoned attempts have staged.
-    pub fn discard_all(root: &Root) {
-        let open = std::mem::take(&mut root.sinks.lock().open);
-        for sink in open.values() {
+    /// Stops every sink. After a success it removes what abandoned attempts have staged, and otherwise only staging
+    /// files that hold nothing for `resume`.
+    pub fn close(root: &Root, succeeded: bool) {
+        let mut sinks = root.sinks.lock();
+        sinks.is_closed = true;
+        let open: Vec<_> = sinks.open.values().cloned().collect();
+        drop(sinks);
+        for sink in open {
             let mut sink = sink.lock();
             sink.generation = u64::MAX;
-            sink.discard(root);
+            if succeeded || sink.acknowledged.is_first() && sink.staging.as_deref().is_some_and(holds_nothing) {
+                sink.discard(root);
+            }
         }
     }
 }
@@ -81,25 +90,37 @@ pub struct Sink {
     destination: Option<Box<dyn Publisher>>,
     /// As the journal has it.
     staging: Option<PathBuf>,
-    pub progress: Progress,
 }
 
 impl Sink {
     fn shared(published: SinkState) -> SharedSink {
-        let (acknowledged, destination, staging, progress) = (published.clone(), None, None, Progress::default());
-        Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination, staging, progress }))
+        let acknowledged = published.clone();
+        Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination: None, staging: None }))
     }
 
     pub fn check_generation(&self, generation: u64) -> Result<()> {
         if generation < self.generation { fail("a newer attempt has taken this sink over") } else { Ok(()) }
     }
 
-    /// Hands the sink to a new instance. If `state` is below what is acknowledged, it returns that: the instance
-    /// must stage nothing until it gets there.
-    pub fn start(&mut self, root: &Root, generation: u64, state: &SinkState) -> Result<Option<SinkState>> {
+    /// Hands the sink to a new instance, which must withdraw the bid when it ends.
+    pub fn take_over(&mut self, root: &Root, generation: u64, state: &SinkState) -> Result<Option<Bid>> {
         self.check_generation(generation)?;
         self.generation = generation;
         self.follow_path(root, state)?;
+        if !self.acknowledged.is_first() {
+            return Ok(None);
+        }
+        self.destination(root)?.target().map(|path| root.claims.lock().bid(path, state.id, generation)).transpose()
+    }
+
+    pub fn check_bid(&mut self, root: &Root, bid: Bid) -> Result<()> {
+        let is_outbid = root.claims.lock().is_outbid(bid);
+        self.destination(root)?.target().filter(|_| is_outbid).map_or(Ok(()), written_twice)
+    }
+
+    /// Gets ready for what follows `state`. If that is below what is acknowledged, it returns that: the instance
+    /// must stage nothing until it gets there.
+    pub fn rewind(&mut self, root: &Root, state: &SinkState) -> Result<Option<SinkState>> {
         let acknowledged = self.acknowledged.clone();
         if state.position() == acknowledged.position() && state.digest() != acknowledged.digest() {
             return Err(Fault::StaleState);
@@ -137,7 +158,12 @@ impl Sink {
     fn destination(&mut self, root: &Root) -> Result<&mut dyn Publisher> {
         let made = match self.destination.take() {
             Some(made) => made,
-            None => destination(root, &self.acknowledged)?,
+            None if self.acknowledged.is_first() => destination(root, &self.acknowledged)?,
+            None => {
+                let made = destination(root, &self.acknowledged)?;
+                claim(root, made.as_ref(), self.acknowledged.id)?;
+                made
+            }
         };
         let made = self.destination.insert(made);
         if self.staging.is_none() {
@@ -190,7 +216,9 @@ impl Sink {
         }
         self.follow_path(root, state)?;
         let from = self.published.clone();
-        self.destination(root)?.prepare(root, &from, state, syncs)?;
+        let destination = self.destination(root)?;
+        claim(root, destination, state.id)?;
+        destination.prepare(root, &from, state, syncs)?;
         self.acknowledged = state.clone();
         Ok(true)
     }
@@ -211,9 +239,21 @@ impl Sink {
     fn discard(&mut self, root: &Root) {
         if let Some(mut destination) = self.destination.take() {
             destination.discard(root);
+            destination.target().inspect(|path| root.claims.lock().release(path, self.acknowledged.id));
         }
         if let Some(staging) = self.staging.take() {
             let _ = fs::remove_file(&staging).or_else(|_| fs::remove_dir_all(&staging));
         }
     }
+}
+
+fn holds_nothing(path: &Path) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|entry| holds_nothing(&entry.path()))),
+        Err(_) => found(fs::symlink_metadata(path)).is_ok_and(|file| file.is_none_or(|file| file.len() == 0)),
+    }
+}
+
+fn claim(root: &Root, destination: &dyn Publisher, sink: u64) -> Result<()> {
+    destination.target().map_or(Ok(()), |path| root.claims.lock().write(path, sink))
 }

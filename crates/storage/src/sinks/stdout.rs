@@ -1,6 +1,7 @@
 //! `stdout`: stages in the state folder, and lets the printer have what is acknowledged.
 
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
+use crate::claims::STDOUT;
 use crate::error::Result;
 use crate::root::Root;
 use crate::staging::Spool;
@@ -8,17 +9,13 @@ use crate::syncs::Syncs;
 use offshoot_graph::Piece;
 use std::path::Path;
 
-/// There is one standard output, so its spool has a fixed name.
-pub const SPOOL: u64 = 0;
-
 pub struct Stdout {
     spool: Spool,
 }
 
 impl Stdout {
-    pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
-        root.stdout.claim(state.id)?;
-        Ok(Self { spool: Spool::new(root, SPOOL, "what isn't yet printed of `stdout`".into()) })
+    pub fn new(root: &Root, state: &SinkState) -> Self {
+        Self { spool: Spool::new(root, state.id) }
     }
 }
 
@@ -45,6 +42,10 @@ impl Publisher for Stdout {
         &self.spool.segments.path
     }
 
+    fn target(&self) -> Option<&Path> {
+        Some(Path::new(STDOUT))
+    }
+
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         Some(self)
     }
@@ -55,7 +56,7 @@ impl Publisher for Stdout {
     }
 
     fn publish(&mut self, root: &Root, _from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
-        root.stdout.allow(root, to.received.len)
+        root.stdout.allow(root, to.id, to.received.len)
     }
 
     fn discard(&mut self, _root: &Root) {

@@ -46,7 +46,7 @@ pub struct Stored {
 
 impl Stored {
     pub fn new(root: &Root, state: &SinkState) -> Self {
-        Self { spool: Spool::new(root, state.id, format!("the output of `{}`", state.name())) }
+        Self { spool: Spool::new(root, state.id) }
     }
 }
 

@@ -1,14 +1,20 @@
 //! The treatment behind every sink: one attempt at writing it.
 
-use super::{Kind, Progress, SharedSink, SinkState, Sinks};
+use super::{Kind, SharedSink, SinkState, Sinks};
+use crate::claims::Bid;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, diverged};
+use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::{Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
+
+/// What one step of the engine's may stage after asking the quota. Only a saved state can be acknowledged, so waiting
+/// for room any sooner could be waiting for itself.
+const UNASKED_BYTES_MAX: u64 = 2 << 20;
 
 pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
@@ -20,9 +26,21 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         return Err(Fault::StaleState);
     }
     let sink = Sinks::find(root, &state).map_err(|_| Fault::StaleState)?;
-    let behind = sink.as_ref().map(|sink| sink.lock().start(root, start.generation, &state)).transpose()?.flatten();
-    let (store, generation) = (store.clone(), start.generation);
-    let mut writer = Writer { store, sink, generation, state, behind, was_saved: Cell::new(true), is_done: false };
+    let mut writer = Writer {
+        store: store.clone(),
+        sink,
+        generation: start.generation,
+        bid: None,
+        state,
+        behind: None,
+        was_saved: Cell::new(true),
+        asked_at: 0,
+        is_done: false,
+    };
+    if let Some(mut sink) = writer.sink.as_ref().map(|sink| sink.lock()) {
+        writer.bid = sink.take_over(root, writer.generation, &writer.state)?;
+        writer.behind = sink.rewind(root, &writer.state)?;
+    }
     writer.catch_up()?;
     Ok(Box::new(writer))
 }
@@ -32,10 +50,13 @@ struct Writer {
     /// `None` if it had settled, so that a replay is only compared.
     sink: Option<SharedSink>,
     generation: u64,
+    bid: Option<Bid>,
     state: SinkState,
     /// An acknowledged state that is still ahead. Input is only compared until it gets there.
     behind: Option<SinkState>,
     was_saved: Cell<bool>,
+    /// How much it had received when it last asked the quota.
+    asked_at: u64,
     is_done: bool,
 }
 
@@ -83,17 +104,33 @@ impl Writer {
                 return Sinks::find(root, &self.state).and_then(|_| self.catch_up());
             }
         };
-        let Some(shared) = &self.sink else { return Ok(()) };
-        if self.state.kind == Kind::Stdout {
-            root.stdout.wait_for_room(root, || shared.lock().check_generation(self.generation))?;
+        let Some(shared) = self.sink.clone() else { return Ok(()) };
+        if piece.is_some() {
+            self.wait_for_room(root, &shared)?;
         }
         let mut sink = shared.lock();
         sink.check_generation(self.generation)?;
+        self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
         sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
-        let is_due = piece.is_some() && sink.progress.is_due();
         drop(sink);
-        if is_due {
-            Progress::report(root, &self.state);
+        if matches!(piece, Some(Piece::Data(_))) {
+            root.report_progress(&self.state);
+        }
+        Ok(())
+    }
+
+    /// Holds back a sink that stages in the state folder. It mustn't hold the sink's lock, which commits need.
+    fn wait_for_room(&mut self, root: &Root, sink: &SharedSink) -> Result<()> {
+        let still_wanted = || sink.lock().check_generation(self.generation);
+        let kept = match self.state.kind {
+            Kind::Append => "what isn't acknowledged of",
+            Kind::Stdout => root.stdout.wait_for_room(root, still_wanted).map(|()| "what isn't yet printed of")?,
+            Kind::Stored => "the output of",
+            Kind::File | Kind::Tree | Kind::Uploads => return Ok(()),
+        };
+        if self.was_saved.get() || self.state.received.len - self.asked_at >= UNASKED_BYTES_MAX {
+            root.folder.quota.wait_for_room(|| format!("{kept} `{}`", self.state.name()), still_wanted)?;
+            self.asked_at = self.state.received.len;
         }
         Ok(())
     }
@@ -123,6 +160,9 @@ impl Treatment for Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
+        if let (Some(bid), Ok(root)) = (self.bid, self.store.root()) {
+            root.claims.lock().withdraw(bid);
+        }
         // It may be dropped on the engine's own thread, which mustn't wait for a commit. The files then stay open
         // until the sink is next started or has settled.
         if let Some(mut sink) = self.sink.as_ref().and_then(|sink| sink.try_lock()) {

@@ -139,7 +139,9 @@ impl Copier {
                 return not_repeated("is empty");
             }
             is_silent_resume = false;
-            self.folder.reserve((frames::HEADER_BYTES + 1 + length) as u64, "`stdin`")?;
+            let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
+            self.folder.quota.wait_for_room(|| "`stdin`".into(), is_wanted)?;
+            self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
             let state = self.intake.state.lock();
             state.fault.clone().map_or(Ok(()), Err)?;
             self.log.append(if length == 0 { &[END] } else { &frame[..=length] })?;

@@ -9,6 +9,8 @@ use std::fs::{self, File, Metadata};
 use std::path::Path;
 
 const VERSION: u8 = 1;
+/// What `append` labels a file with that may still grow. A complete one has its length.
+pub const GROWING: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]
 pub struct Label {
@@ -47,6 +49,8 @@ pub enum Occupant {
 pub fn occupant(root: &Root, path: &Path, owner: u64) -> Result<Occupant> {
     let Some(metadata) = found(fs::symlink_metadata(path)).cant("write", path)? else { return Ok(Occupant::Nothing) };
     let is_ours = match metadata.is_file().then(|| Label::read(root, path)) {
+        // An `append` that had nothing acknowledged.
+        Some(Ok(Some(Label { owner: other, acknowledged: GROWING }))) if other != owner && metadata.len() == 0 => false,
         Some(Ok(Some(label))) if label.owner != owner => return crate::claims::written_twice(path),
         Some(Ok(label)) => label.is_some(),
         // With no label to go by, a resumed run assumes that whatever is younger than the run is its own.

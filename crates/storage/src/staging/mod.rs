@@ -4,6 +4,6 @@ mod label;
 mod spool;
 mod staged;
 
-pub use label::{Label, Occupant, occupant};
+pub use label::{GROWING, Label, Occupant, occupant};
 pub use spool::{Segments, Spool};
 pub use staged::{LockedFile, Staged};

@@ -12,19 +12,25 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// Small against any sensible quota, since up to this much is kept after it has been published.
+/// Up to this much is kept after it has been published, outside the quota.
 const SEGMENT_BYTES: u64 = 4 << 20;
 
 /// Reads and trims a spool, which may be written at the same time.
 pub struct Segments {
     folder: Arc<Folder>,
+    sink: u64,
     pub path: PathBuf,
     open: Option<(u64, File)>,
 }
 
 impl Segments {
     pub fn new(root: &Root, sink: u64) -> Self {
-        Self { folder: root.folder.clone(), path: root.folder.path.join(DATA).join(format!("{sink:016x}")), open: None }
+        Self {
+            folder: root.folder.clone(),
+            sink,
+            path: root.folder.path.join(DATA).join(format!("{sink:016x}")),
+            open: None,
+        }
     }
 
     fn segment(&self, index: u64) -> PathBuf {
@@ -72,6 +78,7 @@ impl Segments {
     /// Removes the segments that publishing `range` has finished with.
     pub fn trim(&mut self, range: Range<u64>) {
         (range.start / SEGMENT_BYTES..range.end / SEGMENT_BYTES).for_each(|index| self.remove(index));
+        self.folder.quota.excuse(self.sink, range.end % SEGMENT_BYTES);
     }
 
     fn remove(&mut self, index: u64) {
@@ -80,7 +87,7 @@ impl Segments {
         if let Ok(metadata) = fs::metadata(&path)
             && fs::remove_file(&path).is_ok()
         {
-            self.folder.release(metadata.len());
+            self.folder.quota.release(metadata.len());
             self.folder.forget(&path);
         }
     }
@@ -88,15 +95,13 @@ impl Segments {
 
 pub struct Spool {
     pub segments: Segments,
-    /// What it holds, for messages.
-    purpose: String,
     known: Checkpoints,
     writing: Option<(u64, File)>,
 }
 
 impl Spool {
-    pub fn new(root: &Root, sink: u64, purpose: String) -> Self {
-        Self { segments: Segments::new(root, sink), purpose, known: Checkpoints::default(), writing: None }
+    pub fn new(root: &Root, sink: u64) -> Self {
+        Self { segments: Segments::new(root, sink), known: Checkpoints::default(), writing: None }
     }
 
     /// Whether it holds what leads from `acknowledged` to `prefix`.
@@ -130,14 +135,14 @@ impl Spool {
                 fs::metadata(&path).ok().map(|file| file.len()).filter(|size| *size > range.start)
             {
                 open_private(&path)?.set_len(range.start).cant("write", &path)?;
-                self.segments.folder.release(size - range.start);
+                self.segments.folder.quota.release(size - range.start);
             }
         }
         Ok(())
     }
 
     pub fn write(&mut self, offset: u64, mut data: &[u8]) -> Result<()> {
-        self.segments.folder.reserve(data.len() as u64, &self.purpose)?;
+        self.segments.folder.quota.add(data.len() as u64);
         for (index, range) in split(offset..offset + data.len() as u64) {
             let path = self.segments.segment(index);
             let (_, file) = match &self.writing {
@@ -179,6 +184,7 @@ impl Spool {
 
     pub fn discard(&mut self) {
         let _ = self.truncate(0);
+        self.segments.folder.quota.excuse(self.segments.sink, 0);
         let _ = fs::remove_dir(&self.segments.path);
     }
 }

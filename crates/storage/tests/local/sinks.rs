@@ -103,12 +103,19 @@ fn an_output_that_was_edited_between_roots_is_not_continued() {
 fn a_path_is_written_once_whatever_its_spelling() {
     let base = tempdir().unwrap();
     let engine = Engine::create(base.path());
-    let first = engine.stage("write", 1, "dir/out", &data(b"first")).unwrap();
+    fs::create_dir(base.path().join("dir")).unwrap();
     offshoot_os::symlink("dir".as_ref(), &base.path().join("link")).unwrap();
-    for spelling in ["./dir//out", "dir/../dir/out", "link/out"] {
-        assert_fails(engine.stage("append", 2, spelling, &[]), "twice");
+    for (index, folder) in (10..).zip(["./dir/", "dir/../dir", "link"]) {
+        let mut first = engine.start("write", index, &[&format!("dir/{index}")], None).unwrap();
+        let state = first.put(b"first").unwrap();
+        let second = engine.stage("write", index + 10, &format!("{folder}/{index}"), &data(b"second")).unwrap();
+        assert_fails(first.put(b"more"), "twice");
+        assert_fails(engine.commit(&second), "twice");
+        assert_fails(engine.commit(&state), "twice");
+        assert!(!base.path().join(format!("dir/{index}")).exists());
     }
-    assert_fails(engine.commit(&first), "twice");
+    let both = [1, 2].map(|place| engine.stage("write", place, "dir/out", &data(b"x")).unwrap());
+    assert_fails(engine.store.commit(b"", &[&both[0], &both[1]]), "twice");
     assert!(!base.path().join("dir/out").exists());
 
     engine.save("write", 3, "dir/other", &data(b"kept")).unwrap();
@@ -192,4 +199,56 @@ fn only_what_is_unacknowledged_counts_against_the_quota() {
     (0..4).for_each(|_| engine.commit(&sink.put(&block).unwrap()).unwrap());
     assert_fails(sink.put(&block.repeat(3)), "OverLimit");
     assert!(fs::read(base.path().join("out")).unwrap() == block.repeat(4));
+}
+
+#[test]
+fn a_path_that_an_abandoned_attempt_staged_may_be_written_from_elsewhere() {
+    for (abandoned, body) in ["write", "append"].into_iter().flat_map(|kind| [(kind, &b"new"[..]), (kind, b"")]) {
+        for (kind, path, pieces) in [
+            ("write", "out/it", data(body)),
+            ("append", "out/it", data(body)),
+            ("write_files", "out", file("it", body)),
+        ] {
+            let base = tempdir().unwrap();
+            let engine = Engine::create(base.path());
+            let mut old = engine.start(abandoned, 1, &["out/it"], None).unwrap();
+            old.put(b"abandoned").unwrap();
+            // Its last step may still be under way when the next attempt starts.
+            let state = engine.stage(kind, 2, path, &pieces).unwrap();
+            drop(old);
+            engine.commit(&state).unwrap();
+            assert_fails(engine.stage(abandoned, 3, "out/it", &[]), "twice");
+            engine.store.finish(true).unwrap();
+            assert_eq!(files_below(&base.path().join("out")), [base.path().join("out/it")]);
+            assert_eq!(fs::read(base.path().join("out/it")).unwrap(), body, "{kind} after {abandoned}");
+        }
+    }
+}
+
+#[test]
+fn items_that_are_numbered_anew_may_swap_their_paths() {
+    for kind in ["write", "append"] {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        engine.stage(kind, 0, "a", &data(b"old")).unwrap();
+        engine.stage(kind, 1, "b", &data(b"old")).unwrap();
+        let states = [(0, "b"), (1, "a")].map(|(item, path)| engine.stage(kind, item, path, &data(path.as_bytes())));
+        states.into_iter().for_each(|state| engine.commit(&state.unwrap()).unwrap());
+        ["a", "b"].iter().for_each(|path| assert_eq!(fs::read(base.path().join(path)).unwrap(), path.as_bytes()));
+    }
+}
+
+#[test]
+fn a_failure_leaves_no_staging_file_that_holds_nothing() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let sinks = [("write", "out/a"), ("append", "out/b"), ("write_files", "out")];
+    (0..).zip(sinks).for_each(|(place, (kind, path))| drop(engine.start(kind, place, &[path], None).unwrap()));
+    engine.store.finish(false).unwrap();
+    assert!(engine.start("write", 9, &["out/late"], None).is_err());
+    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 0);
+    drop(engine);
+    let (engine, _) = Engine::resume(base.path());
+    (0..).zip(sinks).for_each(|(place, (kind, path))| engine.save(kind, place, path, &[]).unwrap());
+    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 2);
 }

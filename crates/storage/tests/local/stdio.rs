@@ -87,8 +87,8 @@ fn a_closed_stdout_fails_and_resume_says_where_it_continues() {
     let base = tempdir().unwrap();
     let (engine, (mut reader, writer)) = (Engine::create(base.path()), io::pipe().unwrap());
     engine.store.set_stdio(Box::new(io::empty()), Box::new(writer));
+    engine.stage("stdout", 2, "stdout", &data(b"abandoned")).unwrap();
     let mut sink = engine.start("stdout", 1, &[], None).unwrap();
-    assert_fails(engine.start("stdout", 2, &[], None), "twice");
     let state = sink.put(b"abc").unwrap();
     let acknowledged = sink.put(b"def").unwrap();
     sink.put(b"retracted").unwrap();
@@ -107,4 +107,37 @@ fn a_closed_stdout_fails_and_resume_says_where_it_continues() {
     engine.commit(&sink.end().unwrap()).unwrap();
     engine.store.finish(true).unwrap();
     assert_eq!(io::read_to_string(&mut reader).unwrap(), "defghi");
+}
+
+#[test]
+fn only_one_stdout_is_acknowledged() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    engine.store.set_stdio(Box::new(io::empty()), Box::new(io::sink()));
+    engine.save("stdout", 1, "stdout", &data(b"abc")).unwrap();
+    assert_fails(engine.start("stdout", 2, &[], None), "`stdout` twice");
+    drop(engine);
+    assert_fails(resume_with_input(base.path(), b"").start("stdout", 2, &[], None), "`stdout` twice");
+}
+
+#[test]
+fn a_full_quota_holds_back_a_sink_whose_bytes_are_being_shown() {
+    let base = tempdir().unwrap();
+    let (engine, (mut reader, writer)) = (Engine::create(base.path()), io::pipe().unwrap());
+    engine.store.set_stdio(Box::new(io::empty()), Box::new(writer));
+    engine.store.set_spool_quota(100 << 10);
+    let content = random(1, 10 << 20);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut sinks =
+                [(1, "stdout"), (2, "append")].map(|(at, kind)| engine.start(kind, at, &[kind], None).unwrap());
+            for block in content.chunks(1_000_000) {
+                sinks.iter_mut().for_each(|sink| engine.commit(&sink.put(block).unwrap()).unwrap());
+            }
+            engine.store.finish(true).unwrap();
+        });
+        let mut printed = Vec::new();
+        reader.read_to_end(&mut printed).unwrap();
+        assert!(printed == content && std::fs::read(base.path().join("append")).unwrap() == content);
+    });
 }

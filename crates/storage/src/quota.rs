@@ -1,0 +1,93 @@
+//! Limits the stream data that the state folder holds.
+//!
+//! Writers ask before they write, so each may pass the limit by what it writes before it asks again.
+
+use crate::error::Result;
+use offshoot_treatment::Fault;
+use parking_lot::{Condvar, Mutex};
+use std::collections::HashMap;
+use std::time::Duration;
+
+/// How long a full quota may stand still, with nothing being acknowledged or printed, before the run fails.
+const STALL_MAX: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Quota {
+    state: Mutex<State>,
+    freed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    bytes_max: u64,
+    stored_bytes: u64,
+    /// For each spool, the published bytes that share a segment with others and so can't be removed yet.
+    excused: HashMap<u64, u64>,
+    excused_bytes: u64,
+    /// Commits and prints under way.
+    freeing: usize,
+}
+
+impl Quota {
+    pub fn new(stored_bytes: u64) -> Self {
+        Self {
+            state: Mutex::new(State { bytes_max: u64::MAX, stored_bytes, ..State::default() }),
+            freed: Condvar::new(),
+        }
+    }
+
+    pub fn set_limit(&self, bytes: u64) {
+        self.state.lock().bytes_max = bytes;
+    }
+
+    /// Waits until the data is within the limit. `purpose` names what is to be written.
+    pub fn wait_for_room(&self, purpose: impl FnOnce() -> String, still_wanted: impl Fn() -> Result<()>) -> Result<()> {
+        let mut stalled = Duration::ZERO;
+        loop {
+            let mut state = self.state.lock();
+            if state.stored_bytes.saturating_sub(state.excused_bytes) <= state.bytes_max {
+                return Ok(());
+            }
+            if stalled >= STALL_MAX {
+                return Err(Fault::OverLimit(format!(
+                    "{} must be kept in the state folder, and doesn't fit in the spool's {} bytes. Raise `--spool`",
+                    purpose(),
+                    state.bytes_max
+                )));
+            }
+            if !self.freed.wait_for(&mut state, POLL_INTERVAL).timed_out() {
+                stalled = Duration::ZERO;
+            } else if state.freeing == 0 {
+                stalled += POLL_INTERVAL;
+            }
+            drop(state);
+            still_wanted()?;
+        }
+    }
+
+    /// Runs work that may lead to room being freed, and that writers therefore wait for.
+    pub fn while_freeing<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.state.lock().freeing += 1;
+        let outcome = work();
+        self.state.lock().freeing -= 1;
+        outcome
+    }
+
+    pub fn add(&self, bytes: u64) {
+        self.state.lock().stored_bytes += bytes;
+    }
+
+    pub fn release(&self, bytes: u64) {
+        let mut state = self.state.lock();
+        state.stored_bytes = state.stored_bytes.saturating_sub(bytes);
+        self.freed.notify_all();
+    }
+
+    /// Sets how much of a spool is still stored though it has been published.
+    pub fn excuse(&self, spool: u64, bytes: u64) {
+        let mut state = self.state.lock();
+        let before = if bytes == 0 { state.excused.remove(&spool) } else { state.excused.insert(spool, bytes) };
+        state.excused_bytes = state.excused_bytes - before.unwrap_or(0) + bytes;
+        self.freed.notify_all();
+    }
+}
