@@ -7,6 +7,7 @@ from pathlib import Path
 
 from campaign import HERE, Campaign
 from claims import CLAIMS
+from plan import FAULTS
 from selftest import self_test
 from workloads import WORKLOADS
 
@@ -18,6 +19,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=4, help="runs at once (default: 4)")
     parser.add_argument("--binary", type=Path, default=HERE.parents[1] / "target/release/offshoot")
     parser.add_argument("--only", nargs="+", default=[], choices=WORKLOADS, metavar="PROGRAM", help="only these")
+    parser.add_argument("--faults", nargs="+", default=[], choices=FAULTS, metavar="KIND", help="only these")
     parser.add_argument("--claims", action="store_true", help="list the claims")
     parser.add_argument("--self-test", action="store_true", help="show that each checker can fail")
     arguments = parser.parse_args()
@@ -34,7 +36,9 @@ def main() -> int:
         parser.error(f"{arguments.binary} doesn't exist: run `cargo build --release -p offshoot`, or give --binary")
     folder = Path(tempfile.mkdtemp(prefix="offshoot-history-")).resolve()
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
-    if not Campaign(arguments.binary.resolve(), seeds, arguments.jobs, folder, arguments.only).run():
+    chosen = {"--only": arguments.only, "--faults": arguments.faults}
+    selection = [word for option, names in chosen.items() if names for word in (option, *names)]
+    if not Campaign(arguments.binary.resolve(), seeds, arguments.jobs, folder, selection).run():
         return 1
     folder.rmdir()
     return 0

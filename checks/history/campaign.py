@@ -23,7 +23,8 @@ class Campaign:
     seeds: range
     jobs: int
     folder: Path
-    only: list[str]
+    # The `--only` and `--faults` options, which a replay needs too.
+    selection: list[str]
 
     def run(self) -> bool:
         """Says whether every run kept every claim."""
@@ -45,7 +46,7 @@ class Campaign:
     def _try(self, seed: int, isolated: bool) -> Json:
         folder = self.folder / str(seed)
         folder.mkdir()
-        command = [sys.executable, str(HERE / "trial.py"), str(self.binary), str(seed), "--only", *self.only]
+        command = [sys.executable, str(HERE / "trial.py"), str(self.binary), str(seed), *self.selection]
         if isolated:
             command = [*network.ISOLATE, *command, "--network"]
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
@@ -67,9 +68,8 @@ class Campaign:
         print(f"VIOLATION seed {seed}, {verdict['workload']}, after {' '.join(verdict['faults']) or 'no fault'}")
         for claim, detail in verdict["violations"].items():
             print(f"  {claim}: {detail}")
-        only = f" --only {' '.join(self.only)}" if self.only else ""
         print(f"  kept in {self.folder / str(seed)}")
-        print(f"  replay: python3 checks/history --runs 1 --seed {seed}{only}", flush=True)
+        print(f"  replay: python3 checks/history --runs 1 --seed {seed}", *self.selection, flush=True)
 
 
 def _summarise(verdicts: list[Json], seconds: float) -> None:

@@ -64,7 +64,10 @@ class Injector:
         self._signal("kill_replacement", newcomers()[:1], signal.SIGKILL)
 
     def kill_guard(self) -> None:
-        guards = [live.pid for live in self._session.observer.sample_processes() if live.role == "guard"]
+        live = self._session.observer.sample_processes()
+        # A command that hasn't reached `exec` yet looks like its guard, and killing it would be its own failure.
+        engines = {process.pid for process in live if process.role in ("root", "engine")}
+        guards = [process.pid for process in live if process.role == "guard" and process.parent in engines]
         if guards and processes.send(self._random.choice(guards), signal.SIGKILL):
             self._record("kill_guard")
 

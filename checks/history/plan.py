@@ -21,6 +21,7 @@ _THEMES = {
     "root": (_ROOT_FAULTS, 4),
     "mixed": (sorted(GENTLE | MOVES) + _ENGINE_FAULTS + _ROOT_FAULTS, 6),
 }
+FAULTS = sorted(set(_THEMES["mixed"][0]))
 
 
 @dataclass
@@ -43,19 +44,19 @@ class Plan:
     steps: list[Step]
 
 
-def make_plan(seed: int, only: list[str], has_network: bool) -> Plan:
+def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) -> Plan:
     random = Random(seed)
     names = only or list(WORKLOADS)
     name = random.choices(names, [WORKLOADS[name][1] for name in names])[0]
     workload = WORKLOADS[name][0](random)
     theme = random.choices(list(_THEMES), [weight for _, weight in _THEMES.values()])[0]
+    kinds = [kind for kind in faults or _THEMES[theme][0] if _applies(kind, workload, has_network)]
     settings = Settings(
-        lease=2.0 if theme in ("gentle", "moves") else random.choice([1.0, 1.0, 1.5]),
+        lease=2.0 if set(kinds) <= GENTLE | MOVES else random.choice([1.0, 1.0, 1.5]),
         memory=random.choice([64, 64, 256]) * MIB,
         attempts=3 if name == "poison" else 50,
         small_spool=random.random() < 0.25,
     )
-    kinds = [kind for kind in _THEMES[theme][0] if _applies(kind, workload, has_network)]
     count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0
     spans = [workload.seconds / (3 if index else 1) for index in range(count)]
     steps = [Step(random.choice(kinds), random.uniform(0, span), random.choice(_CUES)) for span in spans]

@@ -21,6 +21,7 @@ def main() -> None:
     parser.add_argument("binary")
     parser.add_argument("seed", type=int)
     parser.add_argument("--only", nargs="*", default=[])
+    parser.add_argument("--faults", nargs="*", default=[])
     parser.add_argument("--network", action="store_true")
     arguments = parser.parse_args()
 
@@ -31,7 +32,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     processes.adopt_orphans()
     network = Network() if arguments.network else None
-    session = Session(arguments.binary, make_plan(arguments.seed, arguments.only, arguments.network))
+    session = Session(arguments.binary, make_plan(arguments.seed, arguments.only, arguments.faults, arguments.network))
     try:
         session.start()
         Injector(session, Random(arguments.seed), network).run()
