@@ -1,0 +1,1 @@
+"""Tests at full scale, against an orchestrator whose hosts are separate machines."""
