@@ -3,10 +3,12 @@
 import argparse
 import json
 import sys
+import urllib.request
 from pathlib import Path
 
-from scale import cases, root
-from scale.data import Wrong
+from scale import cases, load, root
+from scale.data import Wrong, check_stream
+from scale.service import Service
 
 
 def one_run(options: argparse.Namespace) -> root.Figures:
@@ -16,6 +18,20 @@ def one_run(options: argparse.Namespace) -> root.Figures:
     figures = root.watch(command, options.timeout)
     case.check()
     return figures | root.summarize(options.events)
+
+
+def objects(options: argparse.Namespace) -> root.Figures:
+    """Every request goes to the URL given, which must allow reading without keys."""
+    for seed in options.numbers:
+        with urllib.request.urlopen(f"{options.url}/{seed}", timeout=options.timeout) as body:
+            check_stream(body, f"object {seed}", options.size, seed, 15)
+    return {"right": len(options.numbers)}
+
+
+def many_runs(options: argparse.Namespace) -> root.Figures:
+    service = Service(options.url, options.token_file.read_text().split()[0])
+    pace = (options.rate, options.runs, options.held, options.held_rate)
+    return load.measure(load.Load(service, options.folder.resolve(), *pace, options.seed, options.timeout))
 
 
 def parse() -> argparse.Namespace:
@@ -35,12 +51,33 @@ def parse() -> argparse.Namespace:
     run.add_argument("--state", required=True)
     run.add_argument("--events", type=Path, required=True)
     run.add_argument("--resume", action="store_true", help="carry on with the run in --state")
+
+    check = tests.add_parser("objects", help="check the outputs of objects.flow")
+    check.set_defaults(test=objects)
+    check.add_argument("url", help="their prefix, as an http:// URL")
+    check.add_argument(
+        "numbers", type=int, nargs="+", help="which of them, so that several machines can share the work"
+    )
+    check.add_argument("--size", type=int, required=True)
+
+    many = tests.add_parser("load", help="many runs, through a run service on this machine")
+    many.set_defaults(test=many_runs)
+    many.add_argument("url")
+    many.add_argument("--token-file", type=Path, required=True)
+    many.add_argument("--folder", type=Path, required=True, help="for inputs and outputs")
+    many.add_argument("--rate", type=float, default=5, help="timed runs a second")
+    many.add_argument("--runs", type=int, default=600, help="how many timed runs")
+    many.add_argument("--held", type=int, default=1500, help="how many runs stay open meanwhile")
+    many.add_argument("--held-rate", type=float, default=15, help="how many of those start, and later end, a second")
+    many.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
 
 
 if __name__ == "__main__":
     arguments = parse()
     try:
-        print(json.dumps(arguments.test(arguments)))
+        result = arguments.test(arguments)
     except Wrong as wrong:
         sys.exit(f"wrong: {wrong}")
+    print(json.dumps(result))
+    sys.exit(1 if result.get("wrong") else 0)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 from blake3 import blake3
 
@@ -42,8 +43,12 @@ def make_file(path: Path, size: int, seed: int) -> None:
         file.writelines(pieces(size, seed))
 
 
+def check_stream(stream: IO[bytes], name: object, size: int, seed: int, mask: int) -> None:
+    for index, piece in enumerate(pieces(size, seed, mask)):
+        require(stream.read(len(piece)) == piece, f"{name} differs in piece {index}")
+    require(not stream.read(1), f"{name} is too long")
+
+
 def check_file(path: Path, size: int, seed: int, mask: int) -> None:
     with path.open("rb") as file:
-        for index, piece in enumerate(pieces(size, seed, mask)):
-            require(file.read(len(piece)) == piece, f"{path} differs in piece {index}")
-        require(not file.read(1), f"{path} is too long")
+        check_stream(file, path, size, seed, mask)
