@@ -17,7 +17,12 @@ fn check(seed: u64, input_bytes_max: u64, options: &str) -> usize {
     for (name, content) in &generated.inputs {
         folder.write(&format!("in/{name}"), content);
     }
-    folder.run(&generated.text, &format!("dir=in out=single --single {options}"));
+    let single = folder.start(&generated.text, &format!("dir=in out=single --single {options}")).exits();
+    if single.status != "succeeded" {
+        // The generator doesn't know the memory limit, so it may split a long stream that has no line ends.
+        single.assert_says("bytes for one value");
+        return 0;
+    }
     let spread = folder.run(&generated.text, &format!("dir=in out=spread {options}"));
     assert_eq!(folder.files("spread"), folder.files("single"));
     for name in folder.files("single") {

@@ -74,6 +74,20 @@ fn a_pools_engine_runs_as_many_items_as_it_has_slots() {
 }
 
 #[test]
+fn one_slow_item_does_not_idle_the_rest() {
+    for place in ["on pool(size: 2)", "on engine()"] {
+        let folder = Folder::new();
+        let body = r#"
+            range(20) | each(n => sh('''
+                [ "$N" != 0 ] || hold slow
+                head -c 8000000 /dev/zero; [ "$N" != 19 ] || release slow
+            ''', env: { N: n }) PLACE, width: 2) | write("out")"#;
+        folder.start_body(&body.replace("PLACE", place), "--memory 64MiB --capacity 2").succeeds().assert_kept_to(64);
+        assert_same(&folder.read("out"), &vec![0; 20 * 8_000_000]);
+    }
+}
+
+#[test]
 fn a_files_header_does_not_wait_behind_the_body_before_it() {
     let folder = Folder::new();
     let body = r#"
@@ -90,4 +104,28 @@ fn a_files_header_does_not_wait_behind_the_body_before_it() {
 fn endless_items_stop_with_their_reader() {
     let body = "range(1_000_000_000) | each(n => range(n) on pool(size: 2), width: 3) | take(4) | to_json() | stdout()";
     assert_eq!(printed(body), "0\n0\n1\n0\n");
+}
+
+#[test]
+fn a_pool_is_kept_for_the_next_round_of_its_each() {
+    let body = "range(4) | each(a => range(3) | each(b => { 3 * a + b } on pool(size: 1))) | to_json() | stdout()";
+    let ended = Folder::new().start_body(body, "").succeeds();
+    assert_eq!((ended.text(), ended.events.distinct_engines()), (&*numbered_lines(0..12), 1));
+}
+
+#[test]
+fn a_file_moves_on_before_its_body_is_complete() {
+    let folder = Folder::new();
+    let body = "stdin() | chunks(1GiB) on engine() | each(it => it.data | xor(32) on engine()) | stdout()";
+    let mut run = folder.start_body(body, "");
+    run.feed(b"a");
+    assert_eq!(run.read_to(1), b"A");
+    run.succeeds();
+}
+
+#[test]
+fn a_failed_item_is_named_and_stops_the_others() {
+    let body = r#"
+        let tests = range(4) | each(n => sh('''[ "$N" != 2 ]; hold never''', env: { N: n }) on engine(), width: 4)"#;
+    assert_eq!(Folder::new().start_body(body, "").ends("failed").outcome["subgraph"], "tests[2]/sh");
 }

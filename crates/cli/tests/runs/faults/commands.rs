@@ -198,3 +198,31 @@ fn an_item_that_kills_every_engine_ends_the_run_after_its_attempts_at_any_depth(
     assert_eq!(run.ends("failed").outcome["subgraph"], "block/each[1]/sh");
     assert_eq!((folder.tally("never"), folder.has("out")), (3, false));
 }
+
+#[test]
+fn a_command_whose_guard_dies_is_lost_and_not_failed() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("sh('''tally step; hold go''', check: false) on engine() | stdout()", "");
+    run.until_held("go", 1);
+    folder.kill(processes::children(run.engine_at(1).pid)[0]);
+    run.until_held("go", 2);
+    folder.release("go");
+    assert_eq!(run.succeeds().text(), "2\n");
+}
+
+#[test]
+fn a_test_that_passed_on_a_lost_build_runs_again_on_the_one_that_is_saved() {
+    let folder = Folder::new();
+    let body = r#"
+        let build = sh('''tally build; hold go''') on engine()
+        build | sh('''read -r number; tally "tested$number"''') on engine()
+        build | write("artifact")"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("tested1", 1);
+    let engine = run.engine("build/sh", 1);
+    run.lose(&engine);
+    folder.release("go");
+    run.succeeds();
+    let saved = folder.text("artifact");
+    assert!(saved != "1\n" && folder.tally(&format!("tested{}", saved.trim())) > 0, "{saved}");
+}

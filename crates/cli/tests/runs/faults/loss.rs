@@ -200,3 +200,37 @@ fn a_kill_that_races_completion_never_gives_a_false_success() {
     };
     assert!((0..200).map(race).sum::<usize>() > 0);
 }
+
+#[test]
+fn any_engine_of_the_diamond_may_die_while_it_spools() {
+    for subgraph in ["artifact/exec", "digest/sha256", "concat"] {
+        let (folder, input) = (Folder::new(), noise(SIZE, 0));
+        let mut run = folder.start(&piped_program("diamond"), "out=out --memory 64MiB");
+        run.feed(&input[..SIZE / 2]);
+        run.status_where("an engine spooled", |status| {
+            status["engines"].as_array().unwrap().iter().any(|it| it["spooled_bytes"] != 0)
+        });
+        let engine = run.engine(subgraph, 1);
+        run.lose(&engine);
+        run.feed(&input[SIZE / 2..]);
+        run.succeeds().assert_kept_to(64);
+        assert_same(&folder.read("out"), &[sha256(&input).as_bytes(), &input].concat());
+    }
+}
+
+#[test]
+fn files_that_are_being_saved_survive_a_death() {
+    let (folder, input) = (Folder::new(), noise(30 * MIB, 0));
+    let body = r#"stdin() | chunks(4MiB) on engine() | tar() on engine() | untar() on engine() | write_files("out")"#;
+    let mut run = folder.start_body(body, "");
+    for (part, subgraph) in input.chunks(10 * MIB).zip(["chunks", "tar", "untar"]) {
+        run.feed(part);
+        let engine = run.engine(subgraph, 1);
+        run.lose(&engine);
+        let mut shown = folder.files("out").into_iter().filter(|name| !name.starts_with('.'));
+        assert!(shown.all(|name| folder.read(&format!("out/{name}")).len() == 4 * MIB));
+    }
+    run.succeeds();
+    let saved: Vec<_> = folder.files("out").iter().map(|name| folder.read(&format!("out/{name}"))).collect();
+    assert_same(&saved.concat(), &input);
+}

@@ -119,3 +119,39 @@ fn a_once_command_finishes_before_its_engine_is_drained() {
     run.until("the engine left", |_| !folder.is_alive(engine.pid));
     assert_eq!((run.succeeds().text(), folder.tally("go")), ("deployed\n", 1));
 }
+
+#[test]
+fn a_subgraph_moves_from_a_child_engine_and_survives_a_death_there() {
+    let (folder, input) = (Folder::new(), noise(60 * MIB, 0));
+    let body = r#"
+        let outer = { let work = stdin() | xor(1) | xor(2); work | xor(4) } on engine()
+        outer | append("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.feed(&input[..20 * MIB]);
+    run.until("bytes came through", |events| events.acknowledged("out") > 0);
+    folder.ask(&format!("hand-off {} outer/work", run.state));
+    let moved = run.engine("outer/work", 1);
+    assert_eq!((moved.depth, moved.parent), (2, run.engine("outer", 1).engine));
+    run.feed(&input[20 * MIB..40 * MIB]);
+    run.lose(&moved);
+    run.feed(&input[40 * MIB..]);
+    assert_eq!(run.succeeds().events.restarted(), ["outer/work"]);
+    assert_same(&folder.read("out"), &xor(input, 7));
+}
+
+#[test]
+fn a_running_each_moves_without_its_saved_items() {
+    let folder = Folder::new();
+    let body = r#"
+        let work = range(8) | each(n => sh('''
+            tally item > /dev/null; [ "$N" != 5 ] || hold go; echo "$N"
+        ''', env: { N: n }))
+        work | append("log")"#;
+    let mut run = folder.start_body(body, "");
+    run.until("five items were saved", |events| events.acknowledged("log") == 10 && folder.tally("go") == 1);
+    folder.ask(&format!("hand-off {} work", run.state));
+    run.until_held("go", 2);
+    folder.release("go");
+    run.succeeds();
+    assert_eq!((folder.text("log"), folder.tally("item")), (data::numbered_lines(0..8), 9));
+}

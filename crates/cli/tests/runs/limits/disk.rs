@@ -143,6 +143,7 @@ fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
     std::thread::scope(|scope| {
         let (mut stdin, input) = (run.take_input(), &input);
         scope.spawn(move || stdin.write_all(input));
+        run.part_waiting_for("disk");
         run.until("three calls were delayed", |_| delayed() >= 3);
         folder.try_signal(strace.id(), processes::Signal::TERM);
     });

@@ -44,6 +44,17 @@ fn a_storm_of_300_commands_is_held_back() {
 }
 
 #[test]
+fn a_storm_fed_by_one_big_stream_is_held_back() {
+    let text = r#"
+        treatment main(out: String) {
+            random_bytes(300MiB) | chunks(1MiB) | each(piece => piece.data | xor(1) on engine(), width: 300)
+                | write(out)
+        }"#;
+    let folder = check_storm(text, 300, "--delay 8..8 --capacity 150 --no-ask-ahead", 64);
+    assert_same(&folder.read("out"), &xor(noise(300 * MIB, 0), 1));
+}
+
+#[test]
 #[ignore = "starts 3,000 engines"]
 fn a_storm_of_3000_keeps_to_the_default_limit() {
     let folder = Folder::new();
