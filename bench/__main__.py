@@ -21,6 +21,8 @@ def choose_rows(settings: Settings) -> list[Row]:
 
 
 def list_rows(chosen: list[Row]) -> None:
+    # A reader such as `head` may stop early.
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     print("| Group | Row | What it runs | Figures |\n|---|---|---|---|")
     for group, rows in GROUPS.items():
         for row in rows:
