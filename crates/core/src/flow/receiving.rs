@@ -3,7 +3,7 @@
 use super::{Check, Mode, PipeId, Reader};
 use crate::marks::{End, Pos};
 use crate::message::{Batch, Body, Credit, Downstream, Source, Upstream};
-use crate::{Engine, Outcome, Peer, Status};
+use crate::{Engine, Outcome, Peer, Status, Time};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -23,6 +23,8 @@ pub(super) struct Channel {
     early: BTreeMap<u64, Batch>,
     granted: Credit,
     owes_confirmation: bool,
+    /// The least time from a credit to a batch that echoed it.
+    round_trip: Time,
 }
 
 impl Engine {
@@ -74,6 +76,7 @@ impl Engine {
             early,
             granted: credit,
             owes_confirmation: false,
+            round_trip: Time::MAX,
         });
         let pos = pipe.head;
         self.send(producer, Body::Upstream(Upstream::Seek { slot, ticket, channel, pos, credit }));
@@ -87,7 +90,14 @@ impl Engine {
     fn credit(&mut self, id: PipeId) -> Credit {
         let (limit, window) = self.intake(id);
         let pipe = &self.pipes[id];
-        Credit { received: pipe.head, limit, window, stopped: self.wants_only_the_end(id), stuck: pipe.stall.stuck }
+        Credit {
+            received: pipe.head,
+            limit,
+            window,
+            stopped: self.wants_only_the_end(id),
+            stuck: pipe.stall.stuck,
+            sent: self.now,
+        }
     }
 
     pub(super) fn grant_credit(&mut self, id: PipeId) {
@@ -115,6 +125,13 @@ impl Engine {
         match news {
             Downstream::Retract(offset) => self.take_retraction(id, offset),
             Downstream::Batch(batch) => {
+                let waited = self.now.saturating_sub(batch.echo);
+                let channel = self.inbound_channel(id).expect("it has a channel");
+                channel.round_trip = channel.round_trip.min(waited);
+                if batch.limited {
+                    let round_trip = channel.round_trip;
+                    self.widen_if_starved(id, round_trip);
+                }
                 let channel = self.inbound_channel(id).expect("it has a channel");
                 channel.early.insert(batch.number, batch);
                 while let Some(channel) = self.inbound_channel(id)
@@ -134,9 +151,7 @@ impl Engine {
         if batch.fresh {
             self.freshen(id);
         }
-        if batch.limited {
-            self.widen_if_starved(id);
-        }
+
         if !batch.pieces.is_empty() {
             self.produce(id, batch.pieces);
         }

@@ -83,7 +83,7 @@ impl Engine {
     pub(super) fn send_batches(&mut self, id: ReaderId) {
         while let Some(batch) = self.next_batch(id) {
             let channel = self.channel(id).expect("a batch has a channel");
-            let news = Downstream::Batch(Batch { number: channel.batches, ..batch });
+            let news = Downstream::Batch(Batch { number: channel.batches, echo: channel.credit.sent, ..batch });
             channel.batches += 1;
             let (to, channel) = (channel.consumer, channel.id);
             self.send(to, Body::Downstream { channel, news });

@@ -40,6 +40,8 @@ pub(crate) struct Spool {
     loading_bytes: u64,
     /// Pipes whose reads wait for memory.
     waiting: Vec<PipeId>,
+    /// Whether the last page that it tried to write was over the quota.
+    refused: bool,
     /// A lower quota, and when it was set.
     disk_full: Option<(u64, Time)>,
     /// The engine's memory when it last found nothing to spill.
@@ -56,6 +58,11 @@ impl Engine {
     pub(super) fn spool_quota(&self) -> u64 {
         let lowered = self.spool.disk_full.filter(|&(_, since)| self.now < since + FULL_DISK_PATIENCE);
         lowered.map_or(self.settings.limits.spool_bytes, |(quota, _)| quota)
+    }
+
+    /// Whether the next page may not fit.
+    pub(super) fn is_at_quota(&self) -> bool {
+        self.spool.refused || self.spool.bytes + self.settings.limits.page_bytes > self.spool_quota()
     }
 
     /// Lets go of what no reader needs.
@@ -102,7 +109,7 @@ impl Engine {
 
     fn free_page(&mut self, page: u64) {
         self.spool.bytes -= self.spool.pages.remove(&page).expect("the page exists").bytes;
-        self.spool.fruitless_at = None;
+        (self.spool.fruitless_at, self.spool.refused) = (None, false);
         self.act(Action::DropPage { page });
     }
 
@@ -133,7 +140,8 @@ impl Engine {
         // index of pages must stay a small part of the buffer.
         let for_index = self.spool.bytes / (limits.buffer_bytes / BUFFER_BYTES_A_PAGE).max(1);
         let page_bytes = self.share().max(PAGE_BYTES_MIN).max(for_index).min(limits.page_bytes);
-        if self.spool.bytes + self.pipes[id].buffer.next_page_bytes(page_bytes) > self.spool_quota() {
+        self.spool.refused = self.spool.bytes + self.pipes[id].buffer.next_page_bytes(page_bytes) > self.spool_quota();
+        if self.spool.refused {
             return false;
         }
         let page = self.new_id();
@@ -162,10 +170,10 @@ impl Engine {
 
     /// At the quota: drops the oldest data of the pipe that retains the most behind its readers.
     fn evict(&mut self) -> bool {
-        let limits = &self.settings.limits;
-        if self.spool.bytes + 2 * limits.page_bytes.max(limits.chunk_bytes_max) <= self.spool_quota() {
+        if !self.is_at_quota() {
             return false;
         }
+        let limits = &self.settings.limits;
         let passed = |id: PipeId| {
             let pipe = &self.pipes[id];
             let oldest =
@@ -217,17 +225,22 @@ impl Engine {
         }
     }
 
+    /// Pages that are read back get a quarter of the buffer. What is sent from them takes as much again.
+    fn has_room_for_page(&self) -> bool {
+        let (buffer, coming) =
+            (self.settings.limits.buffer_bytes, self.spool.loading_bytes + self.settings.limits.page_bytes);
+        self.usage.paged + coming <= buffer / 4 && self.usage.memory + coming <= buffer
+    }
+
     pub(super) fn load_page(&mut self, id: PipeId, at: usize) {
         if self.pipes[id].buffer.pages[at].loading {
             return;
         }
-        let limits = &self.settings.limits;
-        let most = limits.buffer_bytes.saturating_sub(limits.page_bytes);
-        while self.spool.loading_bytes == 0 && self.usage.memory > most && self.unload_some(Duration::ZERO) {}
+        while self.spool.loading_bytes == 0 && !self.has_room_for_page() && self.unload_some(Duration::ZERO) {}
+        let has_room = self.has_room_for_page();
         let page = &mut self.pipes[id].buffer.pages[at];
         let record = self.spool.pages.get_mut(&page.id).expect("a saved page has a record");
-        let committed = self.usage.memory + self.spool.loading_bytes + record.bytes;
-        if self.spool.loading_bytes > 0 && committed > self.settings.limits.buffer_bytes {
+        if self.spool.loading_bytes > 0 && !has_room {
             if !self.spool.waiting.contains(&id) {
                 self.spool.waiting.push(id);
             }
@@ -243,8 +256,7 @@ impl Engine {
     pub(super) fn prefetch(&mut self, id: PipeId, offset: u64) {
         let pages = &self.pipes[id].buffer.pages;
         let next = pages.partition_point(|page| page.start.offset <= offset);
-        let spare = self.usage.memory + self.spool.loading_bytes < self.settings.limits.buffer_bytes / 4 * 3;
-        if spare && pages.get(next).is_some_and(|page| page.cells.is_none()) {
+        if self.has_room_for_page() && pages.get(next).is_some_and(|page| page.cells.is_none()) {
             self.load_page(id, next);
         }
     }

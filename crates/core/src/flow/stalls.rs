@@ -13,8 +13,9 @@ use std::time::Duration;
 pub(super) const STALL_TICK: Duration = Duration::from_millis(20);
 /// How long a stuck reader may hold a full spool, in case the input that it waits for is merely late.
 const OVERFLOW_PATIENCE: Duration = Duration::from_secs(2);
-/// An engine that a reader waits for may only come once those that it starves have finished and freed their places.
-const ENGINE_PATIENCE: Duration = Duration::from_secs(30);
+/// After this long, a reader whose data can be made again counts as stuck whatever it waits for. An engine, for one,
+/// may only come once the readers that are starved have finished and freed their places.
+const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 /// A chain of blocked steps longer than this is taken to be stuck, which at worst spools more.
 const CHAIN_LENGTH_MAX: u32 = 64;
 
@@ -53,6 +54,11 @@ impl Engine {
         (pipe.eager || pipe.stall.draining) && fits && self.usage.unread < allowed
     }
 
+    fn is_spool_full(&self) -> bool {
+        let unread_max = self.settings.limits.buffer_bytes / 2 + self.spool_quota();
+        self.spool.is_idle() && (self.is_at_quota() || self.usage.unread >= unread_max)
+    }
+
     /// Whether pipes that would run ahead are held back by the spool's share.
     pub(crate) fn is_share_used(&self) -> bool {
         let buffer = self.settings.limits.buffer_bytes;
@@ -82,21 +88,20 @@ impl Engine {
             return;
         };
         let (pin, unheard_of) = (reader.pin, reader.mode == Mode::Unsought && reader.slot.is_some());
-        let unsought = reader.mode == Mode::Unsought;
+
         let (stuck, starving) = (self.is_stuck(slow, 0), self.starves_another(id));
         let pipe = &mut self.pipes[id];
         let still = pipe.stall.pin.replace(pin) == Some(pin);
         if !still {
             pipe.stall.moved_at = self.now;
         }
-        let stuck =
-            stuck || (unsought && !pipe.tainted && starving && self.now >= pipe.stall.moved_at + ENGINE_PATIENCE);
+        let stuck = stuck || (!pipe.tainted && starving && self.now >= pipe.stall.moved_at + BUSY_PATIENCE);
         // A command needn't wait for a reader that is waiting for something else.
         let wanted = starving || (pipe.costly && stuck && !unheard_of);
         let draining = wanted && (still || pipe.stall.draining || lag > 4 * window.max(pipe.window));
         pipe.stall = Stall { listed: false, draining, starving, stuck, ..pipe.stall };
         self.note_blocked(id);
-        let full = still && stuck && starving && !self.may_run_ahead(id) && self.spool.is_idle();
+        let full = still && stuck && starving && !self.may_run_ahead(id) && self.is_spool_full();
         let stall = &mut self.pipes[id].stall;
         stall.full_since = full.then(|| stall.full_since.unwrap_or(self.now));
         let patience = if stall.overflows == 0 { OVERFLOW_PATIENCE } else { Duration::ZERO };

@@ -5,11 +5,15 @@
 //! minimum, which is never refused, so that one connection can't starve another.
 
 use super::{Check, Mode, PipeId, Reader};
-use crate::Engine;
+use crate::{Engine, Time};
 
 /// A window that fits in a processor's cache, and is enough unless a round trip is long.
 const FIRST_WINDOW_CHUNKS: u64 = 4;
 
+/// No window is wider than this rate needs. A wider one only leaves the cache, and has more to redo after a death.
+const LINK_BYTES_A_SECOND_MAX: f64 = 4e9;
+/// A parent that waits for more engines than this keeps little in memory meanwhile.
+const CROWD_MIN: u64 = 8;
 /// Hand-offs that wait for an engine count as flowing, or the first to start would take windows that can't be taken
 /// back. Many more than this must be waiting for capacity, and won't start together.
 const PENDING_SHARES_MAX: u64 = 512;
@@ -18,6 +22,8 @@ const PENDING_SHARES_MAX: u64 = 512;
 pub(crate) struct Usage {
     /// Bytes in memory.
     pub memory: u64,
+    /// Of those, what is in pages.
+    pub paged: u64,
     /// Bytes that a reader has yet to take, in memory or in the spool.
     pub unread: u64,
     /// Pipes that take a share.
@@ -27,6 +33,7 @@ pub(crate) struct Usage {
 impl Usage {
     pub(super) fn replace(&mut self, old: Self, new: Self) {
         self.memory = self.memory - old.memory + new.memory;
+        self.paged = self.paged - old.paged + new.paged;
         self.unread = self.unread - old.unread + new.unread;
         self.flowing = self.flowing - old.flowing + new.flowing;
     }
@@ -40,8 +47,10 @@ impl Engine {
         let serving = || !pipe.block && pipe.readers.iter().any(|&reader| self.readers[reader].slot.is_some());
         let started = pulling
             || (pipe.inbound.is_none() && (pipe.head.offset > self.settings.limits.window_bytes_min || serving()));
-        let flowing = u64::from(started && !pipe.head.ended());
-        let usage = Usage { memory: pipe.buffer.memory(), unread: self.lag(id), flowing };
+        let unread = self.lag(id);
+        // What is on its way to another engine is in memory, even if the pipe has ended and its pages are on disk.
+        let flowing = u64::from((started && !pipe.head.ended()) || (unread > 0 && serving()));
+        let usage = Usage { memory: pipe.buffer.memory(), paged: pipe.buffer.paged_bytes, unread, flowing };
         self.usage.replace(std::mem::replace(&mut self.pipes[id].usage, usage), usage);
     }
 
@@ -70,7 +79,7 @@ impl Engine {
     /// Above this, data that will wait goes to the spool. If it waits for an engine that will take seconds, so there
     /// is less point in keeping it at hand.
     pub(super) fn spill_memory(&self) -> u64 {
-        self.settings.limits.buffer_bytes / 8 * if self.family.pending() > 0 { 2 } else { 5 }
+        self.settings.limits.buffer_bytes / 8 * if self.family.pending() > CROWD_MIN { 1 } else { 5 }
     }
 
     /// Above this, pipes that run ahead wait for the spool.
@@ -136,9 +145,9 @@ impl Engine {
     }
 
     /// The producer ran out of credit. If the readers had run out of data too, the round trip needs more window.
-    pub(super) fn widen_if_starved(&mut self, id: PipeId) {
+    pub(super) fn widen_if_starved(&mut self, id: PipeId, round_trip: Time) {
         let window = self.shared_window(id);
-        if self.lag(id) < window / 2 {
+        if self.lag(id) < window / 2 && window < (round_trip.as_secs_f64() * LINK_BYTES_A_SECOND_MAX) as u64 {
             self.pipes[id].window = self.pipes[id].window.max(window * 2);
         }
     }

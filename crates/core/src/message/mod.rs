@@ -65,6 +65,8 @@ pub(crate) struct Credit {
     pub stopped: bool,
     /// The consumer is waiting for some other input.
     pub stuck: bool,
+    /// On the consumer's clock.
+    pub sent: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,8 @@ pub(crate) struct Batch {
     pub confirm: bool,
     /// It used up the credit.
     pub limited: bool,
+    /// When the latest credit was sent.
+    pub echo: Time,
 }
 
 /// Where a connection comes from.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// A fast stream doesn't wait for the interval: this many marks' worth of bytes goes straight to the root.
-const URGENT_MARKS: u64 = 8;
+const URGENT_MARKS: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Flush {
