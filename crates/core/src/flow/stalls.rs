@@ -54,9 +54,11 @@ impl Engine {
         (pipe.eager || pipe.stall.draining) && fits && self.usage.unread < allowed
     }
 
-    fn is_spool_full(&self) -> bool {
+    /// Whether the spool can take no more of this pipe.
+    fn is_spool_full(&self, id: PipeId) -> bool {
+        let write_failed = self.pipes[id].buffer.pages.back().is_some_and(|page| !page.saved);
         let unread_max = self.settings.limits.buffer_bytes / 2 + self.spool_quota();
-        self.spool.is_idle() && (self.is_at_quota() || self.usage.unread >= unread_max)
+        self.spool.is_idle() && (write_failed || self.is_at_quota() || self.usage.unread >= unread_max)
     }
 
     /// Whether pipes that would run ahead are held back by the spool's share.
@@ -101,7 +103,7 @@ impl Engine {
         let draining = wanted && (still || pipe.stall.draining || lag > 4 * window.max(pipe.window));
         pipe.stall = Stall { listed: false, draining, starving, stuck, ..pipe.stall };
         self.note_blocked(id);
-        let full = still && stuck && starving && !self.may_run_ahead(id) && self.is_spool_full();
+        let full = still && stuck && starving && !self.may_run_ahead(id) && self.is_spool_full(id);
         let stall = &mut self.pipes[id].stall;
         stall.full_since = full.then(|| stall.full_since.unwrap_or(self.now));
         let patience = if stall.overflows == 0 { OVERFLOW_PATIENCE } else { Duration::ZERO };

@@ -5,7 +5,7 @@ use super::{NodeId, State};
 use crate::flow::{Next, ReaderId, size};
 use crate::io::{Stepped, Unstarted, Work};
 use crate::marks::{self, Cut, End, Mark, Pos};
-use crate::{Action, Engine, Job, JobDone, Time};
+use crate::{Action, Engine, Job, JobDone, Time, Wait};
 use offshoot_graph::Value;
 use offshoot_treatment::{Cost, Fault, Input, Role, Treatment, Want};
 use std::sync::Arc;
@@ -37,12 +37,13 @@ pub(crate) struct BuiltinRun {
 }
 
 impl BuiltinRun {
-    pub(super) fn is_in_job(&self) -> bool {
-        self.job.is_some()
-    }
-
-    pub(super) fn uses_disk(&self) -> bool {
-        self.role != Role::Pure
+    /// What its job waits for, if it has one.
+    pub(super) fn job_wait(&self) -> Option<Wait> {
+        self.job.map(|_| match self.role {
+            Role::Pure => Wait::Nothing,
+            Role::Source => Wait::Input,
+            Role::Sink { .. } => Wait::Disk,
+        })
     }
 }
 

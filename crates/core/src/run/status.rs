@@ -50,8 +50,7 @@ impl Engine {
                 Site::Nowhere => Wait::Engine(String::new()),
                 Site::On { host, .. } => Wait::Delegate(host.id),
             },
-            State::Builtin(run) if run.is_in_job() && run.uses_disk() => Wait::Disk,
-            State::Builtin(run) if run.is_in_job() => Wait::Nothing,
+            State::Builtin(run) if let Some(wait) = run.job_wait() => wait,
             _ => match node.outs.iter().find_map(|&out| self.held_by(out)) {
                 Some(wait) => wait,
                 None if waiting(Waiting::Disk) => Wait::Disk,
