@@ -86,6 +86,8 @@ pub struct Run {
     /// It has been asked to stop, and hasn't yet.
     pub cancelling: bool,
     pub submitted_at: f64,
+    /// When it last joined the queue.
+    pub queued_at: f64,
     /// When it last left the queue.
     pub started_at: Option<f64>,
     pub finished_at: Option<f64>,

@@ -56,6 +56,7 @@ fn describe(state: &Path, folder: &RunFolder) -> Run {
         name: state.file_name().unwrap_or_default().to_string_lossy().into(),
         status: ending.as_ref().map_or(without_ending, |ending| ending.status),
         submitted_at: started_at,
+        queued_at: started_at,
         started_at: Some(started_at),
         finished_at: ending.as_ref().map(|ending| ending.time),
         message: ending.map(|ending| ending.message),

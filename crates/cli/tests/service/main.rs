@@ -4,6 +4,7 @@
 mod api;
 mod faults;
 mod object_storage;
+mod page;
 #[path = "../places/mod.rs"]
 mod places;
 mod submit;

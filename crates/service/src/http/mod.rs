@@ -6,6 +6,7 @@ mod inspect;
 mod listener;
 mod logs;
 mod openapi;
+mod page;
 
 pub use listener::Listener;
 
@@ -77,6 +78,7 @@ fn router(app: App) -> Router {
         .route("/metrics", get(inspect::metrics))
         .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
         .layer(middleware::from_fn_with_state(app.clone(), admit))
+        .merge(page::router())
         .layer(middleware::map_response_with_state(app.clone(), finish))
         .with_state(app)
 }

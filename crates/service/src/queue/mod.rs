@@ -76,7 +76,7 @@ impl Queue {
             let mut claimed = persist(|| self.database.run(move |db| rows::claim(db, running_max))).await;
             claimed.sort_by_key(|row| row.number);
             for row in claimed {
-                self.metrics.wait_seconds.observe(now() - row.queued_at);
+                self.metrics.wait_seconds.observe(now() - row.run.queued_at);
                 tokio::spawn(supervisor::supervise(self.clone(), row, false));
             }
             self.dispatch.notified().await;

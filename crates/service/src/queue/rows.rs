@@ -16,7 +16,6 @@ pub struct Row {
     pub turns: u32,
     pub has_run: bool,
     pub known_ending: Option<f64>,
-    pub queued_at: f64,
 }
 
 pub struct NewRun {
@@ -38,6 +37,7 @@ fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
         message: row.get("message")?,
         cancelling: row.get("cancelling")?,
         submitted_at: row.get("submitted_at")?,
+        queued_at: row.get("queued_at")?,
         started_at: row.get("started_at")?,
         finished_at: row.get("finished_at")?,
         deaths: row.get("deaths")?,
@@ -50,7 +50,6 @@ fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
         turns: row.get("turns")?,
         has_run: row.get("has_run")?,
         known_ending: row.get("known_ending")?,
-        queued_at: row.get("queued_at")?,
     })
 }
 

@@ -1,0 +1,55 @@
+// What each step is doing, summed over the items of an `each`. Rates come from two statuses in turn.
+
+/** @import { Part, Status } from "./api.js" */
+import { withoutItems } from "./format.js";
+
+/**
+ * @typedef {object} StepActivity
+ * @property {number} copies Those that run, and haven't been handed off.
+ * @property {Set<string | null>} waits What they wait for. `null` is one that works.
+ * @property {number} rateIn Bytes a second.
+ * @property {number} rateOut
+ * @property {Set<number>} engines Those that it has been handed to.
+ * @property {number} unplaced Copies that wait for an engine.
+ */
+
+export class Activity {
+  /** By engine and name. @type {Map<string, Part>} */
+  #last = new Map();
+  #lastTime = -Infinity;
+
+  /** @param {Status["engines"]} engines @param {number} time In seconds. @returns {Map<string, StepActivity>} */
+  update(engines, time) {
+    const [steps, seen] = [new Map(), new Map()];
+    const elapsed = time - this.#lastTime;
+    for (const { engine, parts } of engines) {
+      for (const part of parts) {
+        const [name, key] = [withoutItems(part.name), `${engine} ${part.name}`];
+        /** @type {StepActivity} */
+        const step = steps.get(name) ?? {
+          copies: 0,
+          waits: new Set(),
+          rateIn: 0,
+          rateOut: 0,
+          engines: new Set(),
+          unplaced: 0,
+        };
+        steps.set(name, step);
+        if (part.runs_on !== undefined) {
+          step.engines.add(part.runs_on);
+        } else if (part.waits_for === "engine") {
+          step.unplaced += 1;
+        } else {
+          const before = this.#last.get(key);
+          step.copies += 1;
+          step.waits.add(part.waits_for);
+          step.rateIn += Math.max(0, part.bytes_in - (before?.bytes_in ?? 0)) / elapsed;
+          step.rateOut += Math.max(0, part.bytes_out - (before?.bytes_out ?? 0)) / elapsed;
+          seen.set(key, part);
+        }
+      }
+    }
+    [this.#last, this.#lastTime] = [seen, time];
+    return steps;
+  }
+}

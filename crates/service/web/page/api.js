@@ -1,0 +1,104 @@
+// The service's API. The token stays in this tab's storage and goes in a header, so no other site can use it.
+
+/**
+ * @typedef {{ has_queue: boolean, may_write: boolean }} About
+ * @typedef {{
+ *   id: string, name: string, status: string, message: string | null, cancelling: boolean, deaths: number,
+ *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
+ * }} Run
+ * @typedef {{ runs: Run[], next: number | null }} RunPage
+ * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, runs_on?: number }} Part
+ * @typedef {{ path: string, acknowledged_bytes: number, complete: boolean }} Output
+ * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null }} Status
+ * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
+ * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
+ * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
+ * @typedef {{ name: string, attempt: number, text: string }} LogLine
+ * @typedef {{ time: number } & (
+ *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
+ *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number }
+ *   | { event: "engine_lost", engine: number, reason: string }
+ *   | { event: "engine_finished", engine: number }
+ *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
+ *   | { event: "run_finished", status: string, subgraph?: string, engine_seconds: number, bytes_redone: number }
+ * )} RunEvent
+ */
+
+const TOKEN_KEY = "offshoot-token";
+const REFRESH_MS = 1000;
+const NEWLINE = 10;
+
+export class Refusal extends Error {
+  /** @param {number} status @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @param {string} token */
+export function keepToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function hasToken() {
+  return Boolean(sessionStorage.getItem(TOKEN_KEY));
+}
+
+/** @param {string} path @param {AbortSignal} signal */
+async function request(path, signal, method = "GET") {
+  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
+  const response = await fetch(`v1/${path}`, { method, headers, signal });
+  if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
+  return response;
+}
+
+/** @template T @param {string} path @param {AbortSignal} signal @returns {Promise<T>} */
+export async function call(path, signal, method = "GET") {
+  return (await request(path, signal, method)).json();
+}
+
+/**
+ * Gives each JSON line as it arrives, with its length in bytes.
+ * @template T @param {string} path @param {AbortSignal} signal @param {(line: T, bytes: number) => void} visit
+ */
+export async function readLines(path, signal, visit) {
+  const reader = (await request(path, signal)).body?.getReader();
+  const decoder = new TextDecoder();
+  let [text, bytes] = ["", 0];
+  for (let chunk; (chunk = (await reader?.read())?.value);) {
+    while (chunk.length > 0 && !signal.aborted) {
+      const piece = chunk.subarray(0, chunk.indexOf(NEWLINE) + 1 || chunk.length);
+      text += decoder.decode(piece, { stream: true });
+      bytes += piece.length;
+      chunk = chunk.subarray(piece.length);
+      if (piece.at(-1) === NEWLINE) {
+        visit(JSON.parse(text), bytes);
+        [text, bytes] = ["", 0];
+      }
+    }
+  }
+}
+
+/** Shows a failure at the top of the page, or clears the last. @param {unknown} [error] */
+export function report(error) {
+  const text = error instanceof Refusal ? error.message : `The service can't be reached (${error}). Trying again.`;
+  document.getElementById("notice")?.replaceChildren(error ? text : "");
+}
+
+/**
+ * Refreshes a view while it is open and the tab is in sight. Only a refused token ends this with an error.
+ * @param {AbortSignal} signal @param {() => Promise<void>} refresh
+ */
+export async function keepRefreshing(signal, refresh) {
+  while (!signal.aborted) {
+    try {
+      if (!document.hidden) await refresh();
+      report();
+    } catch (error) {
+      if (error instanceof Refusal && error.status === 401) throw error;
+      if (!signal.aborted) report(error);
+    }
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+  }
+}

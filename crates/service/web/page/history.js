@@ -1,0 +1,160 @@
+// Works out each engine's life, and the critical path, from a run's events.
+
+/** @import { RunEvent } from "./api.js" */
+import { withoutItems } from "./format.js";
+
+/**
+ * @typedef {object} Life One engine, or a request that no engine has answered.
+ * @property {string} subgraph The first that it took.
+ * @property {number} taken How many it has taken.
+ * @property {number} attempt
+ * @property {number} requested
+ * @property {number} [started]
+ * @property {number} [ended]
+ * @property {string} [loss] Why it was given up.
+ * @property {string} [outcome] The status of a run that didn't succeed, on its root and on the engine at fault.
+ * @property {Life[]} children
+ * @typedef {{ life: Life, from: number, to: number }} Stretch
+ */
+
+/** Each root of a run numbers its engines within a range of its own, and has the first number itself. */
+const ENGINES_PER_ROOT = 1e9;
+/** Engines that stream to each other end together, give or take this share of their parent's life. */
+const TIE_SHARE = 0.02;
+
+export class History {
+  /** @type {Life[]} */
+  roots = [];
+  /** All but the roots. @type {Life[]} */
+  engines = [];
+  /** Requests that are unanswered, oldest first, by parent and place in the program. @type {Map<string, Life[]>} */
+  requests = new Map();
+  /** Bytes by path. @type {Map<string, number>} */
+  received = new Map();
+  /** @type {{ time: number, path: string, bytes: number }[]} */
+  acknowledgements = [];
+  /** @type {(RunEvent & { event: "run_finished" }) | undefined} */
+  result;
+  lastTime = 0;
+  /** Of the present root. @type {Map<number, Life>} */
+  #lives = new Map();
+
+  /** @param {RunEvent} event */
+  add(event) {
+    const root = this.#rootOf(event);
+    switch (event.event) {
+      case "engine_requested": {
+        const queue = this.requests.get(placeOf(event)) ?? [];
+        queue.push(newLife(event.subgraph, event.attempt, event.time));
+        this.requests.set(placeOf(event), queue);
+        break;
+      }
+      case "engine_started":
+        this.#start(event, root);
+        break;
+      case "engine_lost":
+        end(this.#lives.get(event.engine), event.time, event.reason);
+        break;
+      case "engine_finished":
+        end(this.#lives.get(event.engine), event.time);
+        break;
+      case "output_acknowledged":
+        this.acknowledgements.push(event);
+        break;
+      case "output_progress":
+        this.received.set(event.path, event.bytes);
+        break;
+      case "run_finished":
+        this.#finish(event, root);
+    }
+    this.lastTime = event.time;
+  }
+
+  /** No event says that a root has started or died, but its successor's numbers do. @param {RunEvent} event */
+  #rootOf(event) {
+    const id = "parent" in event ? event.parent - (event.parent % ENGINES_PER_ROOT) : undefined;
+    let root = this.roots.at(-1);
+    if (!root || root.ended !== undefined || (id !== undefined && this.#lives.size > 0 && !this.#lives.has(id))) {
+      end(root, event.time, "the root died");
+      root = { ...newLife("root", this.roots.length + 1, event.time), started: event.time };
+      this.roots.push(root);
+      this.#lives.clear();
+      this.requests.clear();
+    }
+    if (id !== undefined) this.#lives.set(id, root);
+    return root;
+  }
+
+  /** @param {RunEvent & { event: "run_finished" }} event @param {Life} root */
+  #finish(event, root) {
+    this.result = event;
+    end(root, event.time);
+    if (event.status !== "no_engine") this.requests.clear();
+    if (event.status === "succeeded") return;
+    const holdsFault = (/** @type {Life} */ { subgraph }) => `${event.subgraph}/`.startsWith(`${subgraph}/`);
+    for (const life of [root, ...[...this.#lives.values()].filter(holdsFault)]) life.outcome = event.status;
+  }
+
+  /** @param {RunEvent & { event: "engine_started" }} event @param {Life} root */
+  #start(event, root) {
+    const known = this.#lives.get(event.engine);
+    if (known && known.ended === undefined) {
+      known.taken += 1;
+      return;
+    }
+    // A pool asks in the name of one item, and may give the engine to another.
+    const queue = this.requests.get(placeOf(event)) ?? [];
+    const [request] = queue.splice(
+      Math.max(
+        0,
+        queue.findIndex(({ subgraph }) => subgraph === event.subgraph),
+      ),
+      1,
+    );
+    const life = { ...newLife(event.subgraph, event.attempt, request?.requested ?? event.time), started: event.time };
+    (this.#lives.get(event.parent) ?? root).children.push(life);
+    this.#lives.set(event.engine, life);
+    this.engines.push(life);
+  }
+}
+
+/** @param {{ parent: number, subgraph: string }} event */
+function placeOf({ parent, subgraph }) {
+  return `${parent} ${withoutItems(subgraph)}`;
+}
+
+/** @param {string} subgraph @param {number} attempt @param {number} requested @returns {Life} */
+function newLife(subgraph, attempt, requested) {
+  return { subgraph, attempt, requested, taken: 1, children: [] };
+}
+
+/** Children share their parent's fate. @param {Life | undefined} life @param {number} time @param {string} [loss] */
+function end(life, time, loss) {
+  if (!life || life.ended !== undefined) return;
+  [life.ended, life.loss] = [time, loss];
+  for (const child of life.children) end(child, time, loss && "its parent was lost");
+}
+
+/**
+ * The chain of waits and engines that ended last, from `until` back to this life's request. Events don't say which
+ * engine fed which, so it goes by time: of children that end together, it blames the one that started last.
+ * @param {Life} life @param {number} until @returns {Stretch[]}
+ */
+export function criticalPath(life, until) {
+  const endOf = (/** @type {Life} */ child) => Math.min(child.ended ?? until, until);
+  const tie = (until - life.requested) * TIE_SHARE;
+  const children = life.children.toSorted((a, b) => endOf(a) - endOf(b));
+  /** @type {Stretch[]} */
+  const path = [];
+  let time = until;
+  for (let last; (last = children.pop());) {
+    if (endOf(last) > time) continue;
+    const earliest = endOf(last) - tie;
+    const tied = children.splice(children.findLastIndex((child) => endOf(child) < earliest) + 1);
+    const blamed = tied.reduce((one, other) => ((other.started ?? 0) > (one.started ?? 0) ? other : one), last);
+    children.push(...[...tied, last].filter((child) => endOf(child) <= blamed.requested && child !== blamed));
+    path.push({ life, from: endOf(blamed), to: time }, ...criticalPath(blamed, endOf(blamed)));
+    time = blamed.requested;
+  }
+  return [...path, { life, from: life.requested, to: time }].filter(({ from, to }) => from < to);
+}

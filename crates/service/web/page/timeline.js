@@ -1,0 +1,114 @@
+// Draws a row for each engine under its parent: its wait, its work, how it ended, and the critical path.
+
+/**
+ * @import { Run } from "./api.js"
+ * @import { History, Life, Stretch } from "./history.js"
+ * @typedef {{ life: Life, depth: number }} Row
+ */
+import { empty, html, svg } from "./dom.js";
+import { STATUS_TONES, duration, size } from "./format.js";
+import { criticalPath } from "./history.js";
+
+/** Beyond these, only rows on the critical path and lost engines are drawn, and only so many of them. */
+const ROWS_MAX = 300;
+const MARKS_MAX = 300;
+const TICKS_MAX = 10;
+const TICK_SECONDS = [0.001, 0.005, 0.02, 0.1, 0.2, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 900, 1800, 3600, 21600, 86400];
+
+/** @param {History} history @param {Run} run @param {number | null} end */
+export function drawTimeline(history, run, end) {
+  if (history.roots.length === 0)
+    return empty(run.status === "queued" ? "It waits in the queue." : "No events so far.");
+  const start = Math.min(history.roots[0].requested, run.started_at ?? Infinity);
+  const axis = new Axis(start, Math.max(end ?? 0, history.lastTime, start + TICK_SECONDS[0]));
+  // The first root was there before its first event.
+  const roots = history.roots.with(0, { ...history.roots[0], requested: start, started: start });
+  const stretches = roots.flatMap((root) => criticalPath(root, root.ended ?? axis.end));
+  const critical = Map.groupBy(stretches, ({ life }) => life);
+  const rows = [...roots, ...[...history.requests.values()].flat()].flatMap((life) =>
+    rowsOf(life, life.started ? 0 : 1),
+  );
+  const matters = (/** @type {Row} */ { life }, /** @type {number} */ index) =>
+    index < ROWS_MAX || critical.has(life) || life.loss;
+  const shown = rows.filter(matters).slice(0, 2 * ROWS_MAX);
+  const note = shown.length < rows.length ? `${rows.length - shown.length} engines not shown` : "";
+  return html(
+    "div",
+    { class: "timeline" },
+    html("div", { class: "faint" }, note),
+    svg(
+      "svg",
+      {},
+      ...axis.ticks.map((time) => svg("text", { x: axis.x(time), y: 16 }, time > start ? duration(time - start) : "0")),
+    ),
+    ...shown.flatMap((row) => [label(row), drawLife(row.life, critical.get(row.life) ?? [], axis, run)]),
+    html("div", { class: "faint" }, "acknowledged"),
+    axis.lane(...drawAcknowledgements(history, axis)),
+  );
+}
+
+class Axis {
+  /** @param {number} start @param {number} end */
+  constructor(start, end) {
+    this.start = start;
+    this.end = end;
+    const step = TICK_SECONDS.find((seconds) => seconds * TICKS_MAX > end - start) ?? (end - start) / TICKS_MAX;
+    this.ticks = Array.from({ length: Math.floor((end - start) / step) + 1 }, (_, index) => start + index * step);
+  }
+
+  /** @param {number} time */
+  x(time) {
+    return `${((time - this.start) / (this.end - this.start)) * 100}%`;
+  }
+
+  /** @param {number} from @param {number} to @param {string} tone @param {string} title */
+  bar(from, to, tone, title) {
+    const [y, height] = tone === "critical" ? [19, 3] : [5, 12];
+    const place = { x: this.x(from), width: this.x(this.start + Math.max(0, to - from)), y, height, rx: 2 };
+    return svg("rect", { class: tone, ...place }, svg("title", {}, `${title}: ${duration(to - from)}`));
+  }
+
+  /** @param {...SVGElement} marks */
+  lane(...marks) {
+    const grid = this.ticks.map((time) => svg("line", { x1: this.x(time), x2: this.x(time), y1: 0, y2: 24 }));
+    return svg("svg", {}, ...grid, ...marks);
+  }
+}
+
+/** @param {Life} life @param {number} depth @returns {Row[]} */
+function rowsOf(life, depth) {
+  const byName = (/** @type {Life} */ a, /** @type {Life} */ b) =>
+    a.subgraph.localeCompare(b.subgraph, "en", { numeric: true });
+  return [{ life, depth }, ...life.children.toSorted(byName).flatMap((child) => rowsOf(child, depth + 1))];
+}
+
+/** @param {Row} row */
+function label({ life: { subgraph, attempt, taken }, depth }) {
+  const notes = [taken > 1 ? ` and ${taken - 1} more` : "", attempt > 1 ? ` attempt ${attempt}` : ""];
+  return html("div", { title: subgraph }, "  ".repeat(depth) + subgraph, html("span", { class: "faint" }, ...notes));
+}
+
+/** @param {Life} life @param {Stretch[]} critical @param {Axis} axis @param {Run} run */
+function drawLife(life, critical, axis, run) {
+  const bars = [axis.bar(life.requested, life.started ?? axis.end, "wait", "Waiting for an engine")];
+  if (life.started !== undefined) bars.push(axis.bar(life.started, life.ended ?? axis.end, ...fateOf(life, run)));
+  return axis.lane(...bars, ...critical.map(({ from, to }) => axis.bar(from, to, "critical", "On the critical path")));
+}
+
+/** @param {Life} life @param {Run} run @returns {[tone: string, title: string]} */
+function fateOf({ ended, loss, outcome }, run) {
+  if (loss) return ["bad", `Lost (${loss})`];
+  if (outcome) return [STATUS_TONES[outcome] ?? "bad", `Ended as ${outcome}`];
+  if (ended !== undefined) return ["good", "Finished"];
+  return run.status === "running" ? ["busy", "Running"] : ["bad", "Lost (the root died)"];
+}
+
+/** @param {History} history @param {Axis} axis */
+function drawAcknowledgements({ acknowledgements }, axis) {
+  const stride = Math.ceil(acknowledgements.length / MARKS_MAX);
+  return acknowledgements
+    .filter((_, index) => (acknowledgements.length - 1 - index) % stride === 0)
+    .map(({ time, path, bytes }) =>
+      svg("circle", { class: "good", cx: axis.x(time), cy: 11, r: 4 }, svg("title", {}, `${path}: ${size(bytes)}`)),
+    );
+}

@@ -1,0 +1,86 @@
+// The page's reasoning, without a browser.
+
+import assert from "node:assert/strict";
+import test from "node:test";
+import { Activity } from "../page/activity.js";
+import { History, criticalPath } from "../page/history.js";
+import { layOut, within } from "../page/layout.js";
+
+/** @param {string} story Lines of a time, a verb, an engine, its subgraph and its parent. */
+function historyOf(story) {
+  const history = new History();
+  for (const line of story.trim().split("\n")) {
+    const [time, verb, engine, subgraph, parent = "0"] = line.trim().split(" ");
+    const fields = { time: Number(time), engine: Number(engine), subgraph, attempt: 1, reason: "it died" };
+    const owner = subgraph ? { parent: Number(parent) } : {};
+    history.add(JSON.parse(JSON.stringify({ event: `engine_${verb}`, ...fields, ...owner })));
+  }
+  return history;
+}
+
+test("the critical path goes through a lost attempt, its successor and the slowest grandchild", () => {
+  const { roots } = historyOf(`
+    0 requested - build
+    0 requested - docs
+    1 started 1 build
+    2 started 2 docs
+    3 finished 2
+    4 lost 1
+    4 requested - build
+    6 started 3 build
+    7 requested - build/a 3
+    7 requested - build/b 3
+    8 started 4 build/a 3
+    9 started 5 build/b 3
+    10 finished 5
+    12 finished 4
+    13 finished 3`);
+  const path = criticalPath(roots[0], 14).map(({ life, from, to }) => `${from}-${to} ${life.subgraph}`);
+  assert.deepEqual(path.reverse(), ["0-4 build", "4-7 build", "7-12 build/a", "12-13 build", "13-14 root"]);
+});
+
+test("a pool's engine counts its items, and a new root ends the old one's engines", () => {
+  const history = historyOf(`
+    0 requested - t[0]
+    0 requested - t[0]
+    1 started 1 t[0]
+    2 started 2 t[1]
+    3 started 1 t[2]
+    4 finished 2
+    9 requested - t[2] 1000000000`);
+  const lives = history.engines.map(({ requested, taken, ended, loss }) => [requested, taken, ended, Boolean(loss)]);
+  assert.deepEqual(lives, [
+    [0, 2, 9, true],
+    [0, 1, 4, false],
+  ]);
+  assert.deepEqual([history.roots.length, [...history.requests.values()].flat().length], [2, 1]);
+});
+
+test("rates are summed over items, and what is handed off counts once", () => {
+  const sample = (/** @type {number} */ bytes) => {
+    const part = { bytes_in: bytes, bytes_out: 0, waits_for: null };
+    const handed = { engine: 0, parts: [{ ...part, name: "t[1]/xor", runs_on: 1 }] };
+    return [handed, ...[1, 2].map((engine) => ({ engine, parts: [{ ...part, name: `t[${engine}]/xor` }] }))];
+  };
+  const activity = new Activity();
+  assert.equal(activity.update(sample(500), 10).get("t/xor")?.rateIn, 0);
+  const step = activity.update(sample(700), 12).get("t/xor");
+  assert.deepEqual([step?.rateIn, step?.copies, step?.engines.size], [200, 2, 1]);
+});
+
+test("readers stand to the right of their producers, and steps inside their box", () => {
+  const part = (/** @type {number} */ id, kind = "step", parent = 0) => ({ id, kind, parent, label: "x", name: "x" });
+  const parts = [part(1), part(9, "cut"), part(2, "step", 9), part(3, "step", 9), part(4), part(5)];
+  const edges = [
+    [1, 2],
+    [2, 3],
+    [1, 4],
+    [3, 5],
+    [4, 5],
+  ].map(([from, to]) => ({ from, to, kind: "stream", label: "" }));
+  const shapes = Object.fromEntries(within(layOut({ parts, edges })).map((shape) => [shape.id, shape]));
+  const right = (/** @type {number} */ id) => shapes[id].x + shapes[id].width;
+  assert.ok(edges.every(({ from, to }) => right(from) < shapes[to].x));
+  assert.ok(shapes[9].x < shapes[2].x && right(3) < right(9));
+  assert.ok(shapes[9].y + shapes[9].height < shapes[4].y);
+});
