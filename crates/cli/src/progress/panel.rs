@@ -56,7 +56,7 @@ impl Panel {
 
     pub fn rows(&self, tally: &Tally, rows_max: usize) -> Vec<String> {
         let mut rows = vec![self.heading(tally)];
-        rows.extend(tally.unfinished_outputs.iter().take(OUTPUT_ROWS_MAX).map(|(path, output)| {
+        rows.extend(tally.unfinished_outputs.iter().take(OUTPUT_ROWS_MAX.min(rows_max / 4)).map(|(path, output)| {
             format!("  -> {path}: {}, of which {} saved", size(output.received_bytes), size(output.saved_bytes))
         }));
         rows.extend(self.waits().take(WAIT_ROWS_MAX).map(|wait| format!("  .. {wait}")));
@@ -101,19 +101,34 @@ impl Panel {
         order.truncate(order.len() - hidden);
         order.sort_by_key(|&(index, _)| index);
 
+        let subgraph = |engine: Option<EngineId>| tally.subgraphs.get(&engine?).map(|(name, _)| name.as_str());
         let label = |report: &EngineReport, level: usize| {
-            let fallback = if report.engine == self.engines[0].engine { "root" } else { "spare" };
-            let name = tally.subgraphs.get(&report.engine).map_or(fallback, String::as_str);
+            let name = match tally.subgraphs.get(&report.engine) {
+                Some((name, 1)) => beside(name, subgraph(report.parent)).into(),
+                Some((name, attempt)) => format!("{}, attempt {attempt}", beside(name, subgraph(report.parent))),
+                None if report.engine == self.engines[0].engine => "root".into(),
+                None => "spare".into(),
+            };
             format!("{}{} {name}", "  ".repeat(level + 1), report.engine)
         };
         let labels: Vec<_> = order.iter().map(|&(_, (report, level))| label(report, level)).collect();
         let width = labels.iter().map(|label| label.chars().count()).max().unwrap_or(0).min(LABEL_CHARACTERS_MAX);
         let row = |(label, &(_, (report, _))): (&String, &(usize, (&EngineReport, usize)))| {
-            format!("{label:width$.width$} {:>12}  {}", per_second(self.engine_rates[&report.engine]), activity(report))
+            let rate = per_second(self.engine_rates[&report.engine]);
+            format!("{label:width$.width$} {rate:>12}  {}", activity(report, subgraph(Some(report.engine))))
         };
         let rest = (hidden > 0).then(|| format!("  and {}", count(hidden as u64, "more engine")));
         labels.iter().zip(&order).map(row).chain(rest).collect()
     }
+}
+
+/// A name without the leading parts that it shares with one that is already shown.
+fn beside<'a>(name: &'a str, shown: Option<&str>) -> &'a str {
+    let (mut rest, mut shown) = (name, shown.unwrap_or_default().split('/'));
+    while let Some((_, after)) = rest.split_once('/').filter(|&(first, _)| shown.next() == Some(first)) {
+        rest = after;
+    }
+    describe::subgraph(rest)
 }
 
 fn own_parts(report: &EngineReport) -> impl Iterator<Item = &Part> {
@@ -121,7 +136,7 @@ fn own_parts(report: &EngineReport) -> impl Iterator<Item = &Part> {
 }
 
 /// The step that says most about an engine: one that works, or else the one nearest to the cause of its waiting.
-fn activity(report: &EngineReport) -> String {
+fn activity(report: &EngineReport, subgraph: Option<&str>) -> String {
     let rank = |part: &&Part| match part.wait {
         Wait::Nothing => 0,
         Wait::Disk => 1,
@@ -138,7 +153,7 @@ fn activity(report: &EngineReport) -> String {
         None if report.parts.is_empty() => "idle".into(),
         None => "waits for its children".into(),
         Some(Part { wait: Wait::Engine(_), .. }) => describe::wait(&Wait::Engine(String::new())),
-        Some(Part { wait, name, .. }) => format!("{}: {}", describe::wait(wait), describe::subgraph(name)),
+        Some(Part { wait, name, .. }) => format!("{}: {}", describe::wait(wait), beside(name, subgraph)),
     }
 }
 
@@ -201,8 +216,8 @@ mod tests {
             "  -> out: 4.0 KiB, of which 1.0 KiB saved",
             "  .. c (and 1 more) waits for an engine: refused",
             "  0 root                  0 B/s  waits for an engine",
-            "    1 a                  10 B/s  waits for credit: a/z",
-            "      3 a/x               0 B/s  waits for an input: a/x",
+            "    1 a                  10 B/s  waits for credit: z",
+            "      3 x                 0 B/s  waits for an input: x",
             "    2 b, attempt 2    2.0 KiB/s  working: b[0]/sh",
             "  4 spare                 0 B/s  idle",
         ];

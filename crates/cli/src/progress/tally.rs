@@ -1,6 +1,5 @@
 //! What a run's events add up to.
 
-use crate::describe;
 use offshoot_core::EngineId;
 use serde::Deserialize;
 use std::collections::{BTreeMap, HashMap};
@@ -31,8 +30,8 @@ pub struct Output {
 pub struct Tally {
     path: PathBuf,
     bytes_read: u64,
-    /// The latest subgraph that each live engine took.
-    pub subgraphs: HashMap<EngineId, String>,
+    /// The latest subgraph that each live engine took, and which attempt at it that is.
+    pub subgraphs: HashMap<EngineId, (String, u32)>,
     pub engines_lost: u64,
     pub unfinished_outputs: BTreeMap<String, Output>,
     pub complete_outputs: u64,
@@ -62,13 +61,12 @@ impl Tally {
     pub fn add(&mut self, line: &[u8]) -> Option<String> {
         match serde_json::from_slice(line).ok()? {
             Event::EngineStarted { engine, subgraph, attempt } => {
-                let again = if attempt > 1 { format!(", attempt {attempt}") } else { String::new() };
-                self.subgraphs.insert(engine, format!("{}{again}", describe::subgraph(&subgraph)));
+                _ = self.subgraphs.insert(engine, (subgraph, attempt))
             }
             Event::EngineFinished { engine } => _ = self.subgraphs.remove(&engine),
             Event::EngineLost { engine, reason } => {
                 self.engines_lost += 1;
-                let subgraph = self.subgraphs.remove(&engine).map(|name| format!(" ({name})")).unwrap_or_default();
+                let subgraph = self.subgraphs.remove(&engine).map(|(name, _)| format!(" ({name})")).unwrap_or_default();
                 return Some(format!("lost engine {engine}{subgraph}: {reason}"));
             }
             Event::OutputProgress { path, bytes } => {
