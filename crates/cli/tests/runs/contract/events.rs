@@ -90,6 +90,16 @@ fn progress_comes_at_most_ten_times_a_second_and_acknowledgements_only_grow() {
 }
 
 #[test]
+fn progress_catches_up_when_a_stream_pauses() {
+    let folder = Folder::new();
+    let body = r#"sh('''head -c 1000000 /dev/zero; hold go''') on engine() | write("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.until("all that had come was reported", |events| events.received("out") == 1_000_000);
+    folder.release("go");
+    run.succeeds();
+}
+
+#[test]
 fn engine_seconds_include_the_wait_for_an_engine() {
     let ended = Folder::new().start_body("range(1) on engine() | count() on engine()", "--delay 1..1").succeeds();
     assert!(ended.outcome["engine_seconds"].as_f64().unwrap() >= 2.0, "{}", ended.outcome);

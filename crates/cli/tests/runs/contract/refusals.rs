@@ -30,6 +30,17 @@ fn a_wrong_parameter_is_invalid_and_named() {
 }
 
 #[test]
+fn a_missing_input_fails_the_run_and_leaves_no_output() {
+    for options in ["--single", ""] {
+        let folder = Folder::new();
+        let ended = folder.start(&program("relay"), &format!("source=absent.bin out=out/a {options}")).ends("failed");
+        ended.assert_says("absent.bin");
+        assert!(ended.stderr.contains("absent.bin"));
+        assert_eq!(folder.files("out"), [""; 0]);
+    }
+}
+
+#[test]
 fn a_treatment_that_fails_on_another_engine_is_named_and_not_retried() {
     let folder = Folder::new();
     let body = r#"let plain = random_bytes(1MiB) | gunzip() on engine(); plain | write("out")"#;

@@ -151,3 +151,11 @@ fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
     run.succeeds().assert_nothing_restarted();
     assert_same(&folder.read("out"), &[sha256(&input).as_bytes(), &input].concat());
 }
+
+#[test]
+fn a_chain_of_built_ins_needs_no_spool_for_its_size() {
+    let folder = Folder::new();
+    let expected = xor(folder.input("in", SIZE), 15);
+    let ended = folder.run(&printing_program("relay"), "source=in --spool 16MiB");
+    assert_same(&ended.stdout, &expected);
+}

@@ -38,3 +38,16 @@ fn a_part_waits_for_credit_or_a_reader() {
     folder.release("go");
     run.succeeds();
 }
+
+#[test]
+fn an_idle_stdin_waits_for_input() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("stdin() | stdout()", "");
+    run.feed(b"a");
+    run.read_to(1);
+    keep_up_for(1.0);
+    let status = folder.status(&run.state);
+    let parts = status["engines"][0]["parts"].as_array().unwrap();
+    assert!(parts.iter().any(|part| part["name"] == "stdin" && part["waits_for"] == "input"), "{status}");
+    run.succeeds();
+}
