@@ -58,8 +58,11 @@ def no_false_death(history: History) -> Iterator[str]:
     kinds = {fault.kind for fault in history.faults}
     if not kinds <= GENTLE | MOVES or "poison" in history.traits:
         return
+    # A move can need more engines than `--capacity` allows, and then the run gives one back on purpose.
+    may_give_back = kinds & MOVES and any(word.startswith("--capacity") for word in history.command)
     for event in history.events("engine_lost"):
-        yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}"
+        if not (may_give_back and "given back" in event["reason"]):
+            yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}"
     if not kinds & MOVES and "flaky" not in history.traits:
         for name in _restarted(history):
             yield f"{name} restarted under only {sorted(kinds)}"

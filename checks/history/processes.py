@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 _PR_SET_CHILD_SUBREAPER = 36
+_ANCESTRY_TRIES_MAX = 10
 _PEAK_RSS = re.compile(r"VmHWM:\s+(\d+) kB")
 _ROLES = {"run": "root", "resume": "root", "engine": "engine", "guard": "guard"}
 
@@ -63,14 +64,22 @@ def send(pid: int, number: signal.Signals) -> bool:
 
 
 def _is_ours(pid: int) -> bool:
-    while pid > 1:
-        state, parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+    """Whether it is a live descendant. An ancestor may be dying meanwhile, which must not hide it."""
+    for _ in range(_ANCESTRY_TRIES_MAX):
+        state, ancestor = _state_and_parent(pid)
         if state == "Z":
             return False
-        pid = int(parent)
-        if pid == os.getpid():
-            return True
+        with contextlib.suppress(OSError):
+            while ancestor > 1 and ancestor != os.getpid():
+                ancestor = _state_and_parent(ancestor)[1]
+            if ancestor:
+                return ancestor == os.getpid()
     return False
+
+
+def _state_and_parent(pid: int) -> tuple[str, int]:
+    state, parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+    return state, int(parent)
 
 
 def _children(pid: int) -> list[int]:
