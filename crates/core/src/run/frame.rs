@@ -12,8 +12,10 @@ use offshoot_graph::{Value, eval};
 use offshoot_treatment::Fault;
 use std::sync::Arc;
 
-/// Bounds the length of paths and names, and the stack that dropping a frame takes.
-const DEPTH_MAX: u32 = 1024;
+/// How deep frames nest on one engine. It bounds the stack that naming or dropping a frame takes.
+const DEPTH_MAX: u32 = 2048;
+/// Ends a recursion that goes from engine to engine.
+const PATH_LENGTH_MAX: usize = 4096;
 
 #[derive(Debug)]
 pub(crate) enum Parent {
@@ -73,7 +75,7 @@ impl Engine {
         let plan = self.plans[&plan_id].clone();
         let (top, depth, in_item) = match &parent {
             Parent::Run => (None, 0, false),
-            Parent::Owner(hosted) => (None, hosted.place.path.len() as u32, false),
+            Parent::Owner(hosted) => (None, if hosted.place.path.len() > PATH_LENGTH_MAX { u32::MAX } else { 0 }, false),
             Parent::Scope { node, .. } | Parent::Item { node, .. } => {
                 let outer = &self.frames[self.nodes[*node].frame];
                 (Some(outer.top), outer.depth + 1, outer.in_item || matches!(parent, Parent::Item { .. }))
@@ -121,7 +123,7 @@ impl Engine {
     fn evaluate_values(&mut self, id: FrameId) -> Result<(), Fault> {
         let frame = &mut self.frames[id];
         if frame.depth > DEPTH_MAX {
-            return Err(Fault::OverLimit(format!("calls, lets and branches are nested more than {DEPTH_MAX} deep")));
+            return Err(Fault::OverLimit("calls, lets and branches are nested too deeply".into()));
         }
         for expr in &frame.plan.values {
             let value = eval(expr, &frame.variables, self.settings.limits.value_bytes_max as usize)?;
