@@ -10,8 +10,6 @@ use offshoot_graph::{Piece, Value, item};
 
 /// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
 const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
-/// An item that needs its body again has it read again.
-const RETAIN_BODIES: bool = false;
 const ITEM_NODES_MIN: u64 = 1024;
 /// How many items start before other nodes get a turn.
 const STARTS_IN_A_ROW: usize = 64;
@@ -79,7 +77,7 @@ impl Engine {
         let plan = self.plans[&plan_id].clone();
         let body = matches!(piece, Piece::FileStart(_)).then(|| {
             let body = self.add_pipe(Producer::Item(id, number), &plan.wires[0]);
-            self.pipes[body].retained = restarts && RETAIN_BODIES;
+            self.pipes[body].retained = restarts;
             body
         });
         let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.readers[reader].pipe);
