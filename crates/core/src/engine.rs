@@ -159,7 +159,6 @@ impl Engine {
         match input {
             Input::Tick => self.tick(),
             Input::Message { from, message } => self.on_message(from, message.0),
-            Input::Unreachable(_) => {}
             Input::JobDone(done) => self.on_job_done(done),
             Input::Command { id, event } => self.on_command_event(id, event),
             Input::PageWritten { page, saved } => self.on_page_written(page, saved),

@@ -27,9 +27,9 @@ fn serve(
     bootstrap: Bootstrap,
     registry: Registry,
 ) -> io::Result<Option<String>> {
-    let Bootstrap { root, membership } = bootstrap;
+    let Bootstrap { root, membership, commands } = bootstrap;
     let driver = Driver::new(&ticket.scratch);
-    let runner = commands::runner(process.runtime(), &driver, &ticket.scratch)?;
+    let runner = commands::runner(process.runtime(), &driver, commands.as_ref().unwrap_or(&ticket.scratch))?;
     let (network, me) = membership.join(process.runtime(), &driver, ticket.engine, ticket.listen, Some(root))?;
     let (settings, scratch) = (membership.settings, ticket.scratch.clone());
     let setup = Setup { me, pid: std::process::id(), settings, registry, scratch };

@@ -11,6 +11,7 @@ use offshoot_commands::Runner;
 use offshoot_core::{Action, Engine, Input, Outcome, Reply, Request, Time};
 use offshoot_graph::Piece;
 use offshoot_link::Network;
+use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -96,6 +97,18 @@ impl Driver {
     pub fn hand_in(&self, inputs: impl IntoIterator<Item = Input>) {
         let tasks = self.advance(&mut self.0.state.wait().lock(), inputs);
         self.submit(tasks);
+    }
+
+    /// Fails the run if this is the root. Any other engine stops, since the root may be the one that it can't talk to.
+    pub fn give_up(&self, reason: String) {
+        let mut state = self.0.state.wait().lock();
+        if state.parts.as_ref().is_some_and(|parts| parts.root.is_none()) {
+            state.ending.get_or_insert(Ending::Exit { orphaned: Some(reason) });
+            self.0.alarm.notify_one();
+        } else {
+            drop(state);
+            self.hand_in([Input::Fault(Fault::Failed(reason))]);
+        }
     }
 
     pub fn has_ended(&self) -> bool {

@@ -7,6 +7,7 @@ use offshoot_link::{Lane, Network, Options, Receiver, RunKeys};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -27,6 +28,8 @@ pub struct Membership {
 pub struct Bootstrap {
     pub root: Peer,
     pub membership: Membership,
+    /// Where engines on the root's machine run their commands, instead of their own folders.
+    pub commands: Option<PathBuf>,
 }
 
 impl Membership {
@@ -78,12 +81,7 @@ impl Receiver for Driver {
     }
 
     fn refused(&self, peer: EngineId, why: String) {
-        crate::warn(format!("cannot talk to engine {peer}: {why}"));
-        self.unreachable(peer);
-    }
-
-    fn unreachable(&self, peer: EngineId) {
-        self.hand_in([Input::Unreachable(peer)]);
+        self.give_up(format!("cannot talk to engine {peer}: {why}"));
     }
 }
 

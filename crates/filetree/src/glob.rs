@@ -70,6 +70,13 @@ impl Glob {
         Walk::new(self.clone(), root.as_ref().to_owned(), after.unwrap_or_default().to_vec())
     }
 
+    /// Whether a walk would take a file at this path, which is relative to [`Glob::base`].
+    pub fn matches(&self, path: &[u8]) -> bool {
+        parts(path)
+            .try_fold(self.start(), |from, name| self.advance(&from, name))
+            .is_some_and(|end| self.takes_file(&end))
+    }
+
     fn compile(texts: &[impl AsRef<[u8]>], confined: bool) -> Result<Self, String> {
         let patterns = texts.iter().map(|text| Pattern::parse(text.as_ref())).collect::<Result<Vec<_>, _>>()?;
         let base = if confined { &[] } else { shared_folders(&patterns) };

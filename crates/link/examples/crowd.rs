@@ -25,8 +25,6 @@ impl Receiver for Inbox {
     fn refused(&self, peer: u64, why: String) {
         panic!("engine {peer}: {why}");
     }
-
-    fn unreachable(&self, _: u64) {}
 }
 
 fn argument(index: usize, default: usize) -> usize {

@@ -34,8 +34,6 @@ impl<F: Fn(Bytes) + Send + Sync> Receiver for Each<F> {
     fn refused(&self, peer: u64, why: String) {
         panic!("engine {peer}: {why}");
     }
-
-    fn unreachable(&self, _: u64) {}
 }
 
 fn main() {

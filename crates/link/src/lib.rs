@@ -58,7 +58,4 @@ pub trait Receiver: Send + Sync {
 
     /// The peer can't be talked to, or a message can't be sent to it, and waiting won't help.
     fn refused(&self, peer: u64, why: String);
-
-    /// The peer was connected and is no longer at its address, so its process is probably gone.
-    fn unreachable(&self, peer: u64);
 }

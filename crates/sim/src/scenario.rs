@@ -29,7 +29,7 @@ pub enum Hazard {
     Kill,
     /// Several kills at almost the same time
     Wave,
-    /// An engine dies without refusing connections, and the orchestrator doesn't notice
+    /// An engine dies, and the orchestrator doesn't notice
     Vanish,
     Freeze,
     Partition,

@@ -8,6 +8,7 @@
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::table::Table;
+use offshoot_filetree::Glob;
 use offshoot_os::path_bytes;
 use std::collections::HashMap;
 use std::path::Path;
@@ -21,9 +22,6 @@ const READ_AND_WRITTEN: u64 = 1;
 const WRITTEN_TWICE: u64 = 2;
 const FOLDER: u64 = 3;
 
-/// Says whether a glob covers a path, which is given relative to the glob's base.
-pub type Covers = Box<dyn Fn(&[u8]) -> bool + Send>;
-
 /// Paths must be canonical. A conflict with an owner is remembered, so that the owner can't publish more either.
 #[derive(Default)]
 pub struct Claims {
@@ -31,7 +29,7 @@ pub struct Claims {
     /// For paths that have no owner yet.
     contests: HashMap<u64, Contest>,
     /// By their base folder, with their own keys. A glob claims whatever it could match, at no cost for each file.
-    globs: HashMap<u64, Vec<(u64, Covers)>>,
+    globs: HashMap<u64, Vec<(u64, Glob)>>,
 }
 
 /// One start of a sink that has nothing acknowledged.
@@ -63,10 +61,10 @@ impl Claims {
         read_and_written(path)
     }
 
-    pub fn read_glob(&mut self, base: &Path, glob: u64, covers: Covers) {
+    pub fn read_glob(&mut self, base: &Path, glob_key: u64, glob: Glob) {
         let globs = self.globs.entry(key(base)).or_default();
-        if globs.iter().all(|(known, _)| *known != glob) {
-            globs.push((glob, covers));
+        if globs.iter().all(|(known, _)| *known != glob_key) {
+            globs.push((glob_key, glob));
         }
     }
 
@@ -146,7 +144,7 @@ impl Claims {
         let covered_from = |base: &Path| {
             let (Some(globs), Ok(rest)) = (self.globs.get(&key(base)), path.strip_prefix(base)) else { return false };
             let parts: Vec<_> = rest.iter().map(offshoot_os::os_str_bytes).collect();
-            globs.iter().any(|(_, covers)| covers(&parts.join(&b'/')))
+            globs.iter().any(|(_, glob)| glob.matches(&parts.join(&b'/')))
         };
         !self.globs.is_empty() && path.ancestors().skip(1).any(covered_from)
     }

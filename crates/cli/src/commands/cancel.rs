@@ -24,11 +24,13 @@ pub fn run(args: Args) -> Result {
         say!("the run is not running, so there is nothing to cancel");
         return Ok(());
     }
-    offshoot_engine::ask_root(state, Request::Cancel).map_err(&unreachable)?;
+    // A root that is already ending gives no answer.
+    let answer = offshoot_engine::ask_root(state, Request::Cancel).map_err(&unreachable)?;
     let asked = Instant::now();
     while offshoot_engine::is_live(state).map_err(&unreachable)? {
         if asked.elapsed() > END_WAIT_MAX {
-            return Err(Error::failed(format!("the run was cancelled, but has not ended after {END_WAIT_MAX:?}")));
+            let problem = if answer.is_some() { "was cancelled, but" } else { "did not answer, and" };
+            return Err(Error::failed(format!("the run {problem} has not ended after {END_WAIT_MAX:?}")));
         }
         std::thread::sleep(POLL);
     }

@@ -69,6 +69,10 @@ fn start(plan: Plan, state: &Path, is_temporary: bool, treatments: Treatments<'_
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
     let root = Root::create(state, &plan.record.encode()?, &plan.record.working_directory).map_err(Error::invalid)?;
+    if is_temporary {
+        // Keeps the runs' records out of the project's commits.
+        _ = fs::write(Path::new(RUNS_FOLDER).join(".gitignore"), "*\n");
+    }
     if is_temporary && !plan.options.quiet {
         say!("this run's state is in {}", state.display());
     }

@@ -35,8 +35,6 @@ pub enum Input {
         from: Peer,
         message: Message,
     },
-    /// Its port now refuses connections, so its process is gone.
-    Unreachable(EngineId),
     JobDone(JobDone),
     Command {
         id: u64,

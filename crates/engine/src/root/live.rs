@@ -3,7 +3,7 @@
 use super::control::Control;
 use super::events::EventFile;
 use super::logs::{LogWriter, Printed};
-use super::{Launch, Orchestrator, Ports, Root, journal, state};
+use super::{Launch, Orchestrator, Ports, Root, Scratch, journal, state};
 use crate::commands;
 use crate::driver::{Driver, Ending, Parts};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
@@ -36,23 +36,25 @@ struct Writers {
 }
 
 impl Live {
-    pub fn start(root: &mut Root, launch: Launch, scratch: &Path) -> Result<(Self, Parts), String> {
+    pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Parts), String> {
         let Launch { name, program, arguments, registry, base, settings, memory_bytes, seed, listen, .. } = launch;
         let (runtime, incarnation) = (root.process.runtime(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
-        let folder = scratch.join(format!("root-{incarnation}"));
-        offshoot_os::create_private_dir(&folder).map_err(cannot(&format!("make `{}`", scratch.display())))?;
+        let folder = scratch.folder.join(format!("root-{incarnation}"));
+        offshoot_os::create_private_dir(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_spool_quota(settings.limits.spool_bytes);
 
         let driver = Driver::new(&folder);
-        let runner = commands::runner(runtime, &driver, &folder).map_err(cannot("find this program's file"))?;
+        let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder))
+            .map_err(cannot("find this program's file"))?;
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
         let (network, me) = membership
             .join(runtime, &driver, id, Some(listen), None)
             .map_err(cannot(&format!("listen on {listen}")))?;
-        let (client, local) =
-            connect(runtime, &driver, launch.orchestrator, name, &Bootstrap { root: me, membership }, scratch)
-                .map_err(cannot("use the orchestrator"))?;
+        let commands = scratch.commands.clone().filter(|_| matches!(launch.orchestrator, Orchestrator::Local(_)));
+        let bootstrap = Bootstrap { root: me, membership, commands };
+        let (client, local) = connect(runtime, &driver, launch.orchestrator, name, &bootstrap, &scratch.folder)
+            .map_err(cannot("use the orchestrator"))?;
 
         let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
         let forecast =
@@ -71,7 +73,7 @@ impl Live {
         Ok((Self { driver, local, control, writers }, Parts { core, network, runner, root: Some(ports) }))
     }
 
-    pub fn run(self, root: &mut Root, parts: Parts, remove_scratch: impl FnOnce()) -> Outcome {
+    pub fn run(self, root: &mut Root, parts: Parts, scratch: &Scratch) -> Outcome {
         let Self { driver, local, control, writers } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move || {
@@ -102,7 +104,7 @@ impl Live {
             let Outcome { status, message, .. } = fault.into();
             outcome = Outcome { status, message, ..outcome };
         }
-        remove_scratch();
+        scratch.remove();
         if let Err(error) = state::save_outcome(&root.state, outcome.clone()) {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }

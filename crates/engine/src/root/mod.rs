@@ -7,6 +7,7 @@ mod live;
 pub mod logs;
 mod ports;
 mod progress;
+mod scratch;
 pub mod state;
 
 pub use ports::Ports;
@@ -19,6 +20,7 @@ use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_storage::{Observer, OutputEvent, Store};
 use offshoot_treatment::Registry;
+use scratch::Scratch;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -95,13 +97,9 @@ impl Root {
     /// Returns once the run has ended and its engines, commands and scratch data are gone. An error means that nothing
     /// ran. The process must then exit, which ends any treatment that is still blocked.
     pub fn run(mut self, launch: Launch) -> Result<Outcome, String> {
-        let scratch = launch.scratch.clone().unwrap_or_else(|| self.state.join(state::SCRATCH));
-        let scratch = std::path::absolute(&scratch).unwrap_or(scratch);
-        let remove_scratch = || _ = std::fs::remove_dir_all(&scratch);
-        // An earlier root that was killed had no chance to.
-        remove_scratch();
-        let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| remove_scratch())?;
-        Ok(live.run(&mut self, parts, remove_scratch))
+        let scratch = Scratch::prepare(launch.scratch.as_deref(), &self.state);
+        let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| scratch.remove())?;
+        Ok(live.run(&mut self, parts, &scratch))
     }
 }
 

@@ -29,8 +29,6 @@ pub struct State {
     pub session: Session,
     /// For each pipe, the best new connection that its task has yet to look at.
     pub(super) offered: [Option<Box<(Terms, Connection)>>; PIPES_MAX],
-    /// Whether the peer has had a direct connection since it was last reported unreachable.
-    pub(super) seen_directly: bool,
     pub(super) refusal_reported: bool,
     /// When a connection was last begun or ended.
     pub(super) active_at: Instant,
@@ -45,7 +43,6 @@ impl Contact {
             peer,
             session,
             offered: Default::default(),
-            seen_directly: false,
             refusal_reported: false,
             active_at: Instant::now(),
             lingering: false,
@@ -92,7 +89,6 @@ impl Contact {
             let terms = Terms { rank, incarnation: theirs.incarnation, dialled_here, relayed };
             state.offered[pipe] = Some(Box::new((terms, Connection::new(secured))));
         }
-        state.seen_directly |= !relayed;
         drop(state);
         self.wake(hub, pipe);
     }

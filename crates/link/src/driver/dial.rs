@@ -78,25 +78,12 @@ async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
         })
         .await;
     }
-    if let Err(Failure::Absent) = direct {
-        report_unreachable(task);
-    }
     let (Some(relay), Err(Failure::Absent | Failure::Other)) = (relay, &direct) else { return direct };
     let relayed = within(patience, async {
         let stream = call_relay(&task.hub, relay, Purpose::Call { target: peer.id }).await;
         open_pipe(task, stream.map_err(|_| Failure::Other)?, peer.id, true).await
     });
     relayed.await.or(direct)
-}
-
-fn report_unreachable(task: &PipeTask) {
-    let mut state = task.contact.lock();
-    let suspect = state.session.control().terms().is_none() && !state.session.is_forgotten();
-    if suspect && std::mem::take(&mut state.seen_directly) {
-        let id = state.peer.id;
-        drop(state);
-        task.hub.receiver.unreachable(id);
-    }
 }
 
 async fn ask_peer_to_dial(task: &PipeTask) -> Result<(), Failure> {

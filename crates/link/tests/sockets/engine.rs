@@ -13,7 +13,6 @@ pub struct Log {
     pub messages: Vec<Bytes>,
     pub senders: Vec<Peer>,
     pub refused: Vec<(u64, String)>,
-    pub unreachable: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -28,10 +27,6 @@ impl Receiver for Recorder {
 
     fn refused(&self, peer: u64, why: String) {
         self.0.lock().unwrap().refused.push((peer, why));
-    }
-
-    fn unreachable(&self, peer: u64) {
-        self.0.lock().unwrap().unreachable.push(peer);
     }
 }
 

@@ -11,7 +11,6 @@ async fn survives(harms: &'static [Harm], count: u32) {
     let to_b = Proxy::start(b.peer, sometimes(harms, 30, count)).await;
     converse([&a, &b], [to_a.peer, to_b.peer], 1000, 100_000).await;
     assert!(to_a.harms() + to_b.harms() >= count as usize);
-    assert!(a.log().unreachable.is_empty() && b.log().unreachable.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -64,17 +63,4 @@ async fn a_slow_link_is_not_taken_for_a_dead_one() {
     a.network.send(proxy.peer, Lane::Bulk, vec![vec![0; 1 << 20].into()]);
     a.network.flush(PATIENCE).await;
     assert_eq!((b.log().messages.len(), proxy.connections()), (1, 1));
-}
-
-#[tokio::test]
-async fn a_peer_that_ends_is_reported_to_either_side_with_nothing_to_send() {
-    for dialler_ends in [false, true] {
-        let [a, b] = Engine::pair(Options::default());
-        a.say(b.peer, "hello");
-        a.network.flush(PATIENCE).await;
-        let (ended, survivor) = if dialler_ends { (a, b) } else { (b, a) };
-        let id = ended.peer.id;
-        drop(ended);
-        until(|| survivor.log().unreachable == [id]).await;
-    }
 }

@@ -83,7 +83,6 @@ async fn an_address_that_nobody_could_dial_is_an_error() {
     impl Receiver for Deaf {
         fn receive(&self, _: Peer, _: Vec<bytes::Bytes>) {}
         fn refused(&self, _: u64, _: String) {}
-        fn unreachable(&self, _: u64) {}
     }
     let options = Options { advertise: Some([0, 0, 0, 0].into()), ..Options::default() };
     let bound = Network::bind(tokio::runtime::Handle::current(), &RunKeys::generate(), 1, options, Arc::new(Deaf));

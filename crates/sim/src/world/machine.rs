@@ -249,13 +249,10 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Ends a process. If that is `noticed`, its port refuses connections and the orchestrator reports it.
+    /// Ends a process. If that is `noticed`, the orchestrator reports it.
     pub(super) fn remove(&mut self, id: EngineId, noticed: bool) {
-        if self.machines.remove(&id).is_some() {
-            self.unplug(id, noticed);
-            if noticed {
-                self.exited(id);
-            }
+        if self.machines.remove(&id).is_some() && noticed {
+            self.exited(id);
         }
     }
 }

@@ -51,8 +51,6 @@ impl Partition {
 pub struct Network {
     links: BTreeMap<(EngineId, EngineId), Link>,
     partitions: BTreeMap<u64, Partition>,
-    /// Dead engines whose ports refuse connections.
-    refusing: BTreeSet<EngineId>,
 }
 
 impl Network {
@@ -91,10 +89,6 @@ impl World<'_> {
             link.held.push(letter);
             return Ok(());
         }
-        if self.network.refusing.contains(&to) {
-            self.later(self.scenario.timing.control, from, Task::Input(Input::Unreachable(to)));
-            return Ok(());
-        }
         let undecodable = || Failure::new(Check::Interface, "a message can't be decoded", format!("#{from} to #{to}"));
         let message = Message::decode(letter.bytes).ok_or_else(undecodable)?;
         if message.is_bulk() {
@@ -108,19 +102,6 @@ impl World<'_> {
     pub(super) fn may_lose_letters(&mut self, from: EngineId, to: EngineId) {
         if let Some(link) = self.network.links.get_mut(&(from, to)) {
             link.epoch += u64::from(self.dice.percent(50));
-        }
-    }
-
-    /// A dead engine's peers that try to reconnect find out at once. The rest find out when they next send.
-    pub(super) fn unplug(&mut self, id: EngineId, refusing: bool) {
-        if !refusing {
-            return;
-        }
-        self.network.refusing.insert(id);
-        for (from, _) in self.network.pairs().filter(|(_, to)| *to == id).collect::<Vec<_>>() {
-            if !self.network.is_blocked(from, id) && self.dice.percent(50) {
-                self.later(self.scenario.timing.bulk, from, Task::Input(Input::Unreachable(id)));
-            }
         }
     }
 

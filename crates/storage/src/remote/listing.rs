@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use object_store::{ObjectMeta, ObjectStore};
+use offshoot_filetree::Glob;
 use offshoot_graph::FileHeader;
 use offshoot_treatment::{Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
@@ -30,19 +31,23 @@ pub fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>
     let excluded = start.args[1].as_slice().iter().map(|text| text.as_bytes());
     let excluded =
         excluded.map(|text| text.slice(if text.starts_with(bucket.as_bytes()) { bucket.len().. } else { 0.. }));
-    let pattern = Arc::new(Pattern::new(if glob.is_empty() { "**" } else { glob }.to_owned().into(), excluded)?);
+    let pattern = Pattern::new(if glob.is_empty() { "**" } else { glob }.to_owned().into(), excluded)?;
+    let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
     let base = Location::parse(format!("{bucket}{base}").as_bytes())?;
     if let Ok(root) = store.root() {
-        let pattern = pattern.clone();
-        let covers = Box::new(move |path: &[u8]| pattern.matches(path));
-        root.claims.lock().read_glob(Path::new(base.to_string().trim_end_matches('/')), key_of(&start.args), covers);
+        root.claims.lock().read_glob(
+            Path::new(base.to_string().trim_end_matches('/')),
+            key_of(&start.args),
+            glob.clone(),
+        );
     }
     files::start(&start, |position| {
         Ok(ObjectListing {
             listed: base.client().list(Some(&base.key)).fuse(),
             base,
-            pattern,
+            glob,
+            is_literal: pattern.is_literal(),
             has_any: false,
             window: BTreeMap::new(),
             last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
@@ -57,7 +62,8 @@ pub fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>
 struct ObjectListing {
     listed: Fuse<BoxStream<'static, object_store::Result<ObjectMeta>>>,
     base: Location,
-    pattern: Arc<Pattern>,
+    glob: Glob,
+    is_literal: bool,
     /// Whether anything at all is below the base.
     has_any: bool,
     /// The ETag and size of each match that is waiting, by path.
@@ -80,7 +86,7 @@ impl ObjectListing {
             let key = meta.location.as_ref();
             let path = key.strip_prefix(self.base.key.as_ref()).unwrap_or(key).trim_start_matches('/');
             self.has_any = true;
-            if path.as_bytes() <= &self.after[..] || !self.pattern.matches(path.as_bytes()) {
+            if path.as_bytes() <= &self.after[..] || !self.glob.matches(path.as_bytes()) {
                 continue;
             }
             if path <= self.last.as_str() {
@@ -102,7 +108,7 @@ impl ObjectListing {
                 return Ok(Some((path, Object::new(location, etag, len, self.buffer_bytes_max))));
             }
         }
-        if !self.has_any && !self.base.key.is_root() || self.last.is_empty() && self.pattern.is_literal() {
+        if !self.has_any && !self.base.key.is_root() || self.last.is_empty() && self.is_literal {
             return fail(format!("can't read files in `{}`: there is no such object or folder", self.base));
         }
         Ok(None)

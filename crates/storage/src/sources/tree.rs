@@ -33,7 +33,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         }
     }
     let (key, glob) = (key_of(&start.args), pattern.to_glob()?);
-    root.claims.lock().read_glob(&base, key, Box::new(move |path| pattern.matches(path)));
+    root.claims.lock().read_glob(&base, key, glob.clone());
     files::start(&start, |position| {
         let walk = glob.walk(&base, position.after.as_deref());
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);

@@ -80,3 +80,16 @@ fn a_run_listens_on_loopback_and_ignores_clients_without_its_keys() {
     run.succeeds().assert_nothing_restarted();
     assert_same(&folder.read("out"), &input);
 }
+
+#[test]
+fn commands_run_outside_the_project_and_leave_nothing() {
+    let folder = Folder::new();
+    let ended = folder.start_body("concat(sh('''pwd'''), sh('''pwd''') on engine()) | stdout()", "").succeeds();
+    let places: Vec<_> = ended.text().lines().map(std::path::Path::new).collect();
+    assert_eq!(places.len(), 2);
+    for place in places {
+        assert!(!place.starts_with(folder.root()));
+        let made = place.strip_prefix(offshoot_os::disk_temp_dir()).unwrap().iter().next().unwrap();
+        assert!(!offshoot_os::disk_temp_dir().join(made).exists());
+    }
+}

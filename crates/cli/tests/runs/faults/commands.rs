@@ -226,3 +226,26 @@ fn a_test_that_passed_on_a_lost_build_runs_again_on_the_one_that_is_saved() {
     let saved = folder.text("artifact");
     assert!(saved != "1\n" && folder.tally(&format!("tested{}", saved.trim())) > 0, "{saved}");
 }
+
+#[test]
+fn a_redone_command_may_choose_the_other_branch_for_the_same_path() {
+    for sink in ["write", "append"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let choice = sh('''if [ -e "$D/tried" ]; then echo second; else touch "$D/tried"; echo first; hold never; fi''',
+                env: {{ D: "{}" }}) on engine()
+            if (choice | lines() | first()) == "first" {{
+                "one" | bytes() | {sink}("out")
+            }} else {{
+                "other" | bytes() | {sink}("out")
+            }}"#,
+            folder.root().display()
+        );
+        let mut run = folder.start_body(&body, "");
+        run.until("the first branch has staged", |events| events.received("out") > 0);
+        let engine = run.engine_at(1);
+        run.lose(&engine);
+        run.succeeds();
+        assert_eq!(folder.text("out"), "other");
+    }
+}
