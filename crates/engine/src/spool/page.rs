@@ -106,6 +106,27 @@ mod tests {
     }
 
     #[test]
+    fn random_damage_never_gives_other_pieces() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let mut piece = || {
+                let length_max = [4, 300, 20_000][random.usize(..3)];
+                let bytes = Bytes::from(vec![random.u8(..); random.usize(..length_max)]);
+                [Piece::Data(bytes.clone()), Piece::FileStart(bytes), Piece::FileEnd][random.usize(..3)].clone()
+            };
+            let (pieces, mut file) = ([(); 6].map(|()| piece()), Vec::new());
+            let seal = write(&mut file, &pieces).unwrap();
+            let mut damaged = file.clone();
+            for _ in 0..random.usize(..4) {
+                // Only the table steers the reader.
+                let value = [0, 1, 0xff, random.u8(..)][random.usize(..4)];
+                damaged[random.usize(..pieces.len() * ENTRY_BYTES)] = value;
+            }
+            assert_eq!(read(&mut &damaged[..], seal), (damaged == file).then(|| pieces.to_vec()));
+        }
+    }
+
+    #[test]
     fn a_full_disk_is_an_error() {
         assert!(write(&mut &mut [0; 12][..], &[Piece::Data("too long".into())]).is_err());
     }

@@ -2,6 +2,8 @@
 
 mod entry;
 pub mod frames;
+#[cfg(test)]
+mod fuzz;
 mod log;
 
 use crate::encoding::{decode, encode};

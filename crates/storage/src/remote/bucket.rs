@@ -13,13 +13,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const RETRIES_MAX: usize = 8;
-const RETRY_TIME_MAX: Duration = Duration::from_secs(120);
+/// A request is given up once it has taken as long as this many silences.
+const TIMEOUTS_MAX: u32 = 2;
 /// Long enough for the largest part on a slow link.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(600);
 
 pub struct Bucket {
     name: String,
-    pub client: AmazonS3,
+    client: AmazonS3,
+    /// For requests with a large body. The library counts the time spent sending one as the server's silence.
+    sender: AmazonS3,
 }
 
 impl Bucket {
@@ -27,14 +30,15 @@ impl Bucket {
         static BUCKETS: Mutex<BTreeMap<String, Arc<Bucket>>> = Mutex::new(BTreeMap::new());
         let mut buckets = BUCKETS.lock();
         if !buckets.contains_key(name) {
-            buckets.insert(name.into(), Arc::new(Self { name: name.into(), client: connect(name)? }));
+            let (client, sender) = (connect(name, SILENCE_MAX)?, connect(name, REQUEST_TIME_MAX)?);
+            buckets.insert(name.into(), Arc::new(Self { name: name.into(), client, sender }));
         }
         Ok(buckets[name].clone())
     }
 }
 
 /// The keys are always given to the library, which would otherwise ask the machine's cloud metadata service.
-fn connect(bucket: &str) -> Result<AmazonS3> {
+fn connect(bucket: &str, silence_max: Duration) -> Result<AmazonS3> {
     let setting = |name: &str| std::env::var(name).ok().filter(|value| !value.is_empty());
     let (Some(id), Some(secret)) = (setting("AWS_ACCESS_KEY_ID"), setting("AWS_SECRET_ACCESS_KEY")) else {
         return fail(format!(
@@ -57,7 +61,7 @@ fn connect(bucket: &str) -> Result<AmazonS3> {
         .with_allow_http(endpoint.scheme() == "http")
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout(REQUEST_TIME_MAX)
-        .with_read_timeout(SILENCE_MAX);
+        .with_read_timeout(silence_max);
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(bucket)
         .with_region(region)
@@ -65,7 +69,11 @@ fn connect(bucket: &str) -> Result<AmazonS3> {
         .with_access_key_id(id)
         .with_secret_access_key(secret)
         .with_client_options(options)
-        .with_retry(RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRY_TIME_MAX, ..Default::default() });
+        .with_retry(RetryConfig {
+            max_retries: RETRIES_MAX,
+            retry_timeout: TIMEOUTS_MAX * silence_max,
+            ..Default::default()
+        });
     if let Some(token) = token {
         builder = builder.with_token(token);
     }
@@ -108,6 +116,10 @@ impl Location {
 
     pub fn client(&self) -> &AmazonS3 {
         &self.bucket.client
+    }
+
+    pub fn sender(&self) -> &AmazonS3 {
+        &self.bucket.sender
     }
 
     pub fn cant(&self, verb: &str, error: &object_store::Error) -> Fault {

@@ -92,7 +92,10 @@ impl ObjectListing {
             if path <= self.last.as_str() {
                 return fail(format!("can't read `{}` in order: the server lists `{key}` far too late", self.base));
             }
-            self.window.insert(path.into(), (meta.e_tag, meta.size));
+            // The marker `a/` is listed as `a`, and mustn't hide an object of that name.
+            if meta.size > 0 || !self.window.contains_key(path) {
+                self.window.insert(path.into(), (meta.e_tag, meta.size));
+            }
         }
         Ok(())
     }

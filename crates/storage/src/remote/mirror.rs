@@ -14,7 +14,7 @@ use crate::journal::{already_a_run, no_run};
 use crate::prefix::checksum;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{GetOptions, ObjectStore, PutMode};
+use object_store::{GetOptions, ObjectStore, PutMode, PutPayload};
 use offshoot_os::{create_private_dir, path_bytes, write_at};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
 const TRIES_MAX: usize = 50;
 const DOWNLOADS_MAX: usize = 4;
+const PUT_TRIES_MAX: usize = 3;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
 #[derive(Serialize, Deserialize)]
@@ -144,8 +145,16 @@ impl Mirror {
     async fn put(&self, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
         let header = Header { version: VERSION, writer: self.writer, name: name.into(), offset, crc: checksum(&data) };
         let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
-        let payload = [header.clone(), data].into_iter().collect();
-        match object.client().put_opts(&object.key, payload, PutMode::Create.into()).await {
+        let payload: PutPayload = [header.clone(), data].into_iter().collect();
+        let put = || object.sender().put_opts(&object.key, payload.clone(), PutMode::Create.into());
+        let mut answer = put().await;
+        // The library doesn't repeat a conditional put that may have arrived.
+        for _ in 1..PUT_TRIES_MAX {
+            if let Err(object_store::Error::Generic { .. }) = answer {
+                answer = put().await;
+            }
+        }
+        match answer {
             Ok(_) => Ok(true),
             // It may be this same put, whose first answer was lost.
             Err(object_store::Error::AlreadyExists { .. }) => {

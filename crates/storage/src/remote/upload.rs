@@ -214,7 +214,7 @@ async fn put_part(
     payload: PutPayload,
 ) -> Result<(String, String)> {
     let id = if id.is_empty() { create(&location, &stamp).await? } else { id };
-    let sent = location.client().put_part(&location.key, &id, part, payload).await;
+    let sent = location.sender().put_part(&location.key, &id, part, payload).await;
     Ok((id, sent.map_err(|error| location.cant("write", &error))?.content_id))
 }
 

@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod objects;
+mod scripted;
 mod seaweed;
 mod state;
 mod web;
