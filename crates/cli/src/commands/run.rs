@@ -69,15 +69,15 @@ fn start(plan: Plan, state: &Path, is_temporary: bool, treatments: Treatments<'_
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
     let root = Root::create(state, &plan.record.encode()?, &plan.record.working_directory).map_err(Error::invalid)?;
-    if is_temporary {
-        // Keeps the runs' records out of the project's commits.
-        _ = fs::write(Path::new(RUNS_FOLDER).join(".gitignore"), "*\n");
-    }
+    // It keeps the runs' records out of the project's commits.
+    let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(RUNS_FOLDER).join(".gitignore"));
+    _ = ignore_file.as_ref().map(|path| fs::write(path, "*\n"));
     if is_temporary && !plan.options.quiet {
         say!("this run's state is in {}", state.display());
     }
     plan.run(root, state, treatments, false).inspect_err(|_| {
         offshoot_engine::remove_run(state);
+        _ = ignore_file.map(fs::remove_file);
         state.ancestors().take(new_folders).for_each(|folder| _ = fs::remove_dir(folder));
     })
 }

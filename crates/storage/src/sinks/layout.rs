@@ -82,11 +82,13 @@ impl Layout {
             // More files may follow, so it stays open to its owner.
             return set_file_mode(&path, mode | 0o700).cant("set the mode of", &path);
         }
-        if !body.exists() && path.symlink_metadata().is_ok() {
-            return Ok(());
-        }
-        if is_published(root, &path, self.owner(index), record.body)? {
-            return fs::remove_file(&body).cant("remove", &body);
+        if path.symlink_metadata().is_ok() {
+            if !body.exists() {
+                return Ok(());
+            }
+            if is_published(root, &path, self.owner(index), record.body)? {
+                return fs::remove_file(&body).cant("remove", &body);
+            }
         }
         if record.header.kind == FileKind::Symlink {
             let (target, link) = (fs::read(&body).cant("read", &body)?, self.staging.join("link"));

@@ -104,8 +104,10 @@ impl Tree {
         self.current = (header.kind, self.layout.place(&header.path));
         if header.kind != FileKind::Folder {
             let body = self.body(index);
-            body.open(root, true)?;
-            body.truncate(len)?;
+            if !body.create(root) {
+                body.open(root, true)?;
+                body.truncate(len)?;
+            }
             // Some file systems have no modes to set.
             let _ = set_file_mode(&body.path, header.mode | 0o600);
         }
@@ -130,14 +132,17 @@ impl Tree {
 
     fn close_file(&mut self, index: u64, header: &Bytes, body: Prefix, log: &mut Prefix) -> Result<()> {
         if let Some(mut staged) = self.bodies.remove(&index) {
-            staged.close();
             if self.current.0 == FileKind::Symlink {
                 let target = fs::read(&staged.path).cant("read", &staged.path)?;
                 check_link(&FileHeader::decode(header).path, &target).map_err(Fault::Failed)?;
             } else if staged.protected() > body.len {
                 return diverged(self.current.1.display());
-            } else if body.len >= REMEMBERED_BODY_BYTES_MIN {
+            }
+            if body.len >= REMEMBERED_BODY_BYTES_MIN {
+                staged.close();
                 self.bodies.insert(index, staged);
+            } else {
+                staged.forget();
             }
         }
         while self.bodies.len() > REMEMBERED_BODIES_MAX {

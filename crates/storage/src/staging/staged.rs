@@ -89,6 +89,20 @@ impl Staged {
         Ok(true)
     }
 
+    /// Makes the file if it is missing, and says whether it did. It takes no lock, so another must cover it.
+    pub fn create(&mut self, root: &Root) -> bool {
+        let Ok(file) = File::create_new(&self.path) else { return false };
+        self.close();
+        (self.file, self.known, self.protected) = (Some(LockedFile(file)), Checkpoints::default(), 0);
+        self.protect(root, 0);
+        true
+    }
+
+    /// Closes a file whose checkpoints won't be used again.
+    pub fn forget(mut self) {
+        self.file = None;
+    }
+
     pub fn close(&mut self) {
         if let (Some(file), true) = (&self.file, std::mem::take(&mut self.is_changed)) {
             // The system's own times can be too coarse to tell two writers apart.
