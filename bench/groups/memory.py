@@ -183,7 +183,8 @@ def tree_levels(trial: Trial) -> Samples:
         run.finish()
         checks.check_tree(source, run.out)
         pids = [[run.pid], *([engine["pid"] for engine in run.engines(depth)] for depth in range(1, 5))]
-        return {f"peak MiB at depth {depth}": list(map(run.memory.peak_mib, pids[depth])) for depth in range(5)}
+        peaks = {f"peak MiB at depth {depth}": list(map(run.memory.peak_mib, pids[depth])) for depth in range(5)}
+        return {"s": run.seconds, "distinct engines": len({engine["pid"] for engine in run.engines()}), **peaks}
 
 
 ROWS = [
@@ -205,5 +206,6 @@ ROWS = [
     Row("idle", "Four engines that wait for input", idle,
         [limit("engine's MiB", 10), Figure("engine's threads"), Figure("root's MiB"), Figure("root's threads")]),
     Row("tree-levels", "tree.flow, 20 GB: every engine's peak", tree_levels,
-        [limit(f"peak MiB at depth {depth}", 256) for depth in range(5)]),
+        [Figure("s"), Figure("distinct engines", more_is_better=True),
+         *(limit(f"peak MiB at depth {depth}", 256) for depth in range(5))]),
 ]  # fmt: skip

@@ -23,6 +23,8 @@ LEAVES = 48
 LEAF_BYTES = 8 * MIB
 SETTLE_SECONDS = 1
 ONE_WAIT_SECONDS = 21
+NOT_AHEAD = ["--no-ask-ahead"]
+FRUGAL = ["--extra", "0", "--spares", "0"]
 
 
 @dataclass(frozen=True)
@@ -72,21 +74,27 @@ def paid_once(trial: Trial, program: str, size: int) -> Samples:
 
 
 def policies(trial: Trial, program: str) -> Samples:
+    """The build given with --against runs only its defaults."""
     size = trial.settings.long_size
     work = partial(run_once, trial, program, size)
-    variants = [[], ["--no-ask-ahead"], ["--extra", "0", "--spares", "0"]]
+    is_ours = trial.binary == trial.settings.binary
+    variants = [[], NOT_AHEAD + FRUGAL, NOT_AHEAD, FRUGAL] if is_ours else [[]]
     undelayed = work([]).seconds
     by_seed = over_seeds(trial, lambda flags: [work(flags + variant) for variant in variants], undelayed, size)
-    seconds, level_by_level, frugal = ([costs[place].seconds for costs in by_seed] for place in range(3))
-    used, frugal_used = ([costs[place].engine_seconds for costs in by_seed] for place in (0, 2))
+    seconds = [[cost.seconds for cost in costs] for costs in zip(*by_seed, strict=True)]
+    used = [costs[0].engine_seconds for costs in by_seed]
+    defaults: Samples = {"s with no delay": undelayed, "s": seconds[0], "engine-seconds": used}
+    if not is_ours:
+        return defaults
+    ours, level_by_level, not_ahead, frugal = seconds
+    frugal_used = [costs[-1].engine_seconds for costs in by_seed]
     return {
-        "s with no delay": undelayed,
-        "s": seconds,
-        "s with --no-ask-ahead": level_by_level,
-        "median ÷ that of --no-ask-ahead": median(seconds) / median(level_by_level),
-        "slowest ÷ that of --no-ask-ahead": max(seconds) / max(level_by_level),
+        **defaults,
+        "s level by level": level_by_level,
+        "median ÷ level by level": median(ours) / median(level_by_level),
+        "slowest ÷ level by level": max(ours) / max(level_by_level),
+        "s with --no-ask-ahead": not_ahead,
         "s with no extras or spares": frugal,
-        "engine-seconds": used,
         "engine-seconds with no extras or spares": frugal_used,
         "median engine-seconds ÷ those": median(used) / median(frugal_used),
     }
@@ -125,9 +133,10 @@ PAID_ONCE = [Figure("s with no delay"), limit("s added", ONE_WAIT_SECONDS)]
 POLICIES = [
     Figure("s with no delay"),
     Figure("s"),
+    Figure("s level by level"),
+    Figure("median ÷ level by level", target=0.5),
+    Figure("slowest ÷ level by level", target=0.5),
     Figure("s with --no-ask-ahead"),
-    Figure("median ÷ that of --no-ask-ahead", target=0.5),
-    Figure("slowest ÷ that of --no-ask-ahead", target=0.5),
     Figure("s with no extras or spares"),
     Figure("engine-seconds"),
     Figure("engine-seconds with no extras or spares"),
@@ -144,7 +153,7 @@ def rows(commands: bool) -> list[Row]:
         ("leaf-death", "One leaf of 48 killed", partial(death, commands=commands, depth=4), [limit("s added", 2)]),
         ("branch-death", "A level-2 engine killed, with 18 below it", partial(death, commands=commands, depth=2),
          [limit("s added", ONE_WAIT_SECONDS)]),
-        ("policies", "tree.flow, 20 GB, three ways to ask", partial(policies, program=tree), POLICIES),
+        ("policies", "tree.flow, 20 GB, four ways to ask", partial(policies, program=tree), POLICIES),
     ]  # fmt: skip
     return [
         Row(f"wait-{name}{suffix}", about + leaves, work, figures, seeded=True) for name, about, work, figures in table
