@@ -75,7 +75,9 @@ impl Engine {
         let plan = self.plans[&plan_id].clone();
         let (top, depth, in_item) = match &parent {
             Parent::Run => (None, 0, false),
-            Parent::Owner(hosted) => (None, if hosted.place.path.len() > PATH_LENGTH_MAX { u32::MAX } else { 0 }, false),
+            Parent::Owner(hosted) => {
+                (None, if hosted.place.path.len() > PATH_LENGTH_MAX { u32::MAX } else { 0 }, false)
+            }
             Parent::Scope { node, .. } | Parent::Item { node, .. } => {
                 let outer = &self.frames[self.nodes[*node].frame];
                 (Some(outer.top), outer.depth + 1, outer.in_item || matches!(parent, Parent::Item { .. }))
