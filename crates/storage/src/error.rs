@@ -8,15 +8,24 @@ pub(crate) type Result<T, E = Fault> = std::result::Result<T, E>;
 
 /// Why a state folder can't be made, opened or read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Error(pub String);
+pub enum Error {
+    #[error("{0}")]
+    Folder(String),
+    /// The folder is sound, but the run's last commit can't be finished.
+    #[error("{}", message(.0))]
+    Run(Fault),
+}
 
 impl From<Fault> for Error {
     fn from(fault: Fault) -> Self {
-        match fault {
-            Fault::Failed(message) | Fault::OverLimit(message) | Fault::Diverged(message) => Self(message),
-            Fault::StaleState => Self("staged data is missing".into()),
-        }
+        Self::Folder(message(&fault).into())
+    }
+}
+
+fn message(fault: &Fault) -> &str {
+    match fault {
+        Fault::Failed(message) | Fault::OverLimit(message) | Fault::Diverged(message) => message,
+        Fault::StaleState => "staged data is missing",
     }
 }
 

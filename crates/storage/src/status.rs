@@ -39,8 +39,8 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     let base = path_from_bytes(&header.base);
     for sink in summary.sinks.values() {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
-        let state = if is_visible(sink, &base, staging.as_deref()) { &sink.acknowledged } else { &sink.published };
-        outputs.extend(describe(state, staging.filter(|_| !state.complete)));
+        let state = shown(sink, &base, staging.as_deref());
+        outputs.extend(describe(&state, staging.filter(|_| !state.complete)));
     }
     outputs.sort_by(|a, b| a.path.cmp(&b.path));
     outputs.dedup();
@@ -48,14 +48,14 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
 }
 
 /// A root that died between its journal record and publishing has not shown that state yet.
-fn is_visible(sink: &OpenSink, base: &Path, staging: Option<&Path>) -> bool {
-    let state = &sink.acknowledged;
+fn shown(sink: &OpenSink, base: &Path, staging: Option<&Path>) -> SinkState {
+    let state = sink.acknowledged.clone();
+    let is_shorter = |path: PathBuf| !path.metadata().is_ok_and(|file| file.len() >= state.received.len);
     match state.kind {
-        Kind::File => !state.complete || staging.is_none(),
-        Kind::Append => {
-            base.join(path_from_bytes(&state.path)).metadata().is_ok_and(|file| file.len() >= state.received.len)
-        }
-        _ => true,
+        // Until the rename, the staging file is all that holds the acknowledged bytes.
+        Kind::File if staging.is_some() => SinkState { complete: false, ..state },
+        Kind::Append if is_shorter(base.join(path_from_bytes(&state.path))) => sink.published.clone(),
+        _ => state,
     }
 }
 

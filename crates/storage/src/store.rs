@@ -89,7 +89,7 @@ impl Store {
         let root = store.root()?;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;
-        commit::recover(root, summary)?;
+        commit::recover(root, summary).map_err(Error::Run)?;
         Ok((store, Recovered { run: header.run, records }))
     }
 

@@ -39,7 +39,8 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 }
 
 fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Result<Outcome> {
-    let (root, record) = Root::open(state).map_err(Error::invalid)?;
+    let (root, record) =
+        Root::open(state).map_err(|ended| Error { status: ended.status, ..Error::invalid(ended.message) })?;
     let record = Record::decode(&record)?;
     let program = record.sources.compile(&treatments.detached())?;
     let mut merged = record.latest_options(state)?;

@@ -15,7 +15,7 @@ pub use ports::Ports;
 use crate::process::Process;
 use events::{EventFile, Events, Line};
 use live::Live;
-use offshoot_core::{Outcome, Settings};
+use offshoot_core::{Outcome, Settings, Status};
 use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_storage::{Observer, OutputEvent, Store};
@@ -71,16 +71,26 @@ impl Root {
     /// Starts the record of a new run. `record` is given back by [`Self::open`].
     pub fn create(state: &Path, record: &[u8], base: &Path) -> Result<Self, String> {
         let (process, events) = (start_process()?, Events::default());
-        let store = Store::create(state, record, base, observer(events.clone())).map_err(|error| error.0)?;
+        let store = Store::create(state, record, base, observer(events.clone())).map_err(|error| error.to_string())?;
         Ok(Self { process, state: make_local_folder(state)?, store, events, records: Vec::new() })
     }
 
-    /// Becomes the next root of a run.
-    pub fn open(state: &Path) -> Result<(Self, Vec<u8>), String> {
-        let (process, events) = (start_process()?, Events::default());
-        let (store, recovered) = Store::open(state, observer(events.clone())).map_err(|error| error.0)?;
+    /// Becomes the next root of a run, or says how the attempt ended.
+    pub fn open(state: &Path) -> Result<(Self, Vec<u8>), Outcome> {
+        let invalid = |message: String| Outcome::new(Status::Invalid, message);
+        let (process, events) = (start_process().map_err(invalid)?, Events::default());
+        let (store, recovered) = Store::open(state, observer(events.clone())).map_err(|error| match error {
+            offshoot_storage::Error::Folder(message) => invalid(message),
+            offshoot_storage::Error::Run(fault) => fault.into(),
+        })?;
         Ok((
-            Self { process, state: make_local_folder(state)?, store, events, records: recovered.records },
+            Self {
+                process,
+                state: make_local_folder(state).map_err(invalid)?,
+                store,
+                events,
+                records: recovered.records,
+            },
             recovered.run,
         ))
     }

@@ -81,7 +81,7 @@ pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Gr
     let (_turn, product) = (app.inspections.acquire().await, app.product.clone());
     blocking(move || {
         let recorded = || {
-            let record = offshoot_storage::recorded_run(run.state.as_ref()).map_err(|error| error.0)?;
+            let record = offshoot_storage::recorded_run(run.state.as_ref()).map_err(|error| error.to_string())?;
             (product.recorded_program)(&record.ok_or("the run has saved nothing")?, &product.registry)
         };
         let program = match submission {

@@ -72,7 +72,9 @@ impl Sinks {
         for sink in open {
             let mut sink = sink.lock();
             sink.generation = u64::MAX;
-            if succeeded || sink.acknowledged.is_first() && sink.staging.as_deref().is_some_and(holds_nothing) {
+            // What `append` has made is already under its final name.
+            let is_hidden = sink.acknowledged.is_first() && sink.acknowledged.kind != Kind::Append;
+            if succeeded || is_hidden && sink.staging.as_deref().is_some_and(holds_nothing) {
                 sink.discard(root);
             }
         }

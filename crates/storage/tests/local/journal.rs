@@ -146,7 +146,8 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
             }
         }
         fs::write(out.join("log"), if published == 4 { &b"012\0\0"[..] } else { b"" }).unwrap();
-        assert_eq!(outputs(&state).unwrap()[1].complete, published > 0);
+        let status = &outputs(&state).unwrap()[1];
+        assert_eq!((status.complete, status.acknowledged_bytes), (published > 0, is_journalled.into()));
 
         let (engine, recovered) = Engine::resume(base.path());
         assert_eq!(recovered.records.len(), usize::from(is_journalled));
@@ -156,4 +157,18 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
         let contents: Vec<_> = files_below(&out).iter().map(|path| fs::read_to_string(path).unwrap()).collect();
         assert_eq!(contents, ["a", "0123456789", "xx", "yyy"]);
     }
+}
+
+#[test]
+fn losing_what_a_journalled_commit_had_staged_fails_the_run_itself() {
+    let base = tempdir().unwrap();
+    let (engine, path) = (Engine::create(base.path()), base.path().join("state/journal"));
+    let (state, start) = (engine.stage("write", 1, "out", &data(b"a")).unwrap(), journal_len(base.path()));
+    engine.commit(&state).unwrap();
+    drop(engine);
+    let journal = fs::read(&path).unwrap();
+    let end = start + 24 + u32::from_le_bytes(*journal[start..].first_chunk().unwrap()) as usize;
+    fs::write(&path, &journal[..end]).unwrap();
+    fs::remove_file(base.path().join("out")).unwrap();
+    assert_fails(Engine::resume_at(&base.path().join("state")), "Run(Failed(");
 }

@@ -246,7 +246,8 @@ fn a_failure_leaves_no_staging_file_that_holds_nothing() {
     (0..).zip(sinks).for_each(|(place, (kind, path))| drop(engine.start(kind, place, &[path], None).unwrap()));
     engine.store.finish(false).unwrap();
     assert!(engine.start("write", 9, &["out/late"], None).is_err());
-    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 0);
+    assert_eq!(files_below(&base.path().join("out")), [base.path().join("out/b")]);
+    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 1);
     drop(engine);
     let (engine, _) = Engine::resume(base.path());
     (0..).zip(sinks).for_each(|(place, (kind, path))| engine.save(kind, place, path, &[]).unwrap());
