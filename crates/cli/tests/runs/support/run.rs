@@ -63,7 +63,9 @@ fn watch(root: u32, folder: &Path, stop: &Receiver<()>) -> Watched {
         let mut engines = processes::children(root);
         engines.retain(|&pid| processes::command_line(pid).last().is_some_and(|word| word == "engine"));
         watched.engines_at_once = watched.engines_at_once.max(engines.len());
-        let peaks = engines.into_iter().chain([root]).map(processes::peak_resident_bytes);
+        // Until its `exec` is complete, the root shows this test binary's memory and environment.
+        let ours = engines.into_iter().chain([root]).filter(|&pid| processes::belongs(pid, folder));
+        let peaks = ours.map(processes::peak_resident_bytes);
         watched.peak_resident_bytes = peaks.fold(watched.peak_resident_bytes, usize::max);
         if started.elapsed() > TIME_LIMIT {
             watched.timed_out = true;
