@@ -58,7 +58,8 @@ impl Root {
             }
             _ => add_service_options(command.current_dir(&folder.path).arg("resume"), queue, &folder).arg(state),
         };
-        spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot("start the root"))
+        let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
+        spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot(action))
     }
 
     /// Says how it ended. Cancelling this loses nothing.

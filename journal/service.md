@@ -1,0 +1,60 @@
+# How the run service keeps track of its runs
+
+## The problem
+
+The service must hold 1,500 runs with no thread or timer for each, may be killed at any moment, and must then find
+roots that are no longer its children. It must never start a second root, lose an accepted run, or run a `once` step
+again. Only the chosen options were built, so the others have reasons and no numbers.
+
+## Knowing that a root lives
+
+| Option | Verdict |
+|---|---|
+| Its process id in the database | There is a gap between the start and the commit, and ids are reused. |
+| The lock on its control file | It is taken some time after the start, so a starting root looks dead. |
+| A pidfd | It needs the id, with the same gap, and is only on Linux. |
+| A locked, empty file as its standard input | Chosen. The service locks it before the process exists, and the kernel frees it when the process ends. |
+
+A child is simply awaited. For a root that was found again, inotify reports that the file was closed. Timers that back
+off to a minute cover a report that comes before the lock is free. The same watcher serves those who follow events and
+logs. How the run ended is read from its last event, since only a parent gets an exit code. That event's time is stored,
+so an old ending isn't taken for the next root's.
+
+With 1,500 roots and 1,500 followers the service had 5 threads and used 3.2% and 4.0% of a core in two runs, and 2.5% and
+1.7% after a restart. That includes the embedded orchestrator and the clients' reconnections. Memory stayed at 104 MB
+after the runs ended, which looked like a leak. Two more waves of 1,500 left 117 MB and 118 MB, so the allocator keeps it.
+
+## Running again or resuming
+
+A root starts before its journal is synced, so after a power loss there may be nothing to resume. The first rule was
+"no readable record, so run it again". A test that overwrote the journal of a failed run showed the flaw: a journal that
+is damaged from its first byte reads as one that was never synced, and the run's steps ran again. Now the database notes
+that a root has run to an ending, and after that a missing record is an error. Such damage during a run's first turn
+still can't be told from a power loss.
+
+A root that gets SIGTERM ends as `cancelled`, and a machine's shutdown sends that to all of them. So `cancelled` counts
+only if the service was asked to cancel. Otherwise it is a death, and the run is resumed.
+
+## The queue
+
+One thread owns SQLite, and jobs that arrive during a sync share the next transaction, each in a savepoint. Under
+strace, a lone submission got its answer after one fsync, and 1,000 from 50 clients took 100.
+
+Roots are started in order, eight at a time. Behind a burst of 1,500, a new run waited up to 6.4 s. At 5 a second beside
+1,500 running ones, the slowest of 100 took 589 ms from submission to success, against 224 ms alone.
+
+## The cost to engines
+
+The service is in the same binary as every engine.
+
+| | Without | With |
+|---|---|---|
+| The binary, unstripped | 22.6 MB | 28.7 MB |
+| `--version`: instructions; median processor time of 300, alternated | 1.17 M; 3.2 ms | 1.51 M; 3.4 ms |
+| An idle engine: private memory; with the shared pages of the binary | 1.09 MB; 14.4 MB | 1.16 MB; 16.0 MB |
+
+## The page
+
+The token goes in a header from the tab's own storage, not in a cookie, so no other site can act with it. The graph has
+a small layout of its own, in columns within nested boxes, since the libraries that handle nesting are large and would
+have to be copied in. Its flaw is that a long connection may pass behind a step.
