@@ -80,6 +80,8 @@ pub(crate) struct Pipe {
     /// The highest offset that it is known ever to have reached, and how much it has carried again below that.
     furthest: u64,
     redone: u64,
+    /// How often a reader has had tainted data made again.
+    remakes: u32,
     /// The starts of the saved pages that are in memory.
     loaded: Vec<u64>,
     /// When the last of them was read back.
@@ -147,6 +149,13 @@ pub(crate) fn size(piece: &Piece) -> usize {
     }
 }
 
+impl Reader {
+    /// The lowest offset that it needs. A stopped reader needs only to have its position checked.
+    fn needs_from(&self) -> u64 {
+        if self.mode == Mode::Stopped { self.pos.offset } else { self.pin }
+    }
+}
+
 impl Pipe {
     /// Takes on what a graph says of it. Nested graphs share their outer graph's pipes.
     pub fn describe(&mut self, wire: &Wire) {
@@ -191,6 +200,7 @@ impl Engine {
             served: 0,
             furthest: 0,
             redone: 0,
+            remakes: 0,
             loaded: Vec::new(),
             loaded_at: Time::ZERO,
             usage: Usage::default(),

@@ -11,6 +11,9 @@ const RERUNS_FOR_ROOM_MAX: u32 = 4;
 /// Built-ins cost less to replay, but readers that keep undoing one another's progress must still come to an end.
 const REWINDS_FOR_ROOM_MAX: u32 = 64;
 
+/// More than faults would ever cause. It ends a loop that a spool too small to retain the data can't break.
+const TAINTED_REMAKES_MAX: u32 = 256;
+
 enum Verdict {
     Agrees,
     Differs,
@@ -124,13 +127,18 @@ impl Engine {
             _ if pipe.costly => RERUNS_FOR_ROOM_MAX,
             _ => REWINDS_FOR_ROOM_MAX,
         };
-        if pipe.stall.overflows > overflows_max {
+        if pipe.stall.overflows > overflows_max || pipe.remakes == TAINTED_REMAKES_MAX {
             let message = format!(
                 "one reader of this connection fell behind another by more than the spool holds ({} bytes), and \
                  the data can't be made again",
                 self.spool_quota()
             );
             return self.fail(Outcome::of(&self.pipe_name(id), Status::OverLimit, &message));
+        }
+        if pipe.tainted {
+            // Making it again may retract what this reader's own start depends on, and then it would ask once more.
+            let pipe = &mut self.pipes[id];
+            (pipe.retained, pipe.remakes) = (pipe.retained || pipe.remakes > 0, pipe.remakes + 1);
         }
         match producer {
             _ if self.pipes[id].inbound.is_some() => self.refetch(id),

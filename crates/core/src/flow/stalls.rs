@@ -89,7 +89,7 @@ impl Engine {
             *stall = Stall { overflows: stall.overflows, ..Stall::default() };
             return;
         };
-        let (pin, unheard_of) = (reader.pin, reader.mode == Mode::Unsought && reader.slot.is_some());
+        let (pin, unheard_of) = (reader.needs_from(), reader.mode == Mode::Unsought && reader.slot.is_some());
 
         let (stuck, starving) = (self.is_stuck(slow, 0), self.starves_another(id));
         let pipe = &mut self.pipes[id];

@@ -63,12 +63,12 @@ impl Engine {
             Mode::Stopped => pipe.tainted && reader.check != Check::Good,
         };
         let readers = pipe.readers.iter().map(|&reader| (reader, &self.readers[reader]));
-        readers.filter(|(_, reader)| pins(reader)).min_by_key(|(_, reader)| reader.pin)
+        readers.filter(|(_, reader)| pins(reader)).min_by_key(|(_, reader)| reader.needs_from())
     }
 
     /// The lowest offset that some reader still needs.
     pub(super) fn pin(&self, id: PipeId) -> u64 {
-        self.hindmost(id).map_or(u64::MAX, |(_, reader)| reader.pin)
+        self.hindmost(id).map_or(u64::MAX, |(_, reader)| reader.needs_from())
     }
 
     pub(super) fn lag(&self, id: PipeId) -> u64 {

@@ -200,6 +200,7 @@ pub(crate) enum ToRoot {
     Started {
         engine: EngineId,
         subgraph: String,
+        items: Vec<u64>,
     },
     Release {
         engine: EngineId,

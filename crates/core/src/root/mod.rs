@@ -125,7 +125,10 @@ impl Engine {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(want),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
-            ToRoot::Started { engine, subgraph } => self.on_started_on(engine, subgraph),
+            ToRoot::Started { engine, subgraph, items } => {
+                self.as_root().broker.working_on(engine, items);
+                self.on_started_on(engine, subgraph);
+            }
             ToRoot::Release { engine } => self.release_engine(engine),
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
             ToRoot::Moved { subgraph } => self.as_root().attempts.entry(subgraph).or_default().restarts += 1,

@@ -88,7 +88,11 @@ impl Engine {
             self.open_slot(self.nodes[id].inputs()[port], Port::Input(id, port as u32));
         }
         if host != self.family.root {
-            self.tell_root(ToRoot::Started { engine: host.id, subgraph: self.node_name(id) });
+            self.tell_root(ToRoot::Started {
+                engine: host.id,
+                subgraph: self.node_name(id),
+                items: self.item_numbers(id),
+            });
         }
         self.agenda.defer(Errand::Ship(id));
     }

@@ -149,6 +149,17 @@ impl Claims {
         }
     }
 
+    /// A pool's engine has gone on to another item.
+    pub fn set_items(&mut self, engine: EngineId, items: Vec<u64>) {
+        let Some(id) = self.of_engine(engine).filter(|&id| self[id].want.items != items) else { return };
+        let claim = self.all.get_mut(&id).expect("the claim exists");
+        let before = std::mem::replace(&mut claim.want.items, items);
+        if let Some(line) = self.places.get_mut(&place(&claim.want)).filter(|_| !claim.want.optional) {
+            line.remove(&(before, id));
+            line.insert((claim.want.items.clone(), id));
+        }
+    }
+
     pub fn restart_clock(&mut self, now: Duration, id: ClaimId) {
         self.edit(id, |claim| claim.since = now);
     }

@@ -96,6 +96,11 @@ impl Broker {
         self.excuse_waits_for(engine);
     }
 
+    /// The engine now works for these items, which may be later than those that it was wanted for.
+    pub fn working_on(&mut self, engine: EngineId, items: Vec<u64>) {
+        self.claims.set_items(engine, items);
+    }
+
     /// The engine is about to start a `once` command, so neither it nor its ancestors are ever evicted.
     pub fn pin(&mut self, engine: EngineId) {
         self.stale = true;
