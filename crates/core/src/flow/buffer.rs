@@ -183,6 +183,14 @@ impl Buffer {
         self.paged_bytes -= self.pages[at].cells.take().map_or(0, |cells| weigh(&cells));
     }
 
+    /// Turns the newest page, which couldn't be written, back into cells that can be tried again.
+    pub fn undo_page(&mut self) {
+        let cells = self.pages.pop_back().and_then(|page| page.cells).expect("an unsaved page is in memory");
+        self.paged_bytes -= weigh(&cells);
+        self.loose_bytes += weigh(&cells);
+        cells.into_iter().rev().for_each(|cell| self.cells.push_front(cell));
+    }
+
     /// Where its oldest page or cell ends.
     pub fn oldest_end(&self) -> Option<u64> {
         self.pages.front().map(|page| page.end.offset).or(self.cells.front().map(|cell| cell.end.offset))

@@ -211,6 +211,9 @@ impl Engine {
             if saved {
                 pipe.loaded.push(pipe.buffer.pages[at].start.offset);
             } else {
+                if at + 1 == pipe.buffer.pages.len() {
+                    pipe.buffer.undo_page();
+                }
                 self.free_page(page);
             }
         }

@@ -38,8 +38,9 @@ struct Member {
 
 #[derive(Debug)]
 pub(super) struct Pool {
-    /// Its place in the program.
-    step: (PlanId, usize),
+    /// Its place in the program: the plan that this engine was given, and the steps from there. Its users then differ
+    /// only in their item numbers, so none waits for another's output.
+    step: (PlanId, Vec<usize>),
     tenure: Tenure,
     needs: Needs,
     size: usize,
@@ -77,7 +78,11 @@ impl Engine {
     pub(crate) fn pool_for(&mut self, id: NodeId, needs: Needs, size: usize, slots: usize) -> PoolId {
         let node = &self.nodes[id];
         let (mut tenure, mut width) = (Tenure::Item, 1_usize);
+        let mut steps = vec![node.index];
         for frame in self.ancestry(node.frame) {
+            if let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent {
+                steps.push(self.nodes[node].index);
+            }
             match &self.frames[frame].parent {
                 &Parent::Item { node, .. } => {
                     tenure = Tenure::Each { node, innermost: tenure == Tenure::Item };
@@ -87,8 +92,8 @@ impl Engine {
                 _ => {}
             }
         }
-        let step = (self.frames[node.frame].plan_id, node.index);
-        let same = |pool: &Pool| (pool.step, pool.tenure, &pool.needs) == (step, tenure, &needs);
+        let step = (self.frames[self.frames[node.frame].top].plan_id, steps);
+        let same = |pool: &Pool| (&pool.step, pool.tenure, &pool.needs) == (&step, tenure, &needs);
         let found = self.family.pools.iter().find(|(_, pool)| same(pool)).map(|(id, _)| id);
         let id = found.unwrap_or_else(|| {
             let (members, waiting, wants, items, placed_at, queued) = Default::default();
