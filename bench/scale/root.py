@@ -50,13 +50,16 @@ def watch(command: list[str], timeout_s: float) -> Figures:
 
 
 def summarize(events_file: Path) -> Figures:
+    """A resumed run's engines are counted too, but aren't live together with the dead root's."""
     events = [json.loads(line) for line in events_file.read_text().splitlines() if line.endswith("}")]
     depths: dict[int, int] = {}
     live: set[int] = set()
-    at_once = 0
+    at_once = root = 0
     for event in events:
         if event["event"] == "engine_started":
             depths[event["engine"]] = event["depth"]
+            if event["depth"] == 1 and event["parent"] != root:
+                root, live = event["parent"], set()
             live.add(event["engine"])
             at_once = max(at_once, len(live))
         elif event["event"] in ("engine_finished", "engine_lost"):

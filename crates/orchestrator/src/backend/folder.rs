@@ -83,7 +83,10 @@ pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
 pub(super) fn sweep(scratch: &Path) {
     for (_, folder) in folders(scratch) {
         let old = |lock: &File| Some(lock.metadata().ok()?.modified().ok()?.elapsed().ok()? >= ABANDONED_AGE_MIN);
-        if open_plain(&folder.join(LOCK_FILE)).is_some_and(|lock| old(&lock) == Some(true) && lock.try_lock().is_ok()) {
+        // A record is written only once the engine has started.
+        let unsupervised = open_plain(&folder.join(RECORD_FILE)).is_some_and(|record| record.try_lock().is_ok());
+        let abandoned = |lock: File| (unsupervised || old(&lock) == Some(true)) && lock.try_lock().is_ok();
+        if open_plain(&folder.join(LOCK_FILE)).is_some_and(abandoned) {
             _ = remove(&folder);
         }
     }
@@ -150,6 +153,19 @@ mod tests {
         });
         sweep(scratch.path());
         assert_eq!(folders.map(|(folder, _)| folder.exists()), [false, true, true, true]);
+    }
+
+    #[test]
+    fn sweeps_a_young_folder_whose_engine_and_supervisor_both_died() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folders = [(1, false, false), (2, true, false), (3, false, true)].map(|(engine, alive, supervised)| {
+            let folder = scratch.path().join(name(engine));
+            let lock = create(&folder).unwrap();
+            let record = record(&folder, "us", 0, Needs::default(), Vec::new()).unwrap();
+            (folder, alive.then_some(lock), supervised.then_some(record))
+        });
+        sweep(scratch.path());
+        assert_eq!(folders.map(|(folder, ..)| folder.exists()), [false, true, true]);
     }
 
     #[test]

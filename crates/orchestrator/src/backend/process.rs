@@ -88,6 +88,10 @@ impl Processes {
             }
             this.forget(key);
         });
+        self.sweep();
+    }
+
+    fn sweep(&self) {
         self.0.sweep.call_once(|| {
             let scratch = self.0.scratch.clone();
             // Not on the runtime, whose shutdown would wait for it.
@@ -104,7 +108,9 @@ impl Processes {
             tokio::spawn(self.clone().watch_orphan(orphan, wish));
             found
         };
-        orphans.map(adopt).collect()
+        let adopted = orphans.map(adopt).collect();
+        self.sweep();
+        adopted
     }
 
     pub fn stop(&self, key: Key, at_once: bool) {
