@@ -12,9 +12,9 @@ use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
 
-/// What one step of the engine's may stage after asking the quota. Only a saved state can be acknowledged, so waiting
-/// for room any sooner could be waiting for itself.
-const UNASKED_BYTES_MAX: u64 = 2 << 20;
+/// More than the engine gives a sink between two saves. Only a saved state can be acknowledged, so waiting for room any
+/// sooner could be waiting for itself.
+const UNASKED_BYTES_MAX: u64 = 8 << 20;
 
 pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;

@@ -197,7 +197,7 @@ fn only_what_is_unacknowledged_counts_against_the_quota() {
     engine.store.set_spool_quota(10 << 20);
     let (mut sink, block) = (engine.start("append", 1, &["out"], None).unwrap(), random(1, 5 << 20));
     (0..4).for_each(|_| engine.commit(&sink.put(&block).unwrap()).unwrap());
-    assert_fails(sink.put(&block.repeat(3)), "OverLimit");
+    assert_fails(sink.put(&block.repeat(4)), "OverLimit");
     assert!(fs::read(base.path().join("out")).unwrap() == block.repeat(4));
 }
 

@@ -159,3 +159,12 @@ fn a_chain_of_built_ins_needs_no_spool_for_its_size() {
     let ended = folder.run(&printing_program("relay"), "source=in --spool 16MiB");
     assert_same(&ended.stdout, &expected);
 }
+
+#[test]
+fn bytes_that_have_been_shown_leave_the_quota() {
+    let folder = Folder::new();
+    let body = "let data = random_bytes(40MiB)\ndata | stdout()\ndata | append(\"out\")";
+    let ended = folder.start_body(body, "--spool 1MiB").succeeds();
+    assert_same(&ended.stdout, &noise(40 * MIB, 0));
+    assert_same(&folder.read("out"), &ended.stdout);
+}
