@@ -61,13 +61,6 @@ impl Engine {
         self.spool.is_idle() && (write_failed || self.is_at_quota() || self.usage.unread >= unread_max)
     }
 
-    /// Whether pipes that would run ahead are held back by the spool's share.
-    pub(crate) fn is_share_used(&self) -> bool {
-        let buffer = self.settings.limits.buffer_bytes;
-        let memory_stays_full = self.usage.memory >= self.run_ahead_memory() && self.spool.is_idle();
-        memory_stays_full || self.usage.unread >= buffer / 2 + self.spool_quota() / 2
-    }
-
     pub(crate) fn review_stalls(&mut self) {
         for id in std::mem::take(&mut self.blocked) {
             if self.pipes.contains_key(id) {
@@ -76,9 +69,6 @@ impl Engine {
             }
         }
         self.spool.fruitless_at = None;
-        if !self.blocked.is_empty() {
-            self.preempt_pools();
-        }
     }
 
     fn review_stall(&mut self, id: PipeId) {

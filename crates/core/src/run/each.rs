@@ -143,12 +143,13 @@ impl Engine {
     }
 
     pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Mark>) {
+        let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let each = self.each(id);
         let item = &mut each.items[(number - each.head) as usize];
         each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
         item.done = done;
         // What a finished item read needn't be kept any longer.
-        if let Some(body) = item.body {
+        if let Some(body) = item.body.filter(|_| !runs_once) {
             self.pipes[body].retained = false;
             self.touch(body);
         }
@@ -221,12 +222,13 @@ impl Engine {
 
     /// An item needs its body again, which the spool no longer holds.
     pub(crate) fn reread_item(&mut self, id: NodeId, number: u64) {
+        let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let each = self.each(id);
         each.rereads += 1;
-        if each.rereads <= REREADS_MAX {
+        if each.rereads <= REREADS_MAX && !runs_once {
             return self.redo_items(id, number);
         }
-        let message = "this item keeps needing its file again, and the spool is too small to hold it";
+        let message = "this item needs its file again, which the spool couldn't keep";
         self.fail(Outcome::of(&format!("{}[{number}]", self.node_name(id)), Status::OverLimit, message));
     }
 

@@ -38,6 +38,7 @@ impl Engine {
 
     fn beat(&mut self) {
         self.family.next_beat = self.now + self.settings.lease / ASKS_A_LEASE;
+        self.preempt_pools();
         let working = self.family.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
             child.working = false;
             engine
@@ -65,7 +66,10 @@ impl Engine {
     pub(super) fn add_child(&mut self, peer: Peer, purpose: Purpose) {
         let lease = Granted::new(self.now);
         self.family.next_expiry = self.family.next_expiry.min(lease.expiry(self.settings.lease));
-        self.family.children.insert(peer.id, Child { peer, purpose, lease, plans: BTreeSet::new(), working: false });
+        self.family.children.insert(
+            peer.id,
+            Child { peer, purpose, lease, plans: BTreeSet::new(), working: false, worked_at: self.now },
+        );
     }
 
     /// The root keeps the lease of an engine that has no parent yet.
@@ -91,7 +95,9 @@ impl Engine {
             Lease::Ask { sent, working } => {
                 let Some(child) = self.family.children.get_mut(&from.id) else { return };
                 child.lease.on_ask(self.now, sent);
-                child.working |= working;
+                if working {
+                    (child.working, child.worked_at) = (true, self.now);
+                }
                 self.answer(from.id);
             }
             Lease::Grant { sent, length } => {

@@ -39,6 +39,7 @@ struct Child {
     plans: BTreeSet<PlanId>,
     /// Whether it has made progress since the root was last told.
     working: bool,
+    worked_at: Time,
 }
 
 #[derive(Debug)]

@@ -91,7 +91,7 @@ impl Engine {
             self.tell_root(ToRoot::Started {
                 engine: host.id,
                 subgraph: self.node_name(id),
-                items: self.item_numbers(id),
+                items: self.item_numbers(self.oldest_on(host.id).unwrap_or(id)),
             });
         }
         self.agenda.defer(Errand::Ship(id));

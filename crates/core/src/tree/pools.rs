@@ -13,7 +13,7 @@ slotmap::new_key_type! {
     pub(crate) struct PoolId;
 }
 
-/// How long a pool stands still, with the spool's share used up, before an item is made to give way.
+/// How long all of a pool's engines stand still before an item is made to give way.
 const PREEMPT_PATIENCE: Time = Time::from_secs(5);
 
 /// How long a pool may be needed.
@@ -121,6 +121,12 @@ impl Engine {
     pub(crate) fn is_pool_full(&self, id: PoolId) -> bool {
         let pool = &self.family.pools[id];
         pool.staying().next().is_some() && pool.free_member().is_none()
+    }
+
+    /// The scope that a pool's engine has been running longest.
+    pub(super) fn oldest_on(&self, engine: EngineId) -> Option<NodeId> {
+        let Purpose::Pool(pool) = self.family.children.get(&engine)?.purpose else { return None };
+        self.family.pools[pool].members[&engine].running.first().copied()
     }
 
     /// Capacity is short, so pools let go of the engines that they aren't using.
@@ -276,14 +282,12 @@ impl Engine {
 
     /// Later items may hold every slot and be unable to finish, their output having no more room to wait its turn.
     /// Then the latest gives its slot to an earlier item that needs one.
-    pub(crate) fn preempt_pools(&mut self) {
-        if self.family.pools.is_empty() || !self.is_share_used() {
-            return;
-        }
+    pub(super) fn preempt_pools(&mut self) {
         for id in self.family.pools.keys().collect::<Vec<_>>() {
             let pool = &self.family.pools[id];
-            let Some((urgent, _)) = pool.waiting.first().filter(|_| self.now >= pool.placed_at + PREEMPT_PATIENCE)
-            else {
+            let worked = pool.members.keys().map(|engine| self.family.children[engine].worked_at);
+            let still = self.now >= worked.fold(pool.placed_at, Time::max) + PREEMPT_PATIENCE.max(self.settings.lease);
+            let Some((urgent, _)) = pool.waiting.first().filter(|_| still) else {
                 continue;
             };
             let running: Vec<(Vec<u64>, NodeId)> =

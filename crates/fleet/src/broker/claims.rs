@@ -175,6 +175,11 @@ impl Claims {
         self.parked && want.optional && want.nests
     }
 
+    /// Whether `holder`'s engine is above the engine that made `claim`, or is that engine.
+    pub fn is_above(&self, holder: &Claim, claim: &Claim) -> bool {
+        self.lineage(claim.want.parent).any(|id| self[id].engine == holder.engine)
+    }
+
     pub fn of_want(&self, want: u64) -> Option<ClaimId> {
         self.by_want.get(&want).copied()
     }

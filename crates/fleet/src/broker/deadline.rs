@@ -65,9 +65,11 @@ impl Broker {
     fn waits_for_earlier_item(&self, id: ClaimId) -> bool {
         let claim = &self.claims[id];
         self.shortage(&claim.want.needs).is_some_and(|shortage| {
-            self.claims
-                .working()
-                .any(|(.., holder)| claim.is_after(holder) && is_among(&holder.want.needs, &shortage.among))
+            self.claims.working().any(|(.., holder)| {
+                claim.is_after(holder)
+                    && !self.claims.is_above(holder, claim)
+                    && is_among(&holder.want.needs, &shortage.among)
+            })
         })
     }
 

@@ -138,7 +138,9 @@ impl Broker {
         let impatient = want.since + PATIENCE <= self.now;
         let victim = match (urgency.standing, among) {
             (Standing::Essential, Some(among)) => self.victim(&among, |claim, stuck| {
-                (stuck || impatient) && (claim.standing > Standing::Essential || claim.is_after(want))
+                (stuck || impatient)
+                    && (claim.standing > Standing::Essential || claim.is_after(want))
+                    && !self.claims.is_above(claim, want)
             }),
             (Standing::Propping, _) if impatient => self.abandon_optional_ancestor(urgency.claim),
             _ => None,

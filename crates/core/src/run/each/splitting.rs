@@ -70,7 +70,9 @@ impl Engine {
     fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
         let tainted = self.pipes[self.readers[self.items_reader(id)].pipe].tainted;
         let key = tainted.then(|| marks::key(Pos::START.after(piece).digest));
-        let restarts = self.nodes[id].step().contents.has(Contents::RESTARTS);
+        // Reading a body again starts its item again, which a `once` command wouldn't survive.
+        let contents = self.nodes[id].step().contents;
+        let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE);
         let each = self.each(id);
         let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
         let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
