@@ -41,7 +41,7 @@ impl Message {
 
     /// `None` if it is malformed.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
-        let ((mut body, table), rest) = postcard::take_from_bytes::<(Body, Vec<(u8, usize)>)>(&bytes).ok()?;
+        let ((mut body, table), rest) = super::shallow::take::<(Body, Vec<(u8, usize)>)>(&bytes).ok()?;
         bytes.advance(bytes.len() - rest.len());
         for (kind, length) in table {
             let Body::Downstream { news: Downstream::Batch(batch), .. } = &mut body else { return None };

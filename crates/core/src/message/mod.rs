@@ -1,6 +1,7 @@
 //! What engines say to one another. The order of fields and variants is the wire format.
 
 mod encoding;
+mod shallow;
 
 use crate::io::{Outcome, Part, Peer, Time};
 use crate::marks::{Cut, Ending, Mark, Path, Pos, Update};
