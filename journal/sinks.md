@@ -74,3 +74,12 @@ before a commit also looks for a part.
 For the state folder, one object replaced with `If-Match` would be sent whole at every sync. A numbered series made with
 `If-None-Match` sends only what is new, and its next free number is the fence. Compaction frees old numbers, so fences
 are never removed, and a new root lists again to see that it is last.
+
+## Who owns a path
+
+At first the sink that started first owned its path. That failed a correct run: after a command was redone, the other
+branch of an `if` wrote a path that the abandoned attempt had only staged. Refusing the second sink only while the first
+is alive isn't enough, since a dropped attempt's last step may still be running. So only a commit takes a path. Until
+then the later sink goes on and the earlier one fails at its next step, and the engine ignores the faults of attempts
+that it has dropped. The price is that one of two real writers may be acknowledged before the run fails: with two
+one-byte `write`s to one path, 100 of 100 runs failed, and 15 left a file.

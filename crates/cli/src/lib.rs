@@ -71,14 +71,22 @@ impl Treatments<'_> {
 /// Runs the command line, with whatever treatments `extra` adds. Return its result from `main` at once: the program
 /// is also started again as each engine and guard.
 pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
-    let result = match Cli::try_parse() {
-        Ok(cli) => cli.command.run(Treatments { extra: &extra }),
+    let result = match parse_command() {
+        Ok(command) => command.run(Treatments { extra: &extra }),
         Err(request) if !request.use_stderr() => {
             return request.print().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
         }
         Err(error) => Err(launch::reject_command_line(error.into())),
     };
     result.map_or_else(Error::report, |()| ExitCode::SUCCESS)
+}
+
+/// An engine passes the parser by, which would stay resident in each of hundreds.
+fn parse_command() -> std::result::Result<commands::Command, clap::Error> {
+    if std::env::args_os().skip(1).eq(["engine"]) {
+        return Ok(commands::Command::Engine(Default::default()));
+    }
+    Cli::try_parse().map(|cli| cli.command)
 }
 
 /// Prints a command's result. A reader that stops early is no error.

@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use offshoot_orchestrator::Ticket;
 
 /// Serve a run as one of its engines. An orchestrator starts this, with the engine's ticket on standard input
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Args {}
 
 pub fn run(treatments: Treatments<'_>) -> Result {

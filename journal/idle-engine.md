@@ -1,0 +1,25 @@
+# Keeping an idle engine under 10 MiB
+
+An idle engine had 12.2 to 15.5 MiB resident, of which only 1.1 was its own. The rest was the 28 MB binary and the C
+library. Linux maps at least 64 KiB around each page of a program that is touched, and more if the file is cached in
+large folios, as it is after `cp`. An engine calls about 1,100 functions, and they were scattered over 18 MB of code.
+
+Each figure is the VmHWM of two engines in one or two runs, in MiB. The first four rows are from before the binary's
+last few megabytes were added.
+
+| Option | As built | After `cp` | Verdict |
+|---|---|---|---|
+| Fat LTO, one codegen unit | 10.2 to 10.5 | 11.4 to 11.8 | Half as long again to build |
+| ... and `opt-level = "s"` for cold crates | 10.3 to 10.5 | 10.7 | Size hardly matters: cold code was never mapped |
+| Thin LTO, one unit, `"s"`, identical code folded, packed relocations | 10.4 to 10.8 | | Packed relocations also need glibc 2.36 |
+| `MADV_RANDOM` and `MADV_NOHUGEPAGE` on the code | 10.2 to 10.5 | | The same as without: they don't stop fault-around |
+| Listed functions placed together | 9.3 to 9.5 | 11.2 to 11.7 | Names match every copy of a generic function, so 4 MB were placed |
+| ... with one codegen unit, four whole crates, and no argument parser in engines (chosen) | 8.1 to 8.3 | 9.6 to 10.3 | 2.9 MB are placed |
+
+Splitting the mapping into 16 KiB areas with `madvise` gave 7.8 MiB, since fault-around stops at an area's edge. It was
+rejected. The pages that it leaves unmapped are shared and cached anyway, and a thousand areas cost each engine real
+kernel memory.
+
+The list has no hashes, so it outlasts a rebuild, but it ages as inlining changes. A list from 16 codegen units missed
+138 functions of a build with one, which gave 10.1 MiB. `crates/cli/layout/trace.py` makes it again. Callgrind was tried
+for that first, but `rustix` reads the vDSO's address from the kernel, and crashes under it.
