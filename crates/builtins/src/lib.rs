@@ -4,6 +4,7 @@
 //! saved state to one shared driver.
 
 mod binary;
+mod failures;
 mod files;
 mod keyed;
 mod reference;
@@ -20,7 +21,7 @@ use support::Started;
 /// Adds every pure built-in.
 pub fn register(registry: &mut Registry) {
     for &Entry { signature, doc, cost, start } in
-        [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL].into_iter().flatten()
+        [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL, failures::ALL].into_iter().flatten()
     {
         registry.add(Builtin { signature, doc, role: Role::Pure, cost, start: Arc::new(move |given| start(&given)) });
     }

@@ -66,8 +66,3 @@ fn exit_code(status: Status) -> u8 {
         Status::Cancelled => 130,
     }
 }
-
-/// As events spell it.
-pub fn status_name(status: Status) -> String {
-    serde_json::json!(status).as_str().unwrap_or_default().into()
-}

@@ -1,6 +1,6 @@
 //! What `run` and `resume` share: from options to a running root, and from its outcome to the user.
 
-use crate::error::{Error, Result, status_name};
+use crate::error::{Error, Result};
 use crate::options::Options;
 use crate::progress::Progress;
 use crate::record::Record;
@@ -26,7 +26,10 @@ pub struct Plan {
 impl Plan {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>, resumed: bool) -> Result<Outcome> {
-        let Self { record, program, arguments, options } = self;
+        let Self { record, mut program, arguments, options } = self;
+        if options.keep_going {
+            program.keep_going();
+        }
         let copy = options.events.as_deref().filter(|path| !is_same_file(path, &Root::events_path(state)));
         let open = |path: &Path| {
             let wrong = |error| Error::invalid(format!("cannot write events to `{}`: {error}", path.display()));
@@ -101,7 +104,7 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     let Outcome { status, message, subgraph, .. } = outcome;
     let mut text = match status {
         Status::Succeeded => return Ok(()),
-        Status::Cancelled => "offshoot: the run was cancelled\n".to_owned(),
+        Status::Cancelled => format!("offshoot: {message}\n"),
         _ => format!("error: {message}\n"),
     };
     if let Some(name) = subgraph
@@ -109,7 +112,7 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     {
         text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
     }
-    text += &format!("The run ended as `{}`. To carry on: offshoot resume {}", status_name(status), shell_word(state));
+    text += &format!("The run ended as `{}`. To carry on: offshoot resume {}", status.name(), shell_word(state));
     Err(Error { status, text, coloured: None })
 }
 

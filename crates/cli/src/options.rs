@@ -16,6 +16,7 @@ use std::time::Duration;
 
 /// A shorter lease would expire on any busy machine.
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_hours(24);
+const GRACE_MAX: Duration = Duration::from_hours(1);
 const EXTRA_MAX: f64 = 4.0;
 
 #[derive(Debug, Parser)]
@@ -25,6 +26,10 @@ pub struct Options {
     #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
     pub single: bool,
+    /// When a command fails, finish everything that doesn't depend on it. `resume` can't change this
+    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    pub keep_going: bool,
     /// Write a JSON Lines copy of the run's events
     #[arg(long, value_name = "FILE")]
     pub events: Option<PathBuf>,
@@ -45,6 +50,15 @@ pub struct Options {
     /// The longest wait for an engine
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration, help_heading = "Limits")]
     pub deadline: Duration,
+    /// End the run as `over_limit` after this long. `resume` counts afresh
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "Limits")]
+    pub timeout: Option<Duration>,
+    /// The longest that the program's `finally` may take
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration, help_heading = "Limits")]
+    pub finally_timeout: Duration,
+    /// How long a command that is being stopped has between SIGTERM and SIGKILL
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_grace, help_heading = "Limits")]
+    pub grace: Duration,
     /// The most engines that one subgraph may lose before the run fails
     #[arg(long, value_name = "N", default_value_t = 5, help_heading = "Limits")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -83,10 +97,10 @@ pub struct Options {
 
 impl Options {
     pub fn settings(&self) -> Settings {
-        let Self { single, lease, attempts, deadline, extra, spares, .. } = *self;
+        let Self { single, lease, attempts, deadline, extra, spares, timeout, finally_timeout, grace, .. } = *self;
         let policy = Policy { deadline, ask_ahead: !self.no_ask_ahead, extra, spares };
         let limits = Limits::new(self.memory, self.spool.max(1));
-        Settings { single, lease, attempts, direct: !self.relay, policy, limits }
+        Settings { single, lease, attempts, direct: !self.relay, timeout, finally_timeout, grace, policy, limits }
     }
 }
 
@@ -99,6 +113,10 @@ fn parse_memory(text: &str) -> std::result::Result<u64, String> {
 
 fn parse_lease(text: &str) -> std::result::Result<Duration, String> {
     Some(parse_duration(text)?).filter(|lease| LEASES.contains(lease)).ok_or("a lease lasts from 100ms to 24h".into())
+}
+
+fn parse_grace(text: &str) -> std::result::Result<Duration, String> {
+    Some(parse_duration(text)?).filter(|&grace| grace <= GRACE_MAX).ok_or("a grace period is at most 1h".into())
 }
 
 fn parse_extra(text: &str) -> std::result::Result<f64, String> {

@@ -98,6 +98,7 @@ fn command(argv: &[&'static str], stdin: bool) -> CommandSpec {
         accepted: Some(vec![0]),
         timeout: None,
         read: [true, false, false],
+        salvage: false,
         log_stdout: false,
     }
 }

@@ -207,6 +207,7 @@ impl Engine {
 
     /// Does one thing, if there is any to do in this turn.
     fn work(&mut self) -> bool {
+        self.follow_ending();
         if let Some(body) = self.inbox.pop_front() {
             self.on_message(self.me, body);
         } else if let Some(task) = self.agenda.next_task() {

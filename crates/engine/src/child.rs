@@ -29,7 +29,12 @@ fn serve(
 ) -> io::Result<Option<String>> {
     let Bootstrap { root, membership, commands } = bootstrap;
     let driver = Driver::new(&ticket.scratch);
-    let runner = commands::runner(process.runtime(), &driver, commands.as_ref().unwrap_or(&ticket.scratch))?;
+    let runner = commands::runner(
+        process.runtime(),
+        &driver,
+        commands.as_ref().unwrap_or(&ticket.scratch),
+        membership.settings.grace,
+    )?;
     let (network, me) = membership.join(process.runtime(), &driver, ticket.engine, ticket.listen, Some(root))?;
     let (settings, scratch) = (membership.settings, ticket.scratch.clone());
     let setup = Setup { me, pid: std::process::id(), settings, registry, scratch };

@@ -6,13 +6,14 @@ use offshoot_core::{CommandOrder, Input};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::runtime::Handle;
 
 /// Its guard is this same program, started with `guard`.
-pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path) -> io::Result<Runner> {
+pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration) -> io::Result<Runner> {
     let (driver, guard) = (driver.clone(), vec![std::env::current_exe()?.into(), "guard".into()]);
     let events = Arc::new(move |id, event| driver.hand_in([Input::Command { id, event }]));
-    Ok(Runner::new(runtime.clone(), scratch.into(), guard, events))
+    Ok(Runner::new(runtime.clone(), scratch.into(), guard, events).with_grace(grace))
 }
 
 pub fn carry_out(runner: &Runner, id: u64, order: CommandOrder) {

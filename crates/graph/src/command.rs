@@ -20,6 +20,8 @@ pub struct CommandSpec {
     pub read: [bool; 3],
     /// `stderr` is always logged.
     pub log_stdout: bool,
+    /// Whether what it printed and kept is wanted even if it is rejected or times out.
+    pub salvage: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,8 @@ pub enum CommandOutput {
     Files,
     /// Never asked of the runner: it comes with [`CommandOutcome::Accepted`].
     Status,
+    /// Nor is this: a stream of at most one [`crate::Failure`].
+    Failures,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -41,7 +45,7 @@ pub enum CommandEvent {
     Output { output: CommandOutput, pieces: Vec<Piece> },
     /// Something that it printed. The next waits until this one is confirmed.
     Log(Bytes),
-    /// Always last, and after all of the log. If accepted, it is after all of every output that is read, too.
+    /// Always last, and after all of the log. If accepted or salvaged, it is after all of every output that is read, too.
     Finished(CommandOutcome),
 }
 

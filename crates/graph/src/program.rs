@@ -17,6 +17,19 @@ pub struct Program {
     /// It has no inputs or outputs, and its arguments are `parameters`, in order.
     pub main: GraphId,
     pub parameters: Vec<Parameter>,
+    /// Runs once `main` has ended in any way. Its arguments are `main`'s, and then the name of the run's status.
+    pub finally: Option<GraphId>,
+}
+
+impl Program {
+    /// Makes every failing command that would have ended the run stop only what depends on it.
+    pub fn keep_going(&mut self) {
+        for node in self.graphs.iter_mut().flat_map(|graph| &mut graph.nodes) {
+            if let Op::Command(command) = &mut node.op {
+                command.on_failure = command.on_failure.max(OnFailure::KeepGoing);
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,7 +77,7 @@ pub enum Op {
     /// A lambda is over all of `args` followed by its own parameters.
     Builtin { name: String, lambdas: Vec<Expr> },
     /// Its inputs are `stdin` and `files` where given, and then the pipes. Its outputs are those of
-    /// [`crate::CommandOutput`], all four and in order.
+    /// [`crate::CommandOutput`], in order. Only a caught command has the last.
     Command(Box<Command>),
     /// Runs `body` with `args`, on the node's own inputs and outputs. Every call of a treatment, every `let` that
     /// holds nodes and every `on` is one, so each can be moved while it runs.
@@ -125,4 +138,15 @@ pub struct Command {
     /// This and `once` shape the plan, so they are literals.
     pub repeatable: bool,
     pub once: bool,
+    pub on_failure: OnFailure,
+}
+
+/// What becomes of a command that fails, after its retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OnFailure {
+    EndRun,
+    /// What depends on it is skipped, and the run fails once the rest has finished.
+    KeepGoing,
+    /// Its outputs end as usual, and [`crate::CommandOutput::Failures`] says what happened.
+    Catch,
 }

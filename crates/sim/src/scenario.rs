@@ -127,7 +127,7 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn new(seed: u64, options: &Options, tracer: Tracer<'_>) -> Result<Self, Failure> {
-        let (limits, Generated { text, inputs, lets }) = draw_program(seed, options);
+        let (limits, Generated { text, inputs, lets, keep_going }) = draw_program(seed, options);
         let mut dice = Dice::new(seed, "settings");
         let policy = Policy {
             ask_ahead: dice.percent(60),
@@ -136,17 +136,31 @@ impl Scenario {
             ..Policy::default()
         };
         let (lease, direct) = (Duration::from_secs(dice.one_of([2, 10])), dice.percent(75));
-        let settings = Settings { single: dice.percent(2), lease, attempts: 1000, direct, policy, limits };
+        let settings = Settings {
+            single: dice.percent(2),
+            lease,
+            attempts: 1000,
+            direct,
+            timeout: None,
+            finally_timeout: Duration::MAX,
+            grace: Duration::ZERO,
+            policy,
+            limits,
+        };
         let timing = draw_timing(&mut dice, lease);
         let inputs: BTreeMap<String, Bytes> =
             inputs.into_iter().map(|(name, content)| (format!("in/{name}"), content.into())).collect();
         if let Some(trace) = tracer {
             let sizes: Vec<_> = inputs.iter().map(|(path, content)| (path, content.len())).collect();
             text.lines().for_each(|line| trace(format_args!("{line}")));
-            trace(format_args!("inputs {sizes:?}\n{settings:?}\n{timing:?}"));
+            trace(format_args!("inputs {sizes:?}, keep going: {keep_going}\n{settings:?}\n{timing:?}"));
         }
         let arguments = vec![Value::string("in"), Value::string("out")];
-        Ok(Self { seed, program: compile(&text)?, arguments, inputs, lets, settings, timing, plant: options.plant })
+        let mut program = compile(&text)?;
+        if keep_going {
+            program.keep_going();
+        }
+        Ok(Self { seed, program, arguments, inputs, lets, settings, timing, plant: options.plant })
     }
 }
 

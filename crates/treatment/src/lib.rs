@@ -24,6 +24,27 @@ pub trait Treatment: Send {
     fn save(&self) -> Option<Vec<u8>> {
         None
     }
+
+    /// Comes in place of [`Input::End`] when the input was cut short by a failure inside a `try`, as
+    /// [`Failing::Caught`] describes. Says whether it carries on. If not, it is dropped and its output ends the same way.
+    fn take_failure(&mut self, _level: u16, _out: &mut Output) -> bool {
+        false
+    }
+
+    /// Once it has finished: whether its output ends in a failure.
+    fn failing(&self) -> Option<Failing> {
+        None
+    }
+}
+
+/// A failure that skips what depends on it, and lets the rest of the run go on. Unlike a [`Fault`], it must come at
+/// the same place in the output on every attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failing {
+    /// A `try` deals with it: the innermost at level 0, the one around that at level 1, and so on.
+    Caught { level: u16 },
+    /// The run will end as `failed`, with this message.
+    Uncaught(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

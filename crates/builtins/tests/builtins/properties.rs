@@ -9,7 +9,7 @@ use offshoot_graph::{FileHeader, FileKind, Function, Shape, Type, Value};
 use std::collections::BTreeMap;
 
 const SEEDS: u64 = 40;
-const UNSAVED: [&str; 4] = ["fold_by", "group_by", "join_by", "sort_by"];
+const UNSAVED: [&str; 6] = ["_fail", "_failure", "fold_by", "group_by", "join_by", "sort_by"];
 
 fn some_noise(random: &mut Rng, bits_max: u32) -> Vec<u8> {
     let bits = random.u32(0..=bits_max);
@@ -36,6 +36,10 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
     let block = || Shape::Block(Type::Int);
     vec![
         builtin("_copy", [input], same()),
+        builtin("_enter", [input], same()),
+        builtin("_recover", [input], same()),
+        builtin("_unless", [input, other], same()),
+        builtin("_failures", [input, input, other], same()).arg(int(2)),
         builtin("concat", [input, input, input], same()),
         builtin("take", [input], same()).arg(int(random.i64(0..12))),
         builtin("skip", [input], same()).arg(int(random.i64(0..12))),
@@ -71,6 +75,8 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("range", [], INTS).arg(size.clone()),
         builtin("items", [], STRINGS).arg(list(strings.items())),
         builtin("items", [], BYTES).arg(list(ints.items())),
+        builtin("_fail", [], INTS).arg(text("why")),
+        builtin("_failure", [], OTHER).arg(text("why")),
         builtin("flatten", [&lists], INTS),
         builtin("_widen", [&data], INTS),
         builtin("_narrow", [&ints], BYTES),

@@ -46,6 +46,9 @@ fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Resu
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
     let options = merged.parse()?;
+    if options.keep_going != record.options.parse()?.keep_going {
+        return Err(Error::invalid("`resume` can't change --keep-going, which decides what a run stores"));
+    }
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }

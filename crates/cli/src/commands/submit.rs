@@ -1,7 +1,7 @@
 //! `offshoot submit`: gives a run to a service.
 
 use crate::Treatments;
-use crate::error::{Error, Result, status_name};
+use crate::error::{Error, Result};
 use crate::options::Options;
 use crate::program::Sources;
 use clap::parser::ValueSource;
@@ -88,7 +88,7 @@ async fn wait(client: &Client, id: &str) -> Result {
     match serde_json::from_value(serde_json::json!(status)) {
         Ok(Status::Succeeded) => Ok(()),
         Ok(status) => {
-            let (name, message) = (status_name(status), message.unwrap_or_default());
+            let (name, message) = (status.name(), message.unwrap_or_default());
             let text =
                 format!("offshoot: {name}: {message}\nTo carry on in the service: offshoot submit --resume {id}");
             Err(Error { status, text, coloured: None })

@@ -11,6 +11,7 @@ mod support;
 mod contract {
     mod commands;
     mod events;
+    mod failures;
     mod generated;
     mod isolation;
     mod items;

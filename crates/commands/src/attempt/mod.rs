@@ -131,12 +131,14 @@ impl Attempt {
             tasks.spawn(output.run(self.clone(), reads));
         }
         let mut result = self.await_status(&process, timer).await;
-        if result.is_err() {
+        let salvaged =
+            self.spec.salvage && matches!(result, Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)));
+        if result.is_err() && !salvaged {
             self.abandoned.set(()).ok();
         }
         self.exited.set(()).ok();
 
-        if result.is_ok()
+        if (result.is_ok() || salvaged)
             && self.spec.read[CommandOutput::Files as usize]
             && !self.spec.keep.is_empty()
             && let Err(outcome) = keep::send(self, keep.walk(folder.work(), None), file_reads).await

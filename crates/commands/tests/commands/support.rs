@@ -37,6 +37,7 @@ pub fn exec(argv: &[&str]) -> CommandSpec {
         accepted: Some(vec![0]),
         timeout: None,
         read: [true, false, false],
+        salvage: false,
         log_stdout: false,
     }
 }

@@ -264,7 +264,7 @@ impl Engine {
     /// All of the pipe, if it is complete and small.
     pub(crate) fn whole(&self, id: PipeId) -> Option<Vec<Piece>> {
         let pipe = &self.pipes[id];
-        let small = pipe.head.end == End::Full && pipe.head.offset <= self.settings.limits.whole_bytes_max;
+        let small = pipe.head.end.is_final() && pipe.head.offset <= self.settings.limits.whole_bytes_max;
         small.then(|| pipe.buffer.whole(pipe.head.offset))?
     }
 
@@ -272,7 +272,7 @@ impl Engine {
     pub(crate) fn adopt_ending(&mut self, id: PipeId, ending: Ending) {
         let pipe = &self.pipes[id];
         // A replay may be stopped short precisely because this engine already has all of it.
-        if !pipe.tainted && (pipe.head.end, ending.pos.end) == (End::Full, End::Short) {
+        if !pipe.tainted && pipe.head.end.is_final() && ending.pos.end == End::Short {
             return;
         }
         if pipe.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {

@@ -23,6 +23,11 @@ pub(crate) enum Next {
 }
 
 impl Pipe {
+    /// Whether a repeatable producer has now failed short of what it once gave a reader, which then fails too.
+    pub(super) fn fails_before(&self, pos: Pos) -> bool {
+        self.head.end == End::Failed && !self.tainted && !pos.ended() && pos.offset > self.head.offset
+    }
+
     fn boundary_after(&self, offset: u64) -> Option<Pos> {
         self.boundaries.get(self.boundaries.partition_point(|boundary| boundary.offset <= offset)).copied()
     }
@@ -86,6 +91,11 @@ impl Engine {
         // The room that a reader had before it waited for the disk is still its own: the page itself may have used it up.
         let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
         reader.abandoned &= bytes_max == 0;
+        if reader.mode == Mode::Active && pipe.fails_before(pos) {
+            (reader.check, reader.boundary) = (Check::Good, u64::MAX);
+            self.advance(id, pipe.head);
+            return Next::End;
+        }
         let trusted = (reader.check == Check::Good && !pipe.presumed) || (pos.ended() && !pipe.tainted);
         if reader.mode != Mode::Active || !trusted {
             return self.wait(id, bytes_max > 0);
@@ -97,7 +107,7 @@ impl Engine {
             reader.boundary = pos.offset;
             return Next::Boundary;
         }
-        if pos.offset == pipe.head.offset && pipe.head.end == End::Full {
+        if pos.offset == pipe.head.offset && pipe.head.end.is_final() {
             self.advance(id, pipe.head);
             return Next::End;
         }

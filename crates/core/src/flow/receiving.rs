@@ -159,6 +159,9 @@ impl Engine {
             self.mark_boundary(id);
         }
         let Some(end) = batch.end else { return };
+        if end.end == End::Failed && !self.pipes[id].tainted && end.offset < self.pipes[id].head.offset {
+            return self.end_pipe(id, End::Failed);
+        }
         if !skipping && end.with_end(End::NotYet) != self.pipes[id].head {
             let message = "the length or digest of what arrived is not that of what was sent";
             return self.fail(Outcome::of(&self.pipe_name(id), Status::Failed, message));

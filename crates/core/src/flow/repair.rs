@@ -64,8 +64,8 @@ impl Engine {
         if stopped && !pipe.tainted {
             // Nothing rests on this reader, but two whole attempts that differ must not pass unnoticed.
             return match (pos.end, head.end) {
-                (End::Full, End::Full) => Verdict::Differs,
-                (End::Full, _) => Verdict::NotYet,
+                (End::Full | End::Caught(_), End::Full | End::Caught(_)) => Verdict::Differs,
+                (End::Full | End::Caught(_), _) => Verdict::NotYet,
                 _ => Verdict::Agrees,
             };
         }
@@ -74,7 +74,8 @@ impl Engine {
         }
         if pos.rank() > head.with_end(End::NotYet).rank() {
             // An active reader makes a stopped producer go on.
-            let more_to_come = head.end == End::NotYet || (head.end == End::Short && !stopped);
+            let more_to_come =
+                head.end == End::NotYet || (head.end == End::Short && !stopped) || pipe.fails_before(pos);
             return if more_to_come { Verdict::NotYet } else { Verdict::Differs };
         }
         if pos.ended() || pos.offset == head.offset {

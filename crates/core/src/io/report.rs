@@ -25,6 +25,21 @@ pub enum Status {
     Cancelled,
 }
 
+impl Status {
+    /// As events and programs spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Invalid => "invalid",
+            Self::NoEngine => "no_engine",
+            Self::Diverged => "diverged",
+            Self::OverLimit => "over_limit",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
 /// How a run ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {

@@ -18,6 +18,12 @@ pub struct Settings {
     /// Whether data goes straight from its producer's engine to its consumer's, or through each engine between
     /// them in the tree.
     pub direct: bool,
+    /// The longest that `main` may run in one incarnation.
+    pub timeout: Option<Duration>,
+    /// The longest that `finally` may run.
+    pub finally_timeout: Duration,
+    /// How long a command that is being stopped has between SIGTERM and SIGKILL.
+    pub grace: Duration,
     pub policy: Policy,
     pub limits: Limits,
 }

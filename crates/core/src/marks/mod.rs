@@ -5,9 +5,11 @@
 
 mod position;
 mod store;
+mod trouble;
 
 pub(crate) use position::{End, Pos};
 pub(crate) use store::{MarkStore, Update};
+pub(crate) use trouble::Trouble;
 
 use bytes::Bytes;
 use offshoot_graph::Piece;
@@ -49,6 +51,8 @@ pub(crate) struct Mark {
     pub saved: Vec<Option<Vec<Piece>>>,
     /// For a step with others inside: their cut or, if done, their sinks that still wait to be acknowledged.
     pub inner: Cut,
+    /// If done, what failed in it without being caught.
+    pub trouble: Trouble,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,13 +7,29 @@ use serde::{Deserialize, Serialize};
 /// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
 const FILE_WEIGHT: u64 = 255;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum End {
     #[default]
     NotYet,
     Full,
     /// Its producer was stopped, because every reader had stopped.
     Short,
+    /// It was cut short by a failure that the `try` this many levels out deals with.
+    Caught(u16),
+    /// It was cut short by a failure that fails the run. A later attempt may get further.
+    Failed,
+}
+
+impl End {
+    /// Whether a step that meets it is skipped.
+    pub fn is_failure(self) -> bool {
+        self > Self::Short
+    }
+
+    /// Whether readers are told of it, as they are of any end but a short one.
+    pub fn is_final(self) -> bool {
+        self == Self::Full || self.is_failure()
+    }
 }
 
 /// Equal positions have the same data before them.

@@ -1,7 +1,7 @@
 //! What a step or a graph holds, at any depth.
 
 use super::bodies;
-use offshoot_graph::{Expr, Graph, Op, Place, Value};
+use offshoot_graph::{Expr, Graph, OnFailure, Op, Place, Value};
 use offshoot_treatment::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ impl Contents {
     pub const LIVE_SINK: Self = Self(16);
     pub const HAND_OFF: Self = Self(32);
     pub const RETRIES: Self = Self(64);
+    /// A command whose failure leaves the rest of the run going.
+    pub const KEEPS_GOING: Self = Self(128);
     /// Something that may read its input a second time while its engine lives on.
     pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
 
@@ -69,6 +71,7 @@ impl<'a> Inventory<'a> {
             Op::Command(command) => Contents::COMMAND
                 .with(Contents::UNREPEATABLE, !command.repeatable || command.once)
                 .with(Contents::ONCE, command.once)
+                .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::RETRIES, command.retries != Expr::Const(Value::Int(0))),
             Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => {
                 inside.with(Contents::HAND_OFF, !self.single)

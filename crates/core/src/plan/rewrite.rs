@@ -36,6 +36,21 @@ impl Draft {
         counts
     }
 
+    /// `try` must not count as a reader of an output that the program never reads.
+    pub fn drop_unread_guards(&mut self) {
+        let mut counts = self.reader_counts();
+        let mut nodes = std::mem::take(&mut self.graph.nodes);
+        while let Some(node) = nodes.pop() {
+            let guards = matches!(&node.op, Op::Builtin { name, .. } if name == "_unless" || name == "_recover");
+            if guards && counts[node.outputs[0] as usize] == 0 {
+                reads(&node).for_each(|wire| counts[wire as usize] -= 1);
+            } else {
+                self.graph.nodes.push(node);
+            }
+        }
+        self.graph.nodes.reverse();
+    }
+
     /// Gives each output a producer of its own and no other reader, and each input a reader.
     pub fn separate_ports(&mut self) {
         let counts = self.reader_counts();

@@ -48,13 +48,16 @@ struct Planner<'a> {
     wanted: Vec<(GraphId, Context)>,
 }
 
-/// Plans a whole program. The first plan is `main`'s.
+/// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
 pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
     let first_wrapper = program.graphs.len();
     let mut planner =
         Planner { graphs: program.graphs, first_wrapper, inventory, ids: BTreeMap::new(), wanted: vec![] };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
+    if let Some(finally) = program.finally {
+        planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
+    }
     let mut plans = Vec::new();
     while let Some((graph, context)) = planner.wanted.get(plans.len()).cloned() {
         plans.push(Arc::new(planner.specialise(graph, &context)));
@@ -102,6 +105,7 @@ impl Planner<'_> {
             }
             return draft;
         }
+        draft.drop_unread_guards();
         draft.separate_ports();
         let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
         for node in std::mem::take(&mut draft.graph.nodes) {
@@ -133,7 +137,9 @@ impl Planner<'_> {
         }
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
-            let stored = contents.has(Contents::ONCE) || feeds_once(node, &demands);
+            // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
+            let stored =
+                contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING) || feeds_once(node, &demands);
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
             // `each` keeps what its items may need again.
             if !matches!(node.op, Op::Each { .. }) {
@@ -175,6 +181,7 @@ impl Planner<'_> {
             let context = Context { args, blanket: blanket || tainted_blocks, tainted_inputs, outputs: uses };
             self.plan_bodies(&mut node, context, wires);
         }
+        let stored = stored || contents.has(Contents::KEEPS_GOING);
         let stores = contents.has(Contents::ONCE) || (stored && contents.has(Contents::UNREPEATABLE));
         let acknowledges = stores || contents.has(Contents::SINK);
         Step { node, contents, acknowledges, tainted, tainted_blocks, group: None, after: None }

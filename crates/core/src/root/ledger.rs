@@ -82,6 +82,7 @@ impl Engine {
                 }
             }
         }
+        self.marks.remove(&[], |mark, _| mark.trouble.unfinished);
         if records.is_empty() {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
         }
@@ -200,7 +201,11 @@ impl Engine {
 
     pub(crate) fn on_sink_dropped(&mut self, id: NodeId) {
         let acknowledged = self.marks.floor(&self.node_path(id)).is_some_and(|floor| floor.done);
-        let end = self.nodes[id].marks.last().filter(|mark| mark.done && !acknowledged).map(|mark| mark.ins[0]);
+        let end = self.nodes[id]
+            .marks
+            .last()
+            .filter(|mark| mark.done && mark.sink.is_some() && !acknowledged)
+            .map(|mark| mark.ins[0]);
         let Some((staged, path)) = self.staged(id) else { return };
         if matches!(staged.get(&path), Some(&Staged::Running { node, .. }) if node == id) {
             match end {
@@ -218,7 +223,14 @@ impl Engine {
             let message = "what it was given again contradicts acknowledged output";
             return self.end_run(Outcome::of(&self.node_name(sink), Status::Diverged, message));
         }
-        let (main, me) = (root.main, self.me.id);
+        self.stop_main();
+        self.marks.remove(&[], |mark, floor| mark.tainted && !floor);
+        self.start_main();
+    }
+
+    /// Drops the outermost frame, and lets go of every engine that works for it.
+    pub(super) fn stop_main(&mut self) {
+        let (main, me) = (self.as_root().main, self.me.id);
         self.flush_marks();
         self.drop_frame(main, Producer::Node(NodeId::default()));
         let children = self.as_root().members.iter().filter(|(_, member)| member.parent == Some(me));
@@ -227,7 +239,5 @@ impl Engine {
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|child| self.release_engine(child));
-        self.marks.remove(&[], |mark, floor| mark.tainted && !floor);
-        self.start_main();
     }
 }

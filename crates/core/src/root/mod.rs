@@ -4,16 +4,17 @@
 //! still does, it can't reach a sink, the journal or a `once` command.
 
 mod claims;
+mod ending;
 mod ledger;
 mod requests;
 mod roster;
 
-use crate::engine::Life;
 use crate::message::{Body, FromRoot, ToRoot};
-use crate::run::{FrameId, Parent};
-use crate::{Action, Engine, Outcome, Peer, Run, Time};
+use crate::run::FrameId;
+use crate::{Action, Engine, Peer, Run, Time};
 use bytes::Bytes;
 use claims::Claims;
+use ending::{Ending, Stage};
 use ledger::Ledger;
 use offshoot_fleet::{Broker, EngineId};
 use offshoot_graph::Value;
@@ -33,7 +34,9 @@ pub(crate) struct Root {
     /// How often each command has started, by a digest of its name.
     log_attempts: BTreeMap<u64, u32>,
     arguments: Vec<Value>,
+    /// The frame of `main`, and later of `finally`.
     main: FrameId,
+    ending: Ending,
     ledger: Ledger,
     claims: Claims,
     /// Whom to tell what, once the journal or the log has saved something.
@@ -44,7 +47,12 @@ pub(crate) struct Root {
 
 impl Root {
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.queries.values().map(|query| query.deadline).chain(self.broker.poll_timeout()).min()
+        self.queries
+            .values()
+            .map(|query| query.deadline)
+            .chain(self.broker.poll_timeout())
+            .chain(self.ending.deadline)
+            .min()
     }
 }
 
@@ -54,6 +62,8 @@ impl Engine {
     }
 
     pub(crate) fn begin_run(&mut self, run: Run) -> Result<(), String> {
+        let stage = Stage::Main { has_finally: run.program.finally.is_some() };
+        let deadline = self.settings.timeout.and_then(|timeout| self.now.checked_add(timeout));
         let plans = crate::plan::plan(run.program, &self.registry, self.settings.single);
         self.plans = (0..).zip(plans).collect();
         let mut broker = Broker::new(self.settings.policy.clone(), self.me.id, run.seed);
@@ -69,6 +79,7 @@ impl Engine {
             log_attempts: BTreeMap::new(),
             arguments: run.arguments,
             main: FrameId::default(),
+            ending: Ending { stage, deadline },
             ledger: Ledger::default(),
             claims: Claims::default(),
             receipts: BTreeMap::new(),
@@ -82,28 +93,11 @@ impl Engine {
         Ok(())
     }
 
-    fn start_main(&mut self) {
-        let arguments = self.as_root().arguments.clone();
-        self.as_root().main = self.start_frame(0, Parent::Run, arguments, &[], &[]);
-    }
-
-    pub(crate) fn end_run(&mut self, outcome: Outcome) {
-        if self.life == Life::Over {
-            return;
-        }
-        self.flush_marks();
-        self.dismiss_all();
-        let (now, redone) = (self.now, self.redone);
-        let root = self.as_root();
-        let (engine_seconds, bytes_redone) = (root.broker.engine_seconds(now), root.bytes_redone.max(redone));
-        self.act(Action::Finish(Outcome { engine_seconds, bytes_redone, ..outcome }));
-        self.life = Life::Over;
-    }
-
     pub(crate) fn tick_root(&mut self) {
         if let Some(root) = &mut self.root {
             root.broker.tick(self.now);
             self.expire_queries();
+            self.check_deadline();
         }
     }
 

@@ -6,8 +6,8 @@ use crate::flow::{Next, ReaderId, size};
 use crate::io::{Stepped, Unstarted, Work};
 use crate::marks::{self, Cut, End, Mark, Pos};
 use crate::{Action, Engine, Job, JobDone, Time, Wait};
-use offshoot_graph::Value;
-use offshoot_treatment::{Cost, Fault, Input, Role, Treatment, Want};
+use offshoot_graph::{Failure, Value};
+use offshoot_treatment::{Cost, Failing, Fault, Input, Output, Role, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,8 +100,7 @@ impl Engine {
         let (wants, started, cost, moved) =
             (run.treatment.as_ref().map(|it| it.wants()), run.started, run.cost, run.moved);
         if wants == Some(Want::Nothing) {
-            let state = run.treatment.as_ref().filter(|_| is_sink).and_then(|sink| sink.save());
-            self.finish(id, End::Full, state.unwrap_or_default().into(), Cut::new());
+            self.finish_builtin(id);
             return Ok(false);
         }
         if started && !is_sink && self.is_unwanted(out) {
@@ -118,6 +117,11 @@ impl Engine {
                 let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.peek(reader, self.batch_bytes(id, room)) {
                     Next::Wait => return Ok(false),
                     Next::Boundary => return Ok(self.mark_at_boundary(id)),
+                    Next::End if self.is_cut_short(id, reader) => {
+                        self.pass_news(id, reader, from);
+                        self.give_failure(id, self.readers[reader].pos.end);
+                        return Ok(true);
+                    }
                     Next::End => (vec![Input::End], vec![self.readers[reader].pos]),
                     Next::Pieces(pieces) => pieces.into_iter().map(|(piece, pos)| (Input::Piece(piece), pos)).unzip(),
                 };
@@ -143,6 +147,40 @@ impl Engine {
         let treatment = self.builtin(id).treatment.take().expect("it isn't in a job");
         self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize }, inline)?;
         Ok(inline)
+    }
+
+    fn finish_builtin(&mut self, id: NodeId) {
+        let is_sink = self.nodes[id].is_sink();
+        let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");
+        match treatment.failing() {
+            None => {
+                let state = is_sink.then(|| treatment.save()).flatten();
+                let end = self.nodes[id].inputs().first().map(|&reader| self.readers[reader].pos.end);
+                let end = end.filter(|end| is_sink && end.is_failure()).unwrap_or(End::Full);
+                self.finish(id, end, state.unwrap_or_default().into(), Cut::new());
+            }
+            Some(Failing::Caught { level }) => self.skip(id, End::Caught(level)),
+            Some(Failing::Uncaught(why)) => self.fail_step(id, Failure::new(&self.node_name(id), &why, None), false),
+        }
+    }
+
+    /// A live sink may have shown some of a caught stream already. It shows all of it, so that timing doesn't matter.
+    fn is_cut_short(&mut self, id: NodeId, reader: ReaderId) -> bool {
+        match self.readers[reader].pos.end {
+            End::Caught(_) => self.builtin(id).role != Role::Sink { live: true },
+            end => end.is_failure(),
+        }
+    }
+
+    /// The input that it wants has ended in a failure.
+    fn give_failure(&mut self, id: NodeId, end: End) {
+        let (treatment, mut out) = (self.builtin(id).treatment.as_mut().expect("it isn't in a job"), Output::new(1));
+        match end {
+            End::Caught(level) if treatment.take_failure(level, &mut out) => {
+                self.produce(self.nodes[id].outs[0], out.pieces)
+            }
+            _ => self.skip(id, end),
+        }
     }
 
     /// How much input to take, given the room for output.

@@ -9,7 +9,9 @@ use crate::message::ToRoot;
 use crate::plan::Contents;
 use crate::{Action, CommandOrder, Engine, Outcome, Status};
 use bytes::Bytes;
-use offshoot_graph::{Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, Value, item};
+use offshoot_graph::{
+    Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Piece, Value, item,
+};
 use offshoot_treatment::Fault;
 
 const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
@@ -31,6 +33,7 @@ pub(crate) struct CommandRun {
     /// Whether it is killed when its readers stop.
     stoppable: bool,
     retries: i64,
+    on_failure: OnFailure,
     /// Whether a piece of its log is on its way to the root.
     logging: bool,
 }
@@ -56,6 +59,7 @@ fn specify(command: &Command, values: &Evaluator, read: [bool; 3]) -> Result<Com
         timeout: command.timeout.as_ref().map(|expr| values.one(expr)).transpose()?.map(|time| time.as_duration()),
         read,
         log_stdout: !read[0] || values.one(&command.log)?.as_bool(),
+        salvage: false,
     })
 }
 
@@ -76,14 +80,17 @@ impl Engine {
     }
 
     pub(super) fn begin_command(&mut self, id: NodeId, command: &Command, values: &Evaluator) -> Result<(), Fault> {
-        let spec = specify(command, values, STREAMS.map(|output| self.is_read(id, output)))?;
+        let mut spec = specify(command, values, STREAMS.map(|output| self.is_read(id, output)))?;
         let status_read = self.is_read(id, CommandOutput::Status);
+        let retries = values.at_least(0, "retries", &command.retries)? as i64;
+        spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
         let run = CommandRun {
             id: self.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
             stoppable: spec.accepted.is_none() && !status_read && spec.read.contains(&true),
-            retries: values.at_least(0, "retries", &command.retries)? as i64,
+            retries,
+            on_failure: command.on_failure,
             unclaimed: Some(spec),
             logging: false,
         };
@@ -145,7 +152,8 @@ impl Engine {
         let read =
             STREAMS.map(|output| self.is_read(id, output).then_some((output, self.nodes[id].outs[output as usize])));
         if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.is_unwanted(out)) {
-            return self.finish(id, End::Short, Bytes::new(), Cut::new());
+            let end = |port| if port == CommandOutput::Failures as usize { End::Full } else { End::Short };
+            return self.finish_ports(id, end, Bytes::new(), Cut::new());
         }
         for (output, out) in read.into_iter().flatten() {
             let room = if self.command(id).reading[output as usize] { 0 } else { self.room(out) };
@@ -159,7 +167,7 @@ impl Engine {
 
     fn feed(&mut self, id: NodeId, input: usize) {
         let reader = self.nodes[id].inputs()[input];
-        while self.command(id).feeds[input] == Feed::Ready {
+        while matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] == Feed::Ready) {
             let from = self.readers[reader].pos;
             let (feed, order) = match self.peek(reader, 4 * self.settings.limits.chunk_bytes_max) {
                 Next::Wait => return,
@@ -174,6 +182,9 @@ impl Engine {
                 }
             };
             self.pass_news(id, reader, from);
+            if self.readers[reader].pos.end.is_failure() {
+                return self.skip(id, self.readers[reader].pos.end);
+            }
             self.command(id).feeds[input] = feed;
             self.order(id, order);
         }
@@ -211,13 +222,9 @@ impl Engine {
 
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
         let (code, message) = match outcome {
-            CommandOutcome::Accepted(code) => {
-                let status = self.nodes[id].outs[CommandOutput::Status as usize];
-                self.produce(status, [Piece::Data(item::to_bytes(&Value::Int(code)))]);
-                return self.finish(id, End::Full, Bytes::new(), Cut::new());
-            }
+            CommandOutcome::Accepted(code) => return self.give_last(id, CommandOutput::Status, &Value::Int(code)),
             CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
-            CommandOutcome::Failed(why) => return self.check(id, Err(Fault::Failed(why))),
+            CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
             CommandOutcome::DiskFull(why) => return self.check(id, Err(Fault::OverLimit(why))),
             CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
             CommandOutcome::TimedOut(code) => (code, "the command reached its timeout".into()),
@@ -226,6 +233,22 @@ impl Engine {
         if self.nodes[id].failures <= self.command(id).retries {
             return self.go_back(id, Going::ToReplay, |_| false);
         }
-        self.fail(Outcome { exit_code: Some(code), ..Outcome::of(&self.node_name(id), Status::Failed, &message) });
+        self.fail_command(id, &message, Some(code));
+    }
+
+    fn give_last(&mut self, id: NodeId, output: CommandOutput, value: &Value) {
+        self.produce(self.nodes[id].outs[output as usize], [Piece::Data(item::to_bytes(value))]);
+        self.finish(id, End::Full, Bytes::new(), Cut::new());
+    }
+
+    fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
+        let failure = Failure::new(&self.node_name(id), message, exit_code);
+        match self.command(id).on_failure {
+            OnFailure::EndRun => {
+                self.fail(Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
+            }
+            OnFailure::KeepGoing => self.fail_step(id, failure, true),
+            OnFailure::Catch => self.give_last(id, CommandOutput::Failures, &failure.to_value()),
+        }
     }
 }

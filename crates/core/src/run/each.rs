@@ -8,7 +8,7 @@ mod splitting;
 
 use super::{FrameId, NodeId, State};
 use crate::flow::{Mode, PipeId, Producer, ReaderId};
-use crate::marks::{Cut, End, Mark, Pos, Update};
+use crate::marks::{Cut, End, Mark, Pos, Trouble, Update};
 use crate::plan::{Contents, PlanId};
 use crate::{Engine, Outcome, Status};
 use bytes::Bytes;
@@ -43,6 +43,20 @@ pub(crate) struct Each {
     marked: u64,
     /// How often an item's body has been read again since an item was last joined.
     rereads: u32,
+    /// How each output will end. Once a joined item's has failed, those of later items are dropped.
+    ends: Vec<End>,
+    /// Of joined items.
+    trouble: Trouble,
+    /// Whether the stream of items failed inside the last item's body.
+    cut_short: bool,
+}
+
+impl Each {
+    /// Whether a joined item met a failure. Marks don't record that, so there are none from then on.
+    fn has_failed(&self) -> bool {
+        let failed = self.ends.iter().any(|end| end.is_failure()) || !self.trouble.is_none();
+        failed || (self.cut_short && self.items.is_empty())
+    }
 }
 
 struct Item {
@@ -98,6 +112,9 @@ impl Engine {
             sinks: Cut::new(),
             marked: head,
             rereads: 0,
+            ends: vec![End::Full; node.outs.len()],
+            trouble: Trouble::default(),
+            cut_short: false,
         }));
         self.run_each(id);
     }
@@ -135,11 +152,18 @@ impl Engine {
         self.split_items(id);
         let each = self.each(id);
         if each.exhausted && each.items.is_empty() {
-            let (end, sinks) = (if each.stopping { End::Short } else { End::Full }, std::mem::take(&mut each.sinks));
-            self.finish(id, end, Bytes::new(), sinks);
+            self.finish_each(id);
         } else if each.exhausted {
             self.review_pools(id);
         }
+    }
+
+    fn finish_each(&mut self, id: NodeId) {
+        let read = self.readers[self.items_reader(id)].pos.end;
+        let each = self.each(id);
+        let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
+        self.nodes[id].trouble = std::mem::take(&mut each.trouble);
+        self.finish_ports(id, |port| if stopped { End::Short } else { ends[port].max(read) }, Bytes::new(), sinks);
     }
 
     pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Mark>) {
@@ -178,7 +202,7 @@ impl Engine {
         let node = &self.nodes[id];
         let State::Each(each) = &node.state else { return };
         let outer_tainted = node.inputs()[1..].iter().any(|&reader| self.pipes[self.readers[reader].pipe].tainted);
-        if each.marked == each.head || each.stopping || outer_tainted || !each.sinks.is_empty() {
+        if each.marked == each.head || each.stopping || outer_tainted || !each.sinks.is_empty() || each.has_failed() {
             return;
         }
         let (state, outs) = (Bytes::copy_from_slice(&each.head.to_le_bytes()), each.head_outs.clone());
@@ -198,15 +222,17 @@ impl Engine {
         let State::Each(each) = &node.state else { return None };
 
         let may_repeat = !node.outs.is_empty() || node.step().tainted;
-        (each.head > 0 && !(node.step().acknowledges && may_repeat))
-            .then(|| Update::ForgetItems { each: self.body_path(id), below: each.head })
+        let below = if each.has_failed() { each.marked } else { each.head };
+        (below > 0 && !(node.step().acknowledges && may_repeat))
+            .then(|| Update::ForgetItems { each: self.body_path(id), below })
     }
 
     /// Whether a retraction of the stream of items leaves those that were joined alone.
     pub(super) fn spares_joined_items(&self, id: NodeId, offset: u64) -> bool {
         let State::Each(each) = &self.nodes[id].state else { return false };
         let read = self.readers[self.items_reader(id)].pos.with_end(End::NotYet);
-        !each.items.front().map_or(read, |item| item.start).is_past(offset)
+        let joined_cut = each.cut_short && each.items.is_empty();
+        !joined_cut && !each.items.front().map_or(read, |item| item.start).is_past(offset)
     }
 
     /// Starts again the items that were read from `offset` on.
@@ -214,7 +240,7 @@ impl Engine {
         let read = self.readers[self.items_reader(id)].pos.with_end(End::NotYet);
         let each = self.each(id);
         let ends = each.items.iter().skip(1).map(|item| item.start).chain([read]);
-        let whole = each.items.len() - usize::from(each.filling.is_some());
+        let whole = each.items.len() - usize::from(each.filling.is_some() || each.cut_short);
         let spared = ends.take_while(|end| !end.is_past(offset)).count().min(whole);
         let number = each.head + spared as u64;
         self.redo_items(id, number);
@@ -242,7 +268,7 @@ impl Engine {
         each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
         each.exhausted = false;
         if !dropped.is_empty() {
-            each.filling = None;
+            (each.filling, each.cut_short) = (None, false);
         }
         let head_outs = if number == each.head { each.head_outs.clone() } else { Vec::new() };
         self.seek(reader, dropped.front().map_or(read, |item| item.start));

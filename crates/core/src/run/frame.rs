@@ -7,7 +7,7 @@ use crate::flow::{PipeId, Producer, ReaderId};
 use crate::marks::Mark;
 use crate::message::Place;
 use crate::plan::{Plan, PlanId};
-use crate::{Engine, Outcome, Peer, Status};
+use crate::{Engine, Peer};
 use offshoot_graph::{Value, eval};
 use offshoot_treatment::Fault;
 use std::sync::Arc;
@@ -177,7 +177,7 @@ impl Engine {
     /// Gives a mark of the whole frame to whatever it stands in.
     pub(super) fn pass_seal(&mut self, id: FrameId, mark: Mark) {
         match self.frames[id].parent {
-            Parent::Run => self.end_run(Outcome::new(Status::Succeeded, "every output is acknowledged")),
+            Parent::Run => self.end_run(mark.trouble.outcome()),
             Parent::Scope { node, .. } => self.seal_scope(node, mark),
             Parent::Item { node, number, .. } if mark.done => self.set_item_done(node, number, Some(mark)),
             Parent::Item { .. } => {}

@@ -6,7 +6,7 @@
 
 use super::recovery::Going;
 use super::{FrameId, NodeId, Parent};
-use crate::marks::{Cut, Mark, Pos, Update};
+use crate::marks::{Cut, Mark, Pos, Trouble, Update};
 use crate::message::ToOwner;
 use crate::plan::{Group, Terminal};
 use crate::{Engine, Peer, Time};
@@ -27,7 +27,7 @@ pub(super) struct GroupState {
     last: Choice,
     pub committing: Option<u64>,
     not_before: Time,
-    /// Whether its final cut is acknowledged.
+    /// Whether its final cut is acknowledged, or never will be because a member failed.
     acknowledged: bool,
 }
 
@@ -136,6 +136,11 @@ impl Engine {
             if group.open {
                 let mark = self.frame_mark(frame, |step| choice[group.members.binary_search(&step).ok()?].as_ref());
                 self.pass_seal(frame, Mark { inner: cut, ..mark });
+            } else if cut.iter().any(|(_, mark)| mark.trouble.unfinished) {
+                // `resume` runs a failed member again, which may take all of the group back.
+                if last {
+                    self.settle_group(frame, number);
+                }
             } else if last || cut.iter().any(|(_, mark)| mark.sink.is_some()) {
                 let id = self.new_id();
                 let state = &mut self.frames[frame].groups[number];
@@ -167,7 +172,13 @@ impl Engine {
         }
         let saved = frame.plan.outputs.iter().map(|&wire| self.whole(frame.pipes[wire as usize])).collect();
         let mark = self.frame_mark(id, |step| self.nodes[frame.nodes[step as usize]].marks.last());
-        Some(Mark { done: true, saved, inner, ..mark })
+        let mut trouble = Trouble::default();
+        frame
+            .nodes
+            .iter()
+            .filter_map(|&node| self.nodes[node].marks.last())
+            .for_each(|last| trouble.add(&last.trouble));
+        Some(Mark { done: true, saved, inner, trouble, ..mark })
     }
 
     /// Sends a commit on towards the root. Each engine on the way keeps its marks, so that none restarts below them.
@@ -187,15 +198,19 @@ impl Engine {
         let state = &mut self.frames[frame].groups[number];
         state.committing = None;
         let last = is_final(&state.last);
-        state.acknowledged = last && accepted;
         self.review(frame);
         let (plan, nodes) = (self.frames[frame].plan.clone(), self.frames[frame].nodes.clone());
         if last && accepted {
-            let gates = plan.steps.iter().zip(nodes).filter(|(step, _)| step.after.is_some());
-            gates.for_each(|(_, node)| self.wake(node));
+            self.settle_group(frame, number);
         } else if last {
             plan.groups[number].members.iter().for_each(|&step| self.restage(nodes[step as usize]));
         }
+    }
+
+    fn settle_group(&mut self, frame: FrameId, number: usize) {
+        self.frames[frame].groups[number].acknowledged = true;
+        let (plan, nodes) = (self.frames[frame].plan.clone(), self.frames[frame].nodes.clone());
+        plan.steps.iter().zip(nodes).filter(|(step, _)| step.after.is_some()).for_each(|(_, node)| self.wake(node));
     }
 
     /// The root doesn't know that a member's sinks hold what its mark says, so they must start again and check.

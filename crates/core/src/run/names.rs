@@ -43,7 +43,7 @@ impl Engine {
 
     pub(crate) fn frame_path(&self, id: FrameId) -> Path {
         let (mut path, more) = match &self.frames[id].parent {
-            Parent::Run => (Path::new(), [None, None]),
+            Parent::Run => (self.run_path(self.frames[id].plan_id), [None, None]),
             Parent::Owner(hosted) => (hosted.place.path.clone(), [None, None]),
             Parent::Scope { node, branch } => (self.body_path(*node), [*branch, None]),
             Parent::Item { node, number, key } => (self.body_path(*node), [Some(*number), *key]),

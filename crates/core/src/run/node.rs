@@ -6,7 +6,7 @@ use super::each::Each;
 use super::{FrameId, NodeId, Parent, Scope};
 use crate::agenda::Task;
 use crate::flow::{Mode, Next, PipeId, Producer, ReaderId};
-use crate::marks::{self, Cut, End, Mark, Pos, Staging};
+use crate::marks::{self, Cut, End, Mark, Pos, Staging, Trouble};
 use crate::plan::{self, Plan, Step};
 use crate::{Engine, Outcome};
 use bytes::Bytes;
@@ -46,6 +46,8 @@ pub(crate) struct Node {
     pub(super) dirty: bool,
     /// How often its command has ended with a status that wasn't accepted.
     pub(super) failures: i64,
+    /// Once it has finished, what failed in it.
+    pub(super) trouble: Trouble,
     pub done: bool,
     queued: bool,
 }
@@ -113,6 +115,7 @@ impl Engine {
             marks,
             dirty: false,
             failures: 0,
+            trouble: Trouble::default(),
             done: false,
             queued: false,
         });
@@ -196,6 +199,10 @@ impl Engine {
         if !node.marks.is_empty() && unsought() && !node.outs.iter().any(|&out| self.is_awaited(out)) {
             return Ok(());
         }
+        if self.skip_if_doomed(id) {
+            return Ok(());
+        }
+        let node = &self.nodes[id];
         let variables = [&self.frames[node.frame].variables[..], &node.values].concat();
         let values = Evaluator { variables, value_bytes_max: self.settings.limits.value_bytes_max as usize };
         let plan = node.plan.clone();
@@ -260,9 +267,13 @@ impl Engine {
 
     /// Ends the node's outputs and stops its inputs.
     pub(super) fn finish(&mut self, id: NodeId, end: End, state: Bytes, sinks: Cut) {
+        self.finish_ports(id, |_| end, state, sinks);
+    }
+
+    pub(super) fn finish_ports(&mut self, id: NodeId, end: impl Fn(usize) -> End, state: Bytes, sinks: Cut) {
         self.halt(id);
         self.release_pools(id);
-        (0..self.nodes[id].outs.len()).for_each(|port| self.end_pipe(self.nodes[id].outs[port], end));
+        (0..self.nodes[id].outs.len()).for_each(|port| self.end_pipe(self.nodes[id].outs[port], end(port)));
         (0..self.nodes[id].readers.len()).for_each(|at| self.stop_reader(self.nodes[id].readers[at]));
         self.nodes[id].state = State::Finished { state, sinks };
         self.conclude(id);
@@ -285,7 +296,11 @@ impl Engine {
         let node = &self.nodes[id];
         let State::Finished { state, sinks } = &node.state else { unreachable!("it has finished") };
         let saved = node.outs.iter().map(|&out| self.whole(out)).collect();
-        let mark = Mark { done: true, sealed: true, saved, inner: sinks.clone(), ..self.mark_here(id, state.clone()) };
+        let mut mark =
+            Mark { done: true, sealed: true, saved, inner: sinks.clone(), ..self.mark_here(id, state.clone()) };
+        mark.trouble = self.trouble_of(id);
+        // A sink that was skipped has nothing to acknowledge.
+        mark.sink.take_if(|_| mark.state.is_empty());
         self.add_mark(id, mark);
         self.set_done(id, true);
     }

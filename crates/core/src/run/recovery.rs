@@ -16,7 +16,11 @@ pub(super) enum Going {
 }
 
 /// A sink always starts, to check what it staged. From its last state it only gives its result again.
+/// One that was skipped stays so.
 fn reopened(mark: &Arc<Mark>) -> Arc<Mark> {
+    if mark.sink.is_none() {
+        return mark.clone();
+    }
     Arc::new(Mark {
         done: false,
         outs: vec![Pos::START],
@@ -63,6 +67,7 @@ impl Engine {
             self.seek(reader, pos);
             self.set_mode(reader, Mode::Stopped);
         }
+        self.nodes[id].trouble = mark.trouble.clone();
         self.nodes[id].state = State::Finished { state: mark.state.clone(), sinks: mark.inner.clone() };
         self.wake(id);
     }
@@ -75,7 +80,7 @@ impl Engine {
 
     /// Keeps a sink from starting below what is acknowledged.
     pub(super) fn raise_to_acknowledged(&mut self, id: NodeId) {
-        if let Some(floor) = self.acknowledged(id) {
+        if let Some(floor) = self.acknowledged(id).filter(|floor| !floor.done) {
             let marks = &mut self.nodes[id].marks;
             marks.retain(|mark| mark.ins[0].rank() > floor.ins[0].rank());
             marks.insert(0, floor);
@@ -99,6 +104,7 @@ impl Engine {
             (self.readers[reader].pin, self.readers[reader].retracted) = (0, None);
         }
         let node = &mut self.nodes[id];
+        node.trouble = Default::default();
         if node.is_scope() {
             // Its marks are only cuts of what is inside it, which may now start from earlier ones.
             node.marks.clear();

@@ -45,7 +45,7 @@ impl Live {
         root.store.set_spool_quota(settings.limits.spool_bytes);
 
         let driver = Driver::new(&folder);
-        let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder))
+        let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
         let (network, me) = membership

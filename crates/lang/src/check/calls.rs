@@ -15,7 +15,7 @@ use offshoot_graph::{Expr, Function, Op, Place, Value};
 use std::rc::Rc;
 
 /// The calls that the compiler itself defines.
-const FORMS: [&str; 4] = ["each", "exec", "sh", "matrix"];
+const FORMS: [&str; 5] = ["each", "exec", "fail", "sh", "matrix"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Callee {
@@ -38,6 +38,7 @@ impl Checker<'_> {
             self.require_graph(call)?;
             return match name {
                 "each" => self.each(call, piped),
+                "fail" => self.failure(call, piped),
                 "matrix" => self.matrix(call, piped),
                 _ => self.command(call, piped),
             };

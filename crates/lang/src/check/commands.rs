@@ -9,7 +9,7 @@ use super::{Checker, all};
 use crate::diagnostics::Diagnostic;
 use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{Command, Expr, Node, Op, Value};
+use offshoot_graph::{Command, Expr, Node, OnFailure, Op, Value};
 
 impl Checker<'_> {
     pub fn command(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
@@ -48,6 +48,7 @@ impl Checker<'_> {
             log: log?.unwrap_or(Expr::Const(Value::Bool(false))),
             repeatable: repeatable?,
             once: once?,
+            on_failure: OnFailure::EndRun,
         };
         let inputs = [all(stdin.into_iter().chain(files))?, pipe_wires].concat();
         let node = Node { blocks: after?, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
@@ -122,7 +123,7 @@ impl Checker<'_> {
     }
 
     /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it.
-    fn after(&mut self, after: Given) -> Option<Vec<Symbol>> {
+    pub fn after(&mut self, after: Given) -> Option<Vec<Symbol>> {
         let items = match after.source {
             Source::Written(ast::Expr { kind: ExprKind::List(items), .. }) => items,
             Source::Written(one) => std::slice::from_ref(one),
@@ -140,7 +141,7 @@ impl Checker<'_> {
         Some(all(blocks)?.concat())
     }
 
-    fn flag(&mut self, flag: Option<Given>, name: &str) -> Option<bool> {
+    pub fn flag(&mut self, flag: Option<Given>, name: &str) -> Option<bool> {
         let Some(flag) = flag else { return Some(false) };
         let Source::Written(ast::Expr { kind: ExprKind::Literal(Value::Bool(value)), .. }) = flag.source else {
             let error = Diagnostic::at(flag.span, format!("`{name}` must be written as `true` or `false`"));

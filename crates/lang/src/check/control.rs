@@ -131,8 +131,17 @@ impl Checker<'_> {
         Some(Branch { draft, result: result?, span })
     }
 
+    /// A branch that ends in `fail` gives whatever the other does.
+    fn stand_in_for(&mut self, branch: Branch, other: &Operand) -> Branch {
+        let Operand::Value(Ty::Never, never) = &branch.result else { return branch };
+        let (draft, result) = self.resume(branch.draft, |checker| checker.failed_like(never, other.clone()));
+        Branch { draft, result, span: branch.span }
+    }
+
     /// Converts the results of both branches to one type.
     fn agree(&mut self, then: Branch, otherwise: Branch) -> Option<[Branch; 2]> {
+        let then = self.stand_in_for(then, &otherwise.result);
+        let otherwise = self.stand_in_for(otherwise, &then.result);
         let (a, b) = (then.result.ty(), otherwise.result.ty());
         let common = a.common(&b).or_else(|| then.result.clone().first_part().ty().common(&b));
         let Some(ty) = common.filter(|_| then.result.lengths() == otherwise.result.lengths()) else {

@@ -15,7 +15,9 @@ const MATRIX_LISTS_MAX: usize = 16;
 
 impl Checker<'_> {
     pub fn each(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
-        let [items, body, width] = self.assign_fixed(call, piped.input, ["items", "body", "width"], 2, 0)?;
+        let [items, body, width, keep_going] =
+            self.assign_fixed(call, piped.input, ["items", "body", "width", "keep_going"], 2, 0)?;
+        let keep_going = self.flag(keep_going, "keep_going");
         let (items, width, body) = (self.items(items?), self.count_setting(width, "width"), body?);
         let (names, body) = self.lambda_syntax(&body, 1)?;
         let item = items.as_ref().map(|(ty, _)| self.new_parameter(ty, &mut std::iter::empty()));
@@ -35,7 +37,8 @@ impl Checker<'_> {
         let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
         let inner =
             Ports { args: [&outer.args[..], &value].concat(), inputs: [&file_body[..], &outer.inputs].concat() };
-        let op = Op::Each { body: self.builder.add(draft, &inner, Owner::Other), width };
+        let owner = if keep_going? { Owner::KeepGoing } else { Owner::Other };
+        let op = Op::Each { body: self.builder.add(draft, &inner, owner), width };
         let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
         Some(self.join_results(each, result, piped.place))
     }

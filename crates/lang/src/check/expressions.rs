@@ -76,6 +76,7 @@ impl Checker<'_> {
             ExprKind::Negate(operand) => self.negate(operand),
             ExprKind::Binary(operator, left, right) => self.binary(*operator, left, right),
             ExprKind::If(condition, then, otherwise) => self.choice(condition, then, otherwise.as_deref(), used),
+            ExprKind::Try(body) => self.attempt(body, used),
             ExprKind::Pipe(head, stages) => self.pipeline(head, stages, used),
             ExprKind::Lambda(..) => {
                 let error = Diagnostic::at(expr.span, "a lambda isn't expected here");

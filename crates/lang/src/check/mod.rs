@@ -11,6 +11,7 @@ mod declarations;
 mod drafts;
 mod each;
 mod expressions;
+mod failures;
 mod inference;
 mod lambdas;
 mod names;
@@ -84,8 +85,11 @@ pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: 
     checker.compile_treatments();
     checker.reject_endless_recursion();
     let (main, parameters) = checker.main(path)?;
+    let finally = checker.finally(&parameters)?;
+    let entries: Vec<_> = std::iter::once(main).chain(finally).collect();
     checker.diagnostics.is_empty().then(|| Program {
-        graphs: finish(checker.builder.graphs, main),
+        graphs: finish(checker.builder.graphs, &entries, registry),
+        finally: finally.map(|_| 1),
         main: 0,
         parameters,
     })

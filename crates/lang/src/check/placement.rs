@@ -53,7 +53,7 @@ impl Checker<'_> {
     /// Hands off something that isn't a call, with all that is in it.
     pub fn moved_block(&mut self, expr: &ast::Expr, piped: Piped) -> Option<Operand> {
         let (place, span) = piped.place?;
-        if !matches!(expr.kind, ExprKind::Block(_) | ExprKind::Parenthesized(_) | ExprKind::If(..)) {
+        if !matches!(expr.kind, ExprKind::Block(_) | ExprKind::Parenthesized(_) | ExprKind::If(..) | ExprKind::Try(_)) {
             let error = Diagnostic::at(expr.span, "only a call or a `{ ... }` block can be handed off");
             return self.fail(error.related(span, "this moves only what is just before it"));
         }

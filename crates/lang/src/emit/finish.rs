@@ -1,12 +1,13 @@
 //! The passes over a whole program, once every graph is closed.
 
-use super::{Owner, numbered, walk};
+use super::{Owner, guards, numbered, walk};
 use offshoot_graph::{Graph, GraphId, Op};
+use offshoot_treatment::Registry;
 use std::collections::{HashMap, HashSet};
 
-/// The graphs that `main` can reach, with `main` first.
-pub fn finish(graphs: Vec<(Graph, Owner)>, main: GraphId) -> Vec<Graph> {
-    let (mut graphs, owners) = reachable(graphs, main);
+/// The graphs that `entries` can reach, with those first.
+pub fn finish(graphs: Vec<(Graph, Owner)>, entries: &[GraphId], registry: &Registry) -> Vec<Graph> {
+    let (mut graphs, owners) = guards::apply(&graphs, entries, registry);
     let mut labelled = vec![false; graphs.len()];
     for id in 0..graphs.len() {
         drop_unread_outputs(&mut graphs, &owners, id);
@@ -15,24 +16,6 @@ pub fn finish(graphs: Vec<(Graph, Owner)>, main: GraphId) -> Vec<Graph> {
         }
     }
     graphs
-}
-
-/// Renumbers in the order found, so that a graph with one user comes after it.
-fn reachable(mut all: Vec<(Graph, Owner)>, main: GraphId) -> (Vec<Graph>, Vec<Owner>) {
-    let (mut order, mut new_ids) = (vec![main], HashMap::from([(main, 0)]));
-    let (mut graphs, mut owners) = (Vec::new(), Vec::new());
-    while let Some(&id) = order.get(graphs.len()) {
-        let mut graph = std::mem::take(&mut all[id as usize].0);
-        for body in graph.nodes.iter_mut().flat_map(|node| walk::bodies(&mut node.op)) {
-            *body = *new_ids.entry(*body).or_insert_with(|| {
-                order.push(*body);
-                order.len() as GraphId - 1
-            });
-        }
-        graphs.push(graph);
-        owners.push(all[id as usize].1);
-    }
-    (graphs, owners)
 }
 
 /// Stops a result that nobody reads, such as most commands' `stderr`, from crossing a `let`, an `each` or a cut.

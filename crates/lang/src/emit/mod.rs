@@ -5,9 +5,11 @@
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
 mod finish;
+mod guards;
 pub mod walk;
 
 pub use finish::finish;
+pub use guards::is_sink;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -36,6 +38,10 @@ pub enum Owner {
     /// The only kind that several nodes may share.
     Treatment,
     Let,
+    /// Its node has one more output than it does, for the failures inside it.
+    Try,
+    /// An `each` with `keep_going`.
+    KeepGoing,
     Other,
 }
 
@@ -100,6 +106,20 @@ impl Builder {
 
     pub fn owner(&self, id: GraphId) -> Owner {
         self.graphs[id as usize].1
+    }
+
+    /// Whether a closed graph holds such a step, at any depth.
+    pub fn reaches(&self, id: GraphId, wanted: impl Fn(&Op) -> bool) -> bool {
+        let (mut seen, mut pending) = (HashSet::from([id]), vec![id]);
+        while let Some(id) = pending.pop() {
+            for node in &self.graphs[id as usize].0.nodes {
+                if wanted(&node.op) {
+                    return true;
+                }
+                pending.extend(guards::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));
+            }
+        }
+        false
     }
 
     /// A number for a graph that is closed later.

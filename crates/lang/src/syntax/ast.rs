@@ -101,6 +101,8 @@ pub enum ExprKind {
     Binary(Operator, Box<Expr>, Box<Expr>),
     /// The condition, and then blocks, or another `if` after `else`.
     If(Box<Expr>, Box<Expr>, Option<Box<Expr>>),
+    /// Always of a block.
+    Try(Box<Expr>),
     Lambda(Vec<Name>, Box<Expr>),
     Call(Box<Call>),
     /// Flat, so that a long pipeline isn't a deep tree.

@@ -146,6 +146,7 @@ impl Parser<'_> {
             (Kind::RawString, _) => ExprKind::Literal(Value::string(&self.advance().text[3..first.text.len() - 3])),
             (Kind::Word, "true" | "false") => ExprKind::Literal(Value::Bool(self.advance().is("true"))),
             (Kind::Word, "if") => self.choice()?,
+            (Kind::Word, "try") => ExprKind::Try(self.expect("try").and_then(|_| self.branch())?.into()),
             (Kind::Word, _) if self.at_name() && self.at_call() => ExprKind::Call(self.call()?.into()),
             (Kind::Word, _) if self.at_name() => ExprKind::Name(self.name()?),
             (Kind::Symbol, "[") => self.list_or_map()?,

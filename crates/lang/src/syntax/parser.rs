@@ -5,7 +5,7 @@ use super::lexer::{Kind, Token, tokenize};
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::limits::{FIELDS_MAX, NESTING_MAX};
 
-pub const KEYWORDS: [&str; 7] = ["treatment", "let", "if", "else", "on", "true", "false"];
+pub const KEYWORDS: [&str; 8] = ["treatment", "let", "if", "else", "try", "on", "true", "false"];
 
 /// Each rule gives `None` once it has reported an error. Statements and items then skip ahead.
 pub struct Parser<'a> {

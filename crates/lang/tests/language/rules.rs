@@ -10,6 +10,7 @@ pub fn assert_well_formed(program: &Program) {
         parameter.default.iter().for_each(|default| assert_over(default, index));
     }
     let (mut arg_counts, mut pending) = (BTreeMap::new(), vec![(program.main, program.parameters.len())]);
+    pending.extend(program.finally.map(|finally| (finally, program.parameters.len() + 1)));
     while let Some((id, args)) = pending.pop() {
         match arg_counts.insert(id, args) {
             Some(earlier) => assert_eq!(earlier, args, "graph {id} gets the same arguments everywhere"),
@@ -61,7 +62,8 @@ fn assert_node(program: &Program, graph: &Graph, node: &Node) -> Vec<(u32, usize
         Op::Command(command) => {
             let given = [command.stdin.then_some("bytes"), command.files.then_some("files")].into_iter().flatten();
             assert_eq!(inputs, given.chain(command.pipes.iter().map(|_| "bytes")).collect::<Vec<_>>());
-            assert_eq!(outputs, ["bytes", "bytes", "files", "block"]);
+            let failures = (command.on_failure == offshoot_graph::OnFailure::Catch).then_some("items");
+            assert_eq!(outputs, ["bytes", "bytes", "files", "block"].into_iter().chain(failures).collect::<Vec<_>>());
             Vec::new()
         }
         Op::Value | Op::Builtin { .. } => {

@@ -80,8 +80,10 @@ pub fn outputs(scenario: &Scenario, history: &History, disk: &Disk, succeeded: b
         let check = if summary == oracle::UNACKNOWLEDGED { Check::Acknowledged } else { Check::Outputs };
         return Err(Failure::new(check, summary, detail));
     }
-    for (path, staging) in
-        disk.outputs().filter(|(path, _)| succeeded && judgement.reference.outputs.contains_key(*path))
+    let abandoned = &judgement.reference.abandoned;
+    for (path, staging) in disk
+        .outputs()
+        .filter(|(path, _)| succeeded && judgement.reference.outputs.contains_key(*path) && !abandoned.contains(path))
     {
         Failure::unless(staging.published, Check::Acknowledged, "success with an output that isn't published", path)?;
     }
@@ -110,6 +112,8 @@ pub struct Record {
     pub engines_lost: u32,
     /// Whether the disk has refused or lost a page.
     pub disk_failed: bool,
+    /// Whether a command has failed in a program that keeps going. What it skips may be a `once` command under way.
+    pub kept_going: bool,
 }
 
 /// Checks that the faults explain how a root ended, after running for `age`.
@@ -127,7 +131,12 @@ pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Durati
             );
         }
         Status::OverLimit => weather.spool_bytes.is_some() || record.disk_failed,
-        Status::Failed if lost_once_command(outcome) => record.destruction || record.disk_failed,
+        Status::Failed if lost_once_command(outcome) => record.destruction || record.disk_failed || record.kept_going,
+        Status::Failed
+            if record.kept_going && (outcome.exit_code == Some(1) || outcome.message.contains("skipped")) =>
+        {
+            true
+        }
         Status::Failed => weather.attempts.is_some_and(|attempts| record.engines_lost >= attempts),
         Status::Invalid | Status::Diverged => false,
     };

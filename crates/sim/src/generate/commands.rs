@@ -4,6 +4,7 @@ use super::scope::{Kind, Scope, Var};
 use super::steps::BLOCK_BYTES;
 use super::{Feature, Generator};
 use crate::script::{Script, TAIL_BYTES_MAX};
+use offshoot_graph::OnFailure;
 
 /// Which of a command's optional connections the program uses.
 struct Ports {
@@ -16,6 +17,12 @@ struct Ports {
 
 impl Generator {
     pub(super) fn command(&mut self, scope: &mut Scope) {
+        let (name, parts) = self.command_parts(scope);
+        scope.vars.extend(parts.into_iter().map(|(part, kind, size)| Var::new(format!("{name}.{part}"), kind, size)));
+    }
+
+    /// Gives the name that it binds, and the parts of that which may be read, with their sizes.
+    pub(super) fn command_parts(&mut self, scope: &mut Scope) -> (String, Vec<(&'static str, Kind, u64)>) {
         let ports = Ports {
             stdin: self.dice.percent(75),
             pipes: self.sometimes(Feature::Pipes, 25),
@@ -24,8 +31,14 @@ impl Generator {
             stderr: self.sometimes(Feature::Pipes, 25),
         };
         let (piped, mut arguments, input_size) = self.command_inputs(scope, &ports);
-        let script = self.script(scope, &ports, input_size);
+        let mut script = self.script(scope, &ports, input_size);
         arguments.extend(self.command_options(scope, &script));
+        // Beyond its retries. In a `try` it fails always, or only until it is lost and run again.
+        script.failures += match scope.on_failure {
+            OnFailure::KeepGoing if !script.once => self.dice.one_of([0, 0, 1]),
+            OnFailure::Catch => self.dice.one_of([0, 0, 1, 1000]),
+            _ => 0,
+        };
         if ports.files_out {
             arguments.push("keep: [\"kept*\"]".into());
         }
@@ -40,9 +53,10 @@ impl Generator {
             (ports.files_out, "files", Kind::Files, size),
             (self.dice.percent(90), "stdout", Kind::Bytes, size),
         ];
-        for (_, part, kind, size) in outputs.into_iter().filter(|(wanted, ..)| *wanted) {
-            scope.vars.push(Var::new(format!("{name}.{part}"), kind, size));
-        }
+        (
+            name,
+            outputs.into_iter().filter_map(|(wanted, part, kind, size)| wanted.then_some((part, kind, size))).collect(),
+        )
     }
 
     /// Gives what precedes the call, its arguments, and the size of all its inputs.

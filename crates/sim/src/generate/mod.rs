@@ -1,15 +1,18 @@
-//! Writes random, well-typed programs that succeed when nothing goes wrong.
+//! Writes random, well-typed programs that succeed when nothing goes wrong, once they are resumed after any
+//! failure that `keep_going` reports.
 //!
 //! A program is `main(dir: String, out: String)`. It reads the files of [`Generated::inputs`] from `dir`, and writes
 //! only directly under `out`.
 
 mod commands;
+mod failures;
 mod nesting;
 mod scope;
 mod steps;
 
 use crate::dice::Dice;
 use clap::ValueEnum;
+use offshoot_graph::OnFailure;
 use scope::Scope;
 use std::collections::BTreeSet;
 
@@ -47,6 +50,10 @@ pub enum Feature {
     Unchecked,
     Retries,
     Once,
+    /// `try`, with `fail` and failing commands in it
+    Try,
+    /// `keep_going`, with commands that fail until the run is resumed
+    KeepGoing,
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +83,8 @@ pub struct Generated {
     pub inputs: Vec<(String, Vec<u8>)>,
     /// The names that its `let`s bind.
     pub lets: Vec<String>,
+    /// Whether it is to run with `--keep-going`.
+    pub keep_going: bool,
 }
 
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
@@ -92,7 +101,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
         cut_percent: dice.one_of([15, 35, 70]),
         names: 0,
-        generated: Generated { text: String::new(), inputs: Vec::new(), lets: Vec::new() },
+        generated: Generated { text: String::new(), inputs: Vec::new(), lets: Vec::new(), keep_going: false },
         dice,
     };
     generator.main();
@@ -113,6 +122,9 @@ struct Generator {
 impl Generator {
     fn main(&mut self) {
         let mut scope = Scope::main();
+        if !self.real_commands && self.sometimes(Feature::KeepGoing, 30) {
+            (self.generated.keep_going, scope.on_failure) = (true, OnFailure::KeepGoing);
+        }
         self.source(&mut scope);
         while self.steps_left > 0 {
             self.step(&mut scope);

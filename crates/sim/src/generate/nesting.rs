@@ -3,12 +3,13 @@
 use super::scope::{Kind, Scope, Var};
 use super::steps::BLOCK_BYTES;
 use super::{Feature, Generator};
+use offshoot_graph::OnFailure;
 
 const ITEMS_MAX: u64 = 5;
 
 impl Generator {
     /// Fills a body. Gives a `Stream<Byte>` made of what is unread in it, and that stream's size.
-    fn body(&mut self, scope: &mut Scope) -> (String, u64) {
+    pub(super) fn body(&mut self, scope: &mut Scope) -> (String, u64) {
         for _ in 0..self.dice.range(0..=3) {
             if self.steps_left > 0 || scope.lines.is_empty() {
                 self.step(scope);
@@ -37,7 +38,8 @@ impl Generator {
     }
 
     fn treatment_scope(caller: &Scope, copies: u64, vars: Vec<Var>) -> Scope {
-        Scope { vars, at: "{at}".into(), copies: caller.copies * copies, depth: caller.depth + 1, ..Scope::main() }
+        let (copies, depth, on_failure) = (caller.copies * copies, caller.depth + 1, caller.on_failure);
+        Scope { vars, at: "{at}".into(), copies, depth, on_failure, ..Scope::main() }
     }
 
     pub(super) fn call(&mut self, scope: &mut Scope) {
@@ -131,12 +133,18 @@ impl Generator {
     pub(super) fn each(&mut self, scope: &mut Scope) {
         let (item, count) = (self.name("i"), self.dice.range(1..=(ITEMS_MAX * 2 / scope.copies).clamp(2, ITEMS_MAX)));
         let (items, mut inner) = self.items(scope, &item, count);
+        let keep_going = self.sometimes(Feature::KeepGoing, 50);
+        if keep_going {
+            inner.on_failure = inner.on_failure.max(OnFailure::KeepGoing);
+        }
         let place = self.place(&inner);
         let (bytes, size) = self.body(&mut inner);
         let stream = (Kind::Bytes, size * count);
         let (result, parts) = match self.dice.range(0..=7) {
             0 => (format!("{bytes} | sha256()"), vec![(Kind::Lines, BLOCK_BYTES * count)]),
-            1 if self.has(Feature::InnerIo) => (format!("{bytes} | {}", self.sink_call(&inner)), Vec::new()),
+            1 if self.has(Feature::InnerIo) && inner.allows_sinks() => {
+                (format!("{bytes} | {}", self.sink_call(&inner)), Vec::new())
+            }
             2 => {
                 let other = self.read(&mut inner, Kind::Bytes).name;
                 (format!("(x: {bytes}, y: {other} | sha256())"), vec![stream, (Kind::Lines, BLOCK_BYTES * count)])
@@ -145,7 +153,8 @@ impl Generator {
         };
         scope.absorb(&inner);
         let (body, width, outer_place) = (inner.block(&result), self.dice.range(1..=count + 1), self.place(scope));
-        let each = format!("{items} | each({item} => {body}{place}, width: {width}){outer_place}");
+        let each =
+            format!("{items} | each({item} => {body}{place}, width: {width}, keep_going: {keep_going}){outer_place}");
         match parts[..] {
             [(kind, size)] => self.bind(scope, kind, size, &each),
             [x, y] => self.bind_bundle(scope, &each, [x, y]),

@@ -1,6 +1,7 @@
 //! The names that a body being written may use.
 
 use super::Generator;
+use offshoot_graph::OnFailure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -55,16 +56,31 @@ pub struct Scope {
     pub depth: u32,
     /// Whether a pool may stand here.
     pub in_each: bool,
+    pub on_failure: OnFailure,
 }
 
 impl Scope {
     pub fn main() -> Self {
         let at = "{out}/".into();
-        Self { vars: Vec::new(), outer: 0, lines: Vec::new(), at, copies: 1, depth: 0, in_each: false }
+        Self {
+            vars: Vec::new(),
+            outer: 0,
+            lines: Vec::new(),
+            at,
+            copies: 1,
+            depth: 0,
+            in_each: false,
+            on_failure: OnFailure::EndRun,
+        }
     }
 
     pub fn inner(&self) -> Self {
         Self { outer: self.vars.len(), lines: Vec::new(), depth: self.depth + 1, ..self.clone() }
+    }
+
+    /// Inside a `try`, timing decides how far a skipped command gets, so the oracle couldn't say what a sink holds.
+    pub fn allows_sinks(&self) -> bool {
+        self.on_failure != OnFailure::Catch
     }
 
     /// Takes note of what an inner scope has read.

@@ -13,11 +13,11 @@ impl Generator {
     pub(super) fn step(&mut self, scope: &mut Scope) {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
-        let steps: [(bool, usize, Step); 15] = [
+        let steps: [(bool, usize, Step); 17] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
-            (io, 2, Self::sink),
+            (io && scope.allows_sinks(), 2, Self::sink),
             (self.has(Feature::Joins), 3, Self::concat),
             (self.has(Feature::Joins), 1, Self::zip),
             (self.has(Feature::Stops), 2, Self::stop),
@@ -29,6 +29,8 @@ impl Generator {
             (nest && self.has(Feature::Recursion), 1, Self::recursion),
             (nest && self.has(Feature::If), 2, Self::branch),
             (nest && self.has(Feature::Each), 4, Self::each),
+            (nest && self.has(Feature::Try), 3, Self::attempt),
+            (self.has(Feature::Try) && self.has(Feature::Commands), 2, Self::salvage),
         ];
         let allowed = steps.into_iter().filter(|(allowed, ..)| *allowed);
         let weighted: Vec<Step> = allowed.flat_map(|(_, weight, step)| std::iter::repeat_n(step, weight)).collect();

@@ -4,21 +4,46 @@ use super::{Choice, Ending, History};
 use crate::scenario::{BUILTINS, Scenario};
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
-use offshoot_graph::{Command, Expr, FileHeader, Graph, GraphId, Node, Op, Piece, Shape, Type, Value, item};
-use offshoot_treatment::{Input, Output, Start, Want};
+use offshoot_graph::{
+    Command, Expr, Failure, FileHeader, Graph, GraphId, Node, OnFailure, Op, Piece, Shape, Type, Value, item,
+};
+use offshoot_treatment::{Failing, Input, Output, Start, Want};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 const VALUE_BYTES_MAX: usize = 16 << 20;
 
 /// All that one connection carries.
-type Stream = Rc<[Piece]>;
+#[derive(Clone, Default)]
+struct Stream {
+    pieces: Rc<[Piece]>,
+    /// If it ends in a failure, the level of the `try` that catches that.
+    caught: Option<u16>,
+}
+
+impl Stream {
+    fn iter(&self) -> std::slice::Iter<'_, Piece> {
+        self.pieces.iter()
+    }
+
+    fn failed(level: u16) -> Self {
+        Self { caught: Some(level), ..Self::default() }
+    }
+}
+
+impl From<Vec<Piece>> for Stream {
+    fn from(pieces: Vec<Piece>) -> Self {
+        Self { pieces: pieces.into(), caught: None }
+    }
+}
 
 /// What one fault-free run gives.
 #[derive(Debug, Default)]
 pub struct Reference {
     /// By path.
     pub outputs: BTreeMap<String, Vec<u8>>,
+    /// The outputs that a caught failure keeps from ever being complete.
+    pub abandoned: Vec<String>,
     /// Checked commands that had to run, and have no accepted attempt on their input.
     pub untested: Vec<String>,
     /// Commands that have a further attempt to try.
@@ -55,7 +80,10 @@ impl Interpreter<'_> {
             let blocks = node.blocks.iter().flat_map(|wire| items(&wires[*wire as usize]));
             let variables: Vec<Value> = variables.iter().cloned().chain(blocks).collect();
             let inputs = node.inputs.iter().map(|wire| wires[*wire as usize].clone()).collect();
-            let outputs = self.node(graph, node, &variables, inputs, certain)?;
+            let outputs = match node.blocks.iter().filter_map(|wire| wires[*wire as usize].caught).max() {
+                Some(level) => vec![Stream::failed(level); node.outputs.len()],
+                None => self.node(graph, node, &variables, inputs, certain)?,
+            };
             self.reference.connections += (node.inputs.len() + node.blocks.len()).max(1) as u64;
             for (wire, stream) in node.outputs.iter().zip(outputs) {
                 self.measure(&graph.wires[*wire as usize], &stream);
@@ -88,14 +116,21 @@ impl Interpreter<'_> {
                 self.graph(*chosen, args, inputs, certain)
             }
             Op::Each { body, .. } => {
-                let mut joined = vec![Vec::new(); node.outputs.len()];
+                let mut joined = vec![(Vec::new(), None); node.outputs.len()];
                 for (item, data) in entries(&graph.wires[node.inputs[0] as usize], &inputs[0]) {
                     let args = args.iter().cloned().chain([item]).collect();
                     let inputs = data.into_iter().chain(inputs[1..].iter().cloned()).collect();
                     let results = self.graph(*body, args, inputs, certain && node.outputs.is_empty())?;
-                    joined.iter_mut().zip(results).for_each(|(joined, result)| joined.extend_from_slice(&result));
+                    for ((pieces, caught), result) in joined.iter_mut().zip(results) {
+                        pieces.extend(result.iter().filter(|_| caught.is_none()).cloned());
+                        *caught = result.caught.max(*caught);
+                    }
                 }
-                Ok(joined.into_iter().map(Stream::from).collect())
+                let stream = |(pieces, caught): (Vec<_>, Option<_>)| Stream {
+                    caught: inputs[0].caught.max(caught),
+                    ..pieces.into()
+                };
+                Ok(joined.into_iter().map(stream).collect())
             }
         }
     }
@@ -115,8 +150,10 @@ impl Interpreter<'_> {
         if name == "write" || name == "append" {
             let content = data(&inputs[0]).flat_map(|data| data.iter().copied()).collect::<Vec<u8>>();
             let (path, count) = (args[0].to_text(), Value::Int(content.len() as i64));
+            self.reference.abandoned.extend((name == "write" && inputs[0].caught.is_some()).then(|| path.clone()));
+            let result = Stream { caught: inputs[0].caught, ..block(&count) };
             let earlier = self.reference.outputs.insert(path.clone(), content);
-            return earlier.map_or(Ok(block(&count)), |_| Err(format!("{path} is written twice")));
+            return earlier.map_or(Ok(result), |_| Err(format!("{path} is written twice")));
         }
         let shapes: Vec<Shape> = node.inputs.iter().map(|wire| graph.wires[*wire as usize].clone()).collect();
         let start = Start {
@@ -138,9 +175,18 @@ impl Interpreter<'_> {
         let mut out = Output::new(1 << 16);
         loop {
             let input = match treatment.wants() {
-                Want::Input(index) => readers[index].next().map_or(Input::End, Input::Piece),
+                Want::Input(index) => match (readers[index].next(), inputs[index].caught) {
+                    (Some(piece), _) => Input::Piece(piece),
+                    (None, None) => Input::End,
+                    (None, Some(level)) if treatment.take_failure(level, &mut out) => continue,
+                    (None, caught) => return Ok(Stream { caught, ..out.pieces.into() }),
+                },
                 Want::Room => Input::Room,
-                Want::Nothing => return Ok(out.pieces.into()),
+                Want::Nothing => match treatment.failing() {
+                    None => return Ok(out.pieces.into()),
+                    Some(Failing::Caught { level }) => return Ok(Stream { caught: Some(level), ..out.pieces.into() }),
+                    Some(Failing::Uncaught(message)) => return Err(message),
+                },
             };
             let mut step = Output::new(out.room());
             treatment.step(input, &mut step).map_err(failed)?;
@@ -149,6 +195,9 @@ impl Interpreter<'_> {
     }
 
     fn command(&mut self, command: &Command, variables: &[Value], inputs: &[Stream], certain: bool) -> Outputs {
+        if let Some(level) = inputs.iter().filter_map(|input| input.caught).max() {
+            return Ok(vec![Stream::failed(level); 5]);
+        }
         let argv = eval(&command.argv, variables)?;
         let script = Script::parse(&argv.as_slice().iter().map(|word| word.as_bytes().clone()).collect::<Vec<_>>());
         let run = |nonce| {
@@ -163,19 +212,31 @@ impl Interpreter<'_> {
         let attempts = self.history.get(&script.name).map_or(&[][..], Vec::as_slice);
         let newest_first = |ending| (1..=attempts.len()).rev().filter(move |nonce| attempts[nonce - 1] == ending);
         let mut candidates: Vec<usize> = newest_first(passed).collect();
+        let salvaged = Ending::Salvaged { input_digest: process.input_digest };
+        candidates.extend(newest_first(salvaged));
         if candidates.is_empty() && certain && !script.unchecked {
             self.reference.untested.push(script.name.clone());
         }
         if script.unchecked || !certain || candidates.is_empty() {
             candidates.extend(newest_first(Ending::Unfinished));
         }
-        if script.differs_from.is_some() && !candidates.is_empty() {
+        let mut failures = Stream::default();
+        if (script.differs_from.is_some() || command.on_failure == OnFailure::Catch) && !candidates.is_empty() {
             let place = self.choice.get(&script.name).copied().unwrap_or(0).min(candidates.len() - 1);
             self.reference.alternatives.extend((place + 1 < candidates.len()).then(|| script.name.clone()));
             process = run(candidates[place] as u64);
+            if attempts[candidates[place] - 1] == salvaged {
+                failures = block(&Failure::new(&script.name, "", Some(1)).to_value());
+            }
         }
         let (files, status) = process.exit();
-        Ok(vec![bytes(process.stdout.into()), bytes(process.stderr.into()), files.into(), block(&Value::Int(status))])
+        Ok(vec![
+            bytes(process.stdout.into()),
+            bytes(process.stderr.into()),
+            files.into(),
+            block(&Value::Int(status)),
+            failures,
+        ])
     }
 }
 
@@ -186,7 +247,7 @@ fn eval(expr: &Expr, variables: &[Value]) -> Result<Value, String> {
 }
 
 fn bytes(data: Bytes) -> Stream {
-    (!data.is_empty()).then_some(Piece::Data(data)).into_iter().collect()
+    (!data.is_empty()).then_some(Piece::Data(data)).into_iter().collect::<Vec<_>>().into()
 }
 
 fn block(value: &Value) -> Stream {
@@ -207,9 +268,13 @@ fn entries(shape: &Shape, stream: &Stream) -> Vec<(Value, Option<Stream>)> {
     if *shape != Shape::Stream(Type::File) {
         return items(stream).into_iter().map(|item| (item, None)).collect();
     }
-    let file = |pieces: &[Piece]| match pieces {
-        [Piece::FileStart(header), body @ ..] => Some((FileHeader::decode(header).to_value(), Some(body.into()))),
-        _ => None,
+    let file = |pieces: &[Piece]| {
+        let (header, body) = match pieces {
+            [Piece::FileStart(header), body @ .., Piece::FileEnd] => (header, body.to_vec().into()),
+            [Piece::FileStart(header), body @ ..] => (header, Stream { pieces: body.into(), caught: stream.caught }),
+            _ => return None,
+        };
+        Some((FileHeader::decode(header).to_value(), Some(body)))
     };
-    stream.split(|piece| *piece == Piece::FileEnd).filter_map(file).collect()
+    stream.pieces.split_inclusive(|piece| *piece == Piece::FileEnd).filter_map(file).collect()
 }

@@ -21,6 +21,10 @@ pub enum Ending {
     /// It is running, or was killed.
     Unfinished,
     Rejected,
+    /// It was rejected, inside a `try` that takes its output.
+    Salvaged {
+        input_digest: u64,
+    },
     Accepted {
         input_digest: u64,
     },
@@ -94,6 +98,9 @@ fn compare(
         };
         let same = bytes.iter().zip(expected).take_while(|(a, b)| a == b).count();
         score += same as i64;
+        if *complete && reference.abandoned.iter().any(|abandoned| abandoned == path) {
+            differences.push(("an output is complete although its input failed", path.to_string()));
+        }
         if same < bytes.len() || (*complete && same < expected.len()) {
             let detail = format!("{path} has {} bytes of {}, and differs from {same}", bytes.len(), expected.len());
             differences.push(("wrong bytes", detail));
@@ -102,6 +109,7 @@ fn compare(
     if succeeded {
         let missing =
             reference.outputs.keys().filter(|path| !saved.get(path.as_str()).is_some_and(|saved| saved.complete));
+        let missing = missing.filter(|path| !reference.abandoned.contains(path));
         differences.extend(missing.map(|path| (UNACKNOWLEDGED, path.clone())));
         let untested = reference.untested.iter();
         differences.extend(untested.map(|name| ("a checked command never passed on the saved input", name.clone())));

@@ -38,6 +38,8 @@ pub struct Command {
     pipe_bytes: usize,
     logs_left: u64,
     log_unsaved: bool,
+    /// If so, it fails only where it would have passed, and gives all of its output.
+    pub salvage: bool,
     outcome: Option<CommandOutcome>,
 }
 
@@ -58,6 +60,7 @@ impl Command {
             pipe_bytes: dice.magnitude(1..=4096) as usize,
             logs_left: dice.one_of([0, 0, 1, 3]),
             log_unsaved: false,
+            salvage: spec.salvage,
             outcome: None,
         }
     }
@@ -95,7 +98,8 @@ impl Command {
             events.push(CommandEvent::Log(Bytes::from_static(b"working\n")));
         }
         let drained = (0..2).all(|index| self.pending(index).is_empty()) && self.files.is_empty();
-        let over = |outcome: &&CommandOutcome| drained || !matches!(outcome, CommandOutcome::Accepted(_));
+        let over =
+            |outcome: &&CommandOutcome| drained || !(self.salvage || matches!(outcome, CommandOutcome::Accepted(_)));
         if let Some(outcome) = self.outcome.as_ref().filter(over).filter(|_| !self.log_unsaved) {
             events.push(CommandEvent::Finished(outcome.clone()));
         }
@@ -103,7 +107,7 @@ impl Command {
     }
 
     fn compute(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {
-        if fails && dice.percent(10) {
+        if fails && !self.salvage && dice.percent(10) {
             self.exit(true, events);
             return true;
         }
@@ -127,13 +131,13 @@ impl Command {
             self.inputs[input].closed = true;
             events.push(CommandEvent::Closed { input });
         }
-        if fails {
+        if fails && !self.salvage {
             self.outcome = Some(CommandOutcome::Rejected(1));
             return;
         }
         let (files, status) = self.process.exit();
         self.files.extend(files.into_iter().filter(|_| self.read[2]));
-        self.outcome = Some(CommandOutcome::Accepted(status));
+        self.outcome = Some(if fails { CommandOutcome::Rejected(1) } else { CommandOutcome::Accepted(status) });
     }
 
     fn pending(&self, index: usize) -> &[u8] {

@@ -48,15 +48,22 @@ impl World<'_> {
     pub(super) fn advance_command(&mut self, engine: EngineId, id: u64) {
         let Some(mut command) = self.machine(engine).commands.remove(&id) else { return };
         let attempts = self.history.get_mut(&command.process.script.name).expect("its start was recorded");
-        let rejected = attempts.iter().filter(|ending| **ending == Ending::Rejected).count() as u64;
+        let rejected =
+            attempts.iter().filter(|ending| matches!(ending, Ending::Rejected | Ending::Salvaged { .. })).count()
+                as u64;
         let mut events = Vec::new();
         let moved = command.advance(rejected < command.process.script.failures, &mut self.dice, &mut events);
-        if command.is_rejected() {
+        if command.is_rejected() && command.salvage {
+            attempts[command.attempt] = Ending::Salvaged { input_digest: command.process.input_digest };
+        } else if command.is_rejected() {
             attempts[command.attempt] = Ending::Rejected;
         } else if let Some(CommandEvent::Finished(_)) = events.last() {
             attempts[command.attempt] = Ending::Accepted { input_digest: command.process.input_digest };
         }
         let finished = matches!(events.last(), Some(CommandEvent::Finished(_)));
+        if finished && command.is_rejected() && command.salvage {
+            self.count("failures caught");
+        }
         events.into_iter().for_each(|event| self.report(engine, id, &mut command, event));
         if !finished {
             command.busy = false;

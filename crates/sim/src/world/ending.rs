@@ -3,8 +3,10 @@
 use super::orchestrator::Orchestrator;
 use super::{Checked, Due, World};
 use crate::check::{self, Check, Failure};
+use crate::oracle::Ending;
 use crate::scenario::Weather;
 use offshoot_core::{Engine, EngineReport, Outcome, Request, Run, Status, Time};
+use offshoot_graph::{Node, OnFailure, Op};
 
 /// The ids of each incarnation's engines start this far from the last one's.
 const IDS_PER_INCARNATION: u64 = 1_000_000_000;
@@ -47,6 +49,10 @@ impl Phase {
             *status = Some(reports);
         }
     }
+}
+
+fn keeps_going(node: &Node) -> bool {
+    matches!(&node.op, Op::Command(command) if command.on_failure == OnFailure::KeepGoing)
 }
 
 impl World<'_> {
@@ -120,6 +126,8 @@ impl World<'_> {
     }
 
     fn close(&mut self, outcome: &Outcome, age: Time) -> Checked {
+        self.record.kept_going = self.scenario.program.graphs.iter().flat_map(|graph| &graph.nodes).any(keeps_going)
+            && self.history.values().flatten().any(|ending| *ending == Ending::Rejected);
         check::ending(outcome, &self.weather, &self.record, age)?;
         let succeeded = outcome.status == Status::Succeeded;
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;

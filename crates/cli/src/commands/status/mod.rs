@@ -3,7 +3,7 @@
 mod json;
 mod text;
 
-use crate::error::{Error, Result, status_name};
+use crate::error::{Error, Result};
 use crate::state::StateArg;
 use offshoot_core::{EngineReport, Outcome, Reply, Request};
 use offshoot_storage::OutputStatus;
@@ -37,7 +37,7 @@ impl Phase {
     fn name(&self) -> String {
         match self {
             Self::Running(_) | Self::Silent(_) => "running".into(),
-            Self::Ended(outcome) => status_name(outcome.status),
+            Self::Ended(outcome) => outcome.status.name().into(),
             Self::Interrupted => "interrupted".into(),
         }
     }

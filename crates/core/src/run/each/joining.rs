@@ -24,13 +24,30 @@ impl Engine {
             if !joined || each.items[0].done.is_none() || (each.items.len() == 1 && each.filling.is_some()) {
                 break;
             }
-            let item = each.items.pop_front().expect("there is a head");
+            self.note_failures(id);
+            let item = self.each(id).items.pop_front().expect("there is a head");
             if !self.retire(id, item) {
                 self.go_back(id, Going::ToRetract, |_| false);
                 return false;
             }
         }
         true
+    }
+
+    /// Takes on what failed in the head item, after a last mark before it.
+    fn note_failures(&mut self, id: NodeId) {
+        let each = self.each(id);
+        let mark = each.items[0].done.as_ref().expect("it is done");
+        if mark.trouble.is_none() && !each.cut_short && !mark.outs.iter().any(|pos| pos.end.is_failure()) {
+            return;
+        }
+        let (trouble, outs) = (mark.trouble.clone(), mark.outs.clone());
+        self.mark_each(id);
+        let each = self.each(id);
+        each.trouble.add(&trouble);
+        for (end, pos) in each.ends.iter_mut().zip(outs).filter(|(_, pos)| pos.end.is_failure()) {
+            *end = pos.end.max(*end);
+        }
     }
 
     /// Says whether all of this output of the head item has been joined.
@@ -43,8 +60,9 @@ impl Engine {
             self.stop_reader(reader);
             return self.settle(reader);
         }
+        let dropping = self.each(id).ends[port].is_failure();
         loop {
-            let (from, room) = (self.readers[reader].pos, self.room(out));
+            let (from, room) = (self.readers[reader].pos, if dropping { u64::MAX } else { self.room(out) });
             let next = self.peek(reader, room);
             if matches!(next, Next::Pieces(_) | Next::End) && self.take_news(reader, from) {
                 self.freshen(out);
@@ -61,7 +79,7 @@ impl Engine {
                 }
                 Next::Pieces(pieces) => {
                     self.advance(reader, pieces[pieces.len() - 1].1);
-                    self.produce(out, pieces.into_iter().map(|(piece, _)| piece));
+                    self.produce(out, pieces.into_iter().map(|(piece, _)| piece).filter(|_| !dropping));
                 }
             }
         }

@@ -112,7 +112,13 @@ impl Engine {
         let pieces = match self.peek(reader, room) {
             Next::Wait => return false,
             Next::Boundary => return true,
-            Next::End => unreachable!("a stream of files ends between files"),
+            // Only a failure ends a stream inside a file.
+            Next::End => {
+                self.end_pipe(body, self.readers[reader].pos.end);
+                (self.each(id).filling, self.each(id).cut_short) = (None, true);
+                self.wake(id);
+                return true;
+            }
             Next::Pieces(pieces) => pieces,
         };
         if self.take_news(reader, from) {

@@ -1,0 +1,36 @@
+//! A step's failure, as a program and its user see it.
+
+use crate::{Type, Value};
+use serde::{Deserialize, Serialize};
+
+/// Failures are copied into marks and messages, so a longer message is cut.
+const MESSAGE_BYTES_MAX: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The step's subgraph name.
+    pub name: String,
+    pub message: String,
+    /// The status of a command that ran.
+    pub exit_code: Option<i64>,
+}
+
+impl Failure {
+    /// The most that a `try` or a failed run lists.
+    pub const LISTED_MAX: usize = 100;
+
+    pub fn new(name: &str, message: &str, exit_code: Option<i64>) -> Self {
+        Self { name: name.into(), message: message[..message.floor_char_boundary(MESSAGE_BYTES_MAX)].into(), exit_code }
+    }
+
+    /// The type of [`Self::to_value`].
+    pub fn ty() -> Type {
+        let fields = [("exit_code", Type::Option(Type::Int.into())), ("message", Type::String), ("name", Type::String)];
+        Type::Record(fields.map(|(name, ty)| (name.into(), ty)).into())
+    }
+
+    pub fn to_value(&self) -> Value {
+        let exit_code = Value::List(self.exit_code.into_iter().map(Value::Int).collect());
+        Value::Record([exit_code, Value::string(&*self.message), Value::string(&*self.name)].into())
+    }
+}

@@ -1,0 +1,117 @@
+//! Checks `try`, `fail` and `finally`.
+
+use super::arguments::Piped;
+use super::drafts::node;
+use super::operand::Operand;
+use super::treatments::Instance;
+use super::types::Ty;
+use super::{Checker, all};
+use crate::diagnostics::Diagnostic;
+use crate::emit::{Owner, is_sink};
+use crate::syntax::ast;
+use offshoot_graph::{BinaryOp, Expr, Failure, Function, Graph, GraphId, Node, Op, Parameter, Place, Value};
+
+/// The parts that `try` adds to its block's result.
+const OK: &str = "ok";
+const FAILURES: &str = "failures";
+
+fn int(number: usize) -> Box<Expr> {
+    Expr::Const(Value::Int(number as i64)).into()
+}
+
+fn len(list: Expr) -> Box<Expr> {
+    Expr::Call(Function::Len, vec![list]).into()
+}
+
+impl Checker<'_> {
+    pub fn attempt(&mut self, body: &ast::Expr, used: bool) -> Option<Operand> {
+        if let Some(what) = self.context.pure {
+            return self.fail(Diagnostic::at(body.span, format!("{what} can't use `try`")));
+        }
+        let (draft, like) = self.drafting(|checker| match checker.stage(body, Piped::none(used))? {
+            file @ Operand::File(_) => checker.coerce(file, &Ty::stream(Ty::File), body.span),
+            result => Some(result),
+        });
+        let (draft, like) = self.resume(draft, |checker| Some(checker.export(like?)));
+        let (like, mut scope) = (like?, self.scope("", draft, Owner::Try, Place::Here));
+        if matches!(like.ty(), Ty::Bundle(parts) if parts.iter().any(|(_, ty)| *ty == Ty::File)) {
+            return self.fail(Diagnostic::at(body.span, "a `try` can give a stream of files, but not one `File`"));
+        }
+        let result = self.outputs(&mut scope.outputs, like);
+        let stream = self.emit(scope, &Ty::stream(Ty::from(&Failure::ty())));
+        let [result, stream] = [result, stream].map(|inside| inside.map_leaves(&mut |leaf| self.recover(leaf)));
+        let failures = self.first_failures(stream);
+        let none = Expr::Binary(BinaryOp::Equal, len(failures.clone().split().0.pop()?), int(0));
+        let mut parts = match result {
+            Operand::Nothing => Vec::new(),
+            Operand::Bundle(parts) if parts.iter().all(|(name, _)| ![OK, FAILURES].contains(&&**name)) => parts,
+            result => vec![("value".into(), result)],
+        };
+        parts.extend([(OK.into(), Operand::Value(Ty::Bool, none)), (FAILURES.into(), failures)]);
+        Some(Operand::Bundle(parts))
+    }
+
+    fn recover(&mut self, leaf: Operand) -> Operand {
+        let ty = if let Operand::Value(ty, _) = &leaf { Ty::Option(ty.clone().into()) } else { leaf.ty() };
+        let op = Op::Builtin { name: "_recover".into(), lambdas: Vec::new() };
+        self.emit(node("", op, Vec::new(), Vec::from_iter(leaf.symbol())), &ty)
+    }
+
+    /// Reads all of a stream of failures, and keeps the first few.
+    fn first_failures(&mut self, stream: Operand) -> Operand {
+        let (kept, next) = (Expr::Var(1), Expr::Var(2));
+        let has_room = Expr::Binary(BinaryOp::Less, len(kept.clone()), int(Failure::LISTED_MAX));
+        let longer = Expr::Binary(BinaryOp::Add, kept.clone().into(), Expr::List(vec![next]).into());
+        let op =
+            Op::Builtin { name: "fold".into(), lambdas: vec![Expr::If(has_room.into(), longer.into(), kept.into())] };
+        self.emit(node("", op, vec![Expr::List(Vec::new())], stream.split().1), &Ty::list(Ty::from(&Failure::ty())))
+    }
+
+    /// Its result never arrives, so it can stand for any.
+    pub fn failure(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
+        let [message, after] = self.assign_fixed(call, piped.input, ["message", "after"], 1, 0)?;
+        let (message, after) =
+            (self.setting(message, &Ty::String), after.map_or(Some(Vec::new()), |it| self.after(it)));
+        let op = Op::Builtin { name: "_fail".into(), lambdas: Vec::new() };
+        let fail = Node { blocks: after?, ..node("fail", op, vec![message??], Vec::new()) };
+        let like = self.new_parameter(&Ty::Never, &mut std::iter::empty());
+        Some(self.emit_at(fail, like, piped.place))
+    }
+
+    /// Connections like `like` that fail when the result of a `fail` does.
+    pub fn failed_like(&mut self, never: &Expr, like: Operand) -> Operand {
+        like.map_leaves(&mut |leaf| match leaf {
+            Operand::Stream(item, _) => self.helper("concat", vec![never.clone()], Vec::new(), item),
+            leaf => Operand::Value(leaf.ty(), never.clone()),
+        })
+    }
+
+    /// The graph that calls the program's `finally`, if it has one, given `main`'s parameters and then the status.
+    pub fn finally(&mut self, given: &[Parameter]) -> Option<Option<GraphId>> {
+        let Some(&treatment) = self.declarations.treatments.get("finally") else { return Some(None) };
+        let definition = &self.declarations.definitions[treatment];
+        let (syntax, signature) = (&definition.syntax.signature, definition.signature.clone()?);
+        if !syntax.generics.is_empty() || syntax.result.is_some() {
+            return self.fail(Diagnostic::at(syntax.name.span, "`finally` can't be generic or have a result"));
+        }
+        let known = given.iter().map(|parameter| (&*parameter.name, Ty::from(&parameter.ty)));
+        let known: Vec<_> = known.chain([("status", Ty::String)]).collect();
+        let args = all(signature.parameters.iter().map(|parameter| {
+            let place = known.iter().rposition(|(name, ty)| **name == *parameter.name.text && *ty == parameter.ty);
+            let help = "it may take `status: String`, and any parameter of `main` with the same name and type";
+            let error = Diagnostic::at(parameter.name.span, "`finally` can't be given this").help(help);
+            place.map(|place| Expr::Var(place as u32)).or_else(|| self.fail(error))
+        }))?;
+        let body =
+            self.instantiate(Instance { treatment, types: Vec::new(), lengths: Vec::new() }, syntax.name.span)?;
+        if self.builder.reaches(body, |op| is_sink(op, self.registry)) {
+            let help =
+                "it runs again on `resume`, and saved output is never replaced; a command can print or upload instead";
+            return self.fail(Diagnostic::at(syntax.name.span, "`finally` can't write outputs").help(help));
+        }
+        let nodes = vec![node("finally", Op::Scope { body, place: Place::Here }, args, Vec::new())];
+        let id = self.builder.reserve(Owner::Other);
+        self.builder.graphs[id as usize].0 = Graph { nodes, ..Graph::default() };
+        Some(Some(id))
+    }
+}

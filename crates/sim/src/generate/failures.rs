@@ -1,0 +1,40 @@
+//! Steps that catch failures.
+
+use super::Generator;
+use super::scope::{Kind, Scope, Var};
+use super::steps::BLOCK_BYTES;
+use offshoot_graph::OnFailure;
+
+impl Generator {
+    /// A `try` around any steps. Its result is read only if nothing failed.
+    pub(super) fn attempt(&mut self, scope: &mut Scope) {
+        let mut inner = Scope { on_failure: OnFailure::Catch, ..scope.inner() };
+        let (mut result, size) = self.body(&mut inner);
+        if self.dice.percent(30) {
+            let (number, whole) = (self.read(&mut inner, Kind::Int).name, self.write_let(&mut inner, &result));
+            result = format!("if {number} % 2 == 0 {{ {whole} }} else {{ fail(\"odd\") }}");
+        }
+        scope.absorb(&inner);
+        let place = self.place(scope);
+        let name = self.write_let(scope, &format!("try {}{place}", inner.block(&format!("(x: {result})"))));
+        let choice = format!("if {name}.ok {{ {name}.x }} else {{ \"failed\" | bytes() }}");
+        self.bind(scope, Kind::Bytes, size + BLOCK_BYTES, &choice);
+    }
+
+    /// A `try` around one command, whose outputs are read even if it fails.
+    pub(super) fn salvage(&mut self, scope: &mut Scope) {
+        let mut inner = Scope { on_failure: OnFailure::Catch, ..scope.inner() };
+        let (command, parts) = self.command_parts(&mut inner);
+        if scope.allows_sinks() && scope.depth == 0 && self.dice.percent(30) {
+            let sink = self.sink_call(&inner);
+            inner.lines.push(format!("{command}.stdout | {sink}"));
+        }
+        scope.absorb(&inner);
+        let name = self.write_let(scope, &format!("try {}", inner.block(&command)));
+        for (part, kind, size) in parts {
+            let var = if kind == Kind::Int { format!("({name}.{part} ?? 7)") } else { format!("{name}.{part}") };
+            scope.vars.push(Var::new(var, kind, size));
+        }
+        scope.vars.push(Var::new(format!("len({name}.failures)"), Kind::Int, BLOCK_BYTES));
+    }
+}

@@ -1,0 +1,28 @@
+# Failures that don't end the run
+
+**Problem.** `try` and `keep_going` let a run outlive a failure, so a failure has to survive lost engines, replays and
+`resume` like any other result. One attempt at a test may fail and the next pass, and the outputs must not mix the two.
+
+**Options.** Only the last was built, so there are no figures to compare.
+
+1. An end that carries the failure's name and message. Positions are copied everywhere and compared for equality, so
+   they should stay small. It also says nothing of a failed command whose outputs nobody reads.
+2. Failures only in marks, which a `try` reads off its frame. The planner then can't see that `ok` depends on every
+   command inside, and that matters: `if tests.ok { deploy }` must store the tests before the `once` command starts.
+3. Failures only as streams. One stream of all failures joins the whole run into one group under `--keep-going`, and
+   nothing would be acknowledged.
+4. Three small things. An end only says that it failed, and at which `try`. The compiler turns a `try` into ordinary
+   streams of failure records, so groups, storing and recovery need nothing new. Uncaught failures rise in last marks.
+
+**A wrong guess.** We first meant to acknowledge the sound sinks of a group that has a failed member. But `resume` runs
+the failed test again, the test needs the build's output, and a second build would contradict the saved one. So a cut
+with a failed command is never acknowledged, and what feeds a command that keeps going is stored, which makes it a
+group of its own. The price is that the two commands no longer overlap.
+
+**What the simulator found.** An `append` inside a `try` showed as much of a failed stream as happened to be
+acknowledged by then, in 24 of 10,000 seeds. A live sink now takes all of a caught stream. An `each` also forgot the
+marks of stored commands, in 2 of those seeds.
+
+**Left out.** Errors of built-ins aren't caught. How much a built-in emits before its error depends on how its input
+was cut, so a replay could differ. Treating every built-in in a `try` as unrepeatable would mend that, but each one
+upstream of a `once` command would then have to be stored.
