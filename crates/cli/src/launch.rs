@@ -38,6 +38,7 @@ impl Plan {
         let (orchestrator, events) = (orchestrator(&options)?, copy.map(open).transpose()?);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
+            secrets: crate::secrets::read(&program, &arguments, &record.working_directory)?,
             orchestrator,
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),

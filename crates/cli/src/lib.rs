@@ -15,6 +15,7 @@ mod options;
 mod program;
 mod progress;
 mod record;
+mod secrets;
 mod state;
 mod token;
 

@@ -9,6 +9,7 @@ use crate::root::Root;
 use crate::run::{Flush, Frame, FrameId, Node, NodeId};
 use crate::tree::Family;
 use crate::{Action, Input, Message, Outcome, Peer, Settings, Time};
+use bytes::Bytes;
 use offshoot_graph::{Needs, Program, Value};
 use offshoot_treatment::Registry;
 use slotmap::SlotMap;
@@ -26,10 +27,14 @@ pub struct Setup {
     pub scratch: PathBuf,
 }
 
+/// Each secret, by the value that stands for it in the program.
+pub type Secrets = BTreeMap<Bytes, Bytes>;
+
 /// What the root starts with.
 pub struct Run {
     pub program: Program,
     pub arguments: Vec<Value>,
+    pub secrets: Secrets,
     /// The journal of earlier incarnations.
     pub records: Vec<Vec<u8>>,
     /// The engines that the run is expected to need at once.

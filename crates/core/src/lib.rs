@@ -21,7 +21,7 @@ mod root;
 mod run;
 mod tree;
 
-pub use engine::{Engine, Run, Setup};
+pub use engine::{Engine, Run, Secrets, Setup};
 pub use io::*;
 pub use message::Message;
 pub use offshoot_fleet::EngineId;

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub struct CommandSpec {
     pub argv: Vec<Bytes>,
     pub env: Vec<(String, Bytes)>,
+    /// The values in `env` that must not reach the log.
+    pub secrets: Vec<Bytes>,
     pub stdin: bool,
     pub files: bool,
     pub pipes: Vec<String>,

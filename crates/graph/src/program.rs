@@ -122,6 +122,8 @@ pub struct Command {
     pub argv: Expr,
     /// Each value is a `String`.
     pub env: Vec<(String, Expr)>,
+    /// The names in `env` whose value is a `Secret`.
+    pub secrets: Vec<String>,
     pub stdin: bool,
     pub files: bool,
     pub pipes: Vec<String>,

@@ -18,6 +18,8 @@ pub enum Type {
     Record(Vec<(String, Type)>),
     Option(Box<Type>),
     Map(Box<Type>, Box<Type>),
+    /// Its value is a `String` that only says where the root finds the secret, such as `env:TOKEN`.
+    Secret,
 }
 
 /// The type of a connection.

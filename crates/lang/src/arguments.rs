@@ -43,6 +43,9 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
                 |(EvalError::Failed(why) | EvalError::TooLarge(why))| format!("the default of `{name}`: {why}"),
             ),
             (None, None) if matches!(ty, Type::Option(_)) => Ok(Value::List([].into())),
+            (None, None) if *ty == Type::Secret => {
+                Err(format!("missing parameter `{name}: Secret`: give it as {name}=env:VARIABLE or {name}=file:PATH"))
+            }
             (None, None) => Err(format!("missing parameter `{name}: {}`: give it as {name}=VALUE", Ty::from(ty))),
         };
         match value {
@@ -59,6 +62,9 @@ fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
     let parts = || text.split(',').map(str::trim).filter(|_| !text.is_empty());
     match ty {
         Type::String => Ok(Value::string(text)),
+        Type::Secret if text.starts_with("env:") || text.starts_with("file:") => Ok(Value::string(text)),
+        // The text may be the secret itself, so it isn't repeated.
+        Type::Secret => Err("a secret is given as env:VARIABLE or file:PATH, never as its value".into()),
         Type::Bool => text.parse().map(Value::Bool).map_err(|_| format!("`{text}` is neither true nor false")),
         Type::Int => whole(text).map(Value::Int),
         Type::Byte => Some(whole(text)?)

@@ -128,6 +128,7 @@ impl<'a> DeserializeSeed<'a> for Wanted<'_, 'a> {
             Type::List(_) => json.deserialize_seq(self),
             Type::Map(key, _) if !is_object_key(key) => json.deserialize_seq(self),
             Type::Map(..) | Type::Record(_) => json.deserialize_map(self),
+            Type::Secret => Err(D::Error::custom("a secret can't be read from JSON")),
             Type::File => Err(D::Error::custom("a file can't be read from JSON")),
         }
     }

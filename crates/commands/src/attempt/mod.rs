@@ -7,11 +7,13 @@ mod folder;
 mod input;
 mod keep;
 mod launch;
+mod mask;
 mod output;
 mod timeout;
 
 use crate::guard::{Guard, Process};
 use crate::resources::Resources;
+use bytes::Bytes;
 use folder::Folder;
 use launch::Launched;
 use offshoot_filetree::Glob;
@@ -109,7 +111,11 @@ impl Attempt {
     pub async fn run(self: &Arc<Self>, inbox: Inbox) {
         let folder = Folder::new(&self.resources.folder);
         let outcome = self.run_in(&folder, inbox).await.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
-        self.emit(CommandEvent::Finished(outcome));
+        self.emit(CommandEvent::Finished(match outcome {
+            CommandOutcome::Failed(why) => CommandOutcome::Failed(mask::masked(why, &self.spec.secrets)),
+            CommandOutcome::DiskFull(why) => CommandOutcome::DiskFull(mask::masked(why, &self.spec.secrets)),
+            outcome => outcome,
+        }));
         self.resources.remove(folder.root).await;
     }
 
@@ -167,6 +173,19 @@ impl Attempt {
         process.stop(self.resources.grace);
         let status = process.exited().await?;
         if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
+    }
+
+    /// Waits until the last piece of the log is confirmed. [`Self::log`] must follow.
+    async fn turn_to_log(&self) {
+        tokio::select! {
+            biased;
+            () = self.log_is_free.notified() => {}
+            _ = self.killed.wait() => {}
+        }
+    }
+
+    fn log(&self, text: Bytes) {
+        if text.is_empty() { self.log_is_free.notify_one() } else { self.emit(CommandEvent::Log(text)) }
     }
 
     fn emit(&self, event: CommandEvent) {

@@ -1,5 +1,6 @@
 //! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them.
 
+use super::mask::Mask;
 use super::{Attempt, Reads};
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutput, Piece};
@@ -23,6 +24,7 @@ impl Output {
     }
 
     async fn carry_all(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<()> {
+        let mut mask = Mask::new(&attempt.spec.secrets);
         let mut growth = attempt.resources.pipe_growth();
         loop {
             tokio::select! {
@@ -30,20 +32,25 @@ impl Output {
                 _ = attempt.exited.wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
             }
-            growth.carried(self.carry_some(attempt, reads).await?, |bytes| self.pipe.grow(bytes));
+            growth.carried(self.carry_some(attempt, reads, &mut mask).await?, |bytes| self.pipe.grow(bytes));
             tokio::task::coop::consume_budget().await;
         }
         // Counted once, since a process that could not be killed might write for ever.
         let mut left = self.pipe.queued_bytes();
         while left > 0 && self.pipe.queued_bytes() > 0 {
-            left = left.saturating_sub(self.carry_some(attempt, reads).await?);
+            left = left.saturating_sub(self.carry_some(attempt, reads, &mut mask).await?);
+        }
+        let rest = mask.finish();
+        if !rest.is_empty() {
+            attempt.turn_to_log().await;
+            attempt.log(rest);
         }
         Ok(())
     }
 
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
-    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<usize> {
+    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, mask: &mut Mask) -> io::Result<usize> {
         let request = match attempt.spec.read[self.name as usize] {
             false => None,
             true => tokio::select! {
@@ -53,11 +60,7 @@ impl Output {
             },
         };
         if self.logged {
-            tokio::select! {
-                biased;
-                () = attempt.log_is_free.notified() => {}
-                _ = attempt.killed.wait() => {}
-            }
+            attempt.turn_to_log().await;
         }
         let bytes_max = request.unwrap_or(LOG_BYTES_MAX);
         let data = Bytes::from(self.pipe.read(if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max })?);
@@ -66,7 +69,7 @@ impl Output {
             return Err(io::Error::other("another process read its output"));
         }
         if self.logged {
-            attempt.emit(CommandEvent::Log(data.clone()));
+            attempt.log(mask.pass(data.clone()));
         }
         if request.is_some() {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });

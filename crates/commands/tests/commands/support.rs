@@ -38,6 +38,7 @@ pub fn exec(argv: &[&str]) -> CommandSpec {
         timeout: None,
         read: [true, false, false],
         salvage: false,
+        secrets: Vec::new(),
         log_stdout: false,
     }
 }

@@ -233,6 +233,11 @@ pub(crate) enum ToRoot {
     Unfreeze {
         id: u64,
     },
+    /// Asks for what a command that is about to start needs.
+    Secrets {
+        id: u64,
+        places: Vec<Bytes>,
+    },
     /// Empty text starts a new attempt.
     Log {
         id: u64,
@@ -275,6 +280,11 @@ pub(crate) enum FromRoot {
     /// A claim, a freeze or a piece of log was accepted.
     Granted {
         id: u64,
+    },
+    /// In the order asked for, or `None` if the run wasn't given one of them.
+    Secrets {
+        id: u64,
+        values: Option<Vec<Bytes>>,
     },
     /// The claim came during a move: make it again if the command is still there.
     ClaimAgain {

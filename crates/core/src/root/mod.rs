@@ -11,7 +11,7 @@ mod roster;
 
 use crate::message::{Body, FromRoot, ToRoot};
 use crate::run::FrameId;
-use crate::{Action, Engine, Peer, Run, Time};
+use crate::{Action, Engine, Peer, Run, Secrets, Time};
 use bytes::Bytes;
 use claims::Claims;
 use ending::{Ending, Stage};
@@ -34,6 +34,7 @@ pub(crate) struct Root {
     /// How often each command has started, by a digest of its name.
     log_attempts: BTreeMap<u64, u32>,
     arguments: Vec<Value>,
+    secrets: Secrets,
     /// The frame of `main`, and later of `finally`.
     main: FrameId,
     ending: Ending,
@@ -78,6 +79,7 @@ impl Engine {
             attempts: BTreeMap::new(),
             log_attempts: BTreeMap::new(),
             arguments: run.arguments,
+            secrets: run.secrets,
             main: FrameId::default(),
             ending: Ending { stage, deadline },
             ledger: Ledger::default(),
@@ -130,6 +132,10 @@ impl Engine {
             ToRoot::Claim { id, path, name } => self.on_claim(from, id, path, &name),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),
+            ToRoot::Secrets { id, places } => {
+                let values = places.iter().map(|place| self.as_root().secrets.get(place).cloned()).collect();
+                self.tell(from, FromRoot::Secrets { id, values });
+            }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
             ToRoot::Redone(bytes) => self.as_root().bytes_redone = self.as_root().bytes_redone.max(bytes),
             ToRoot::WhoIsGone(mut engines) => {

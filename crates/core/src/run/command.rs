@@ -10,7 +10,7 @@ use crate::plan::Contents;
 use crate::{Action, CommandOrder, Engine, Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::{
-    Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Piece, Value, item,
+    Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, Piece, Value, item,
 };
 use offshoot_treatment::Fault;
 
@@ -25,7 +25,7 @@ enum Feed {
 
 pub(crate) struct CommandRun {
     id: u64,
-    /// Present while a `once` command waits for the root's leave.
+    /// Present while it waits for the root: for its secrets, or for leave to start a `once` command.
     unclaimed: Option<CommandSpec>,
     feeds: Vec<Feed>,
     /// Whether a request for each output is outstanding.
@@ -51,6 +51,7 @@ fn specify(command: &Command, values: &Evaluator, read: [bool; 3]) -> Result<Com
     Ok(CommandSpec {
         argv: strings(&values.one(&command.argv)?),
         env: command.env.iter().map(variable).collect::<Result<_, Fault>>()?,
+        secrets: Vec::new(),
         stdin: command.stdin,
         files: command.files,
         pipes: command.pipes.clone(),
@@ -61,6 +62,10 @@ fn specify(command: &Command, values: &Evaluator, read: [bool; 3]) -> Result<Com
         log_stdout: !read[0] || values.one(&command.log)?.as_bool(),
         salvage: false,
     })
+}
+
+fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
+    spec.env.iter_mut().filter(|(name, _)| command.secrets.contains(name)).map(|(_, value)| value)
 }
 
 impl Engine {
@@ -84,6 +89,7 @@ impl Engine {
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = values.at_least(0, "retries", &command.retries)? as i64;
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
+        let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let run = CommandRun {
             id: self.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
@@ -96,12 +102,30 @@ impl Engine {
         };
         self.commands.insert(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
-        if command.once {
-            self.claim(id)
+        if places.is_empty() {
+            self.start_command(id, command);
         } else {
-            self.spawn(id)
+            let id = self.command(id).id;
+            self.tell_root(ToRoot::Secrets { id, places });
         }
         Ok(())
+    }
+
+    fn start_command(&mut self, id: NodeId, command: &Command) {
+        if command.once { self.claim(id) } else { self.spawn(id) }
+    }
+
+    pub(crate) fn on_secrets(&mut self, command: u64, values: Option<Vec<Bytes>>) {
+        let Some(&id) = self.commands.get(&command) else { return };
+        let Some(values) = values else {
+            return self.check(id, Err(Fault::Failed("it uses a secret that the run wasn't given".into())));
+        };
+        let plan = self.nodes[id].plan.clone();
+        let Op::Command(command) = &plan.steps[self.nodes[id].index].node.op else { unreachable!("it is a command") };
+        let Some(spec) = &mut self.command(id).unclaimed else { return };
+        secret_values(command, spec).zip(&values).for_each(|(place, value)| *place = value.clone());
+        spec.secrets = values;
+        self.start_command(id, command);
     }
 
     fn claim(&mut self, id: NodeId) {

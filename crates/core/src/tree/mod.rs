@@ -111,6 +111,7 @@ impl Engine {
                 (_, Some(&scope)) => self.complete_move(scope),
                 (None, None) => {}
             },
+            FromRoot::Secrets { id, values } => self.on_secrets(id, values),
             FromRoot::ClaimAgain { id } => self.on_claim_again(id),
             FromRoot::Committed { id, accepted } => self.on_committed(id, accepted),
             FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),

@@ -60,7 +60,14 @@ impl Live {
         let forecast =
             if settings.single { Vec::new() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
-        let run = Run { program, arguments, records: std::mem::take(&mut root.records), forecast, seed };
+        let run = Run {
+            program,
+            arguments,
+            secrets: launch.secrets,
+            records: std::mem::take(&mut root.records),
+            forecast,
+            seed,
+        };
         let core = Engine::root(setup, run, offshoot_os::now())?;
 
         let (writers, journal, log) =

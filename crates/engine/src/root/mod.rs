@@ -15,7 +15,7 @@ pub use ports::Ports;
 use crate::process::Process;
 use events::{EventFile, Events, Line};
 use live::Live;
-use offshoot_core::{Outcome, Settings, Status};
+use offshoot_core::{Outcome, Secrets, Settings, Status};
 use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_storage::{Observer, OutputEvent, Store};
@@ -41,6 +41,7 @@ pub struct Launch {
     pub name: String,
     pub program: Program,
     pub arguments: Vec<Value>,
+    pub secrets: Secrets,
     /// Its sources and sinks must be those of [`Root::store`].
     pub registry: Registry,
     /// Where relative paths start.

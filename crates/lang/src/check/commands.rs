@@ -11,6 +11,8 @@ use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Command, Expr, Node, OnFailure, Op, Value};
 
+type Variable = (String, Expr);
+
 impl Checker<'_> {
     pub fn command(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
         let is_script = &*call.name.text == "sh";
@@ -35,9 +37,11 @@ impl Checker<'_> {
         let retries = self.retries(retries, once == Some(true));
 
         let (pipes, pipe_wires): (_, Vec<_>) = pipes?.into_iter().unzip();
+        let (env, secrets): (_, Vec<_>) = env?.into_iter().unzip();
         let command = Command {
             argv: argv?,
-            env: env?,
+            env,
+            secrets: secrets.into_iter().flatten().collect(),
             stdin: stdin.is_some(),
             files: files.is_some(),
             pipes,
@@ -94,7 +98,8 @@ impl Checker<'_> {
         }))
     }
 
-    fn env(&mut self, env: Given) -> Option<Vec<(String, Expr)>> {
+    /// Each variable, with its name again if it is a secret.
+    fn env(&mut self, env: Given) -> Option<Vec<(Variable, Option<String>)>> {
         let span = env.span;
         let record = match self.argument(env)? {
             written @ Operand::Value(_, Expr::Record(_)) => written,
@@ -108,9 +113,12 @@ impl Checker<'_> {
                 return self
                     .fail(Diagnostic::at(span, format!("{name:?} can't be the name of an environment variable")));
             }
-            self.require_printable(ty, span)?;
             let value = part_named(record.clone(), name)?.split().0.pop()?;
-            Some((name.to_string(), if *ty == Ty::String { value } else { Expr::Interpolate(vec![value]) }))
+            let value = match ty {
+                Ty::String | Ty::Secret => value,
+                _ => self.require_printable(ty, span).map(|()| Expr::Interpolate(vec![value]))?,
+            };
+            Some(((name.to_string(), value), (*ty == Ty::Secret).then(|| name.to_string())))
         }))
     }
 

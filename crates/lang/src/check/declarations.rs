@@ -8,13 +8,14 @@ use crate::syntax::{ast, parse_signature};
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-const PLAIN_TYPES: [(&str, Ty); 7] = [
+const PLAIN_TYPES: [(&str, Ty); 8] = [
     ("Bool", Ty::Bool),
     ("Int", Ty::Int),
     ("Float", Ty::Float),
     ("Byte", Ty::Byte),
     ("String", Ty::String),
     ("Duration", Ty::Duration),
+    ("Secret", Ty::Secret),
     ("File", Ty::File),
 ];
 /// With how many type arguments each takes.

@@ -126,6 +126,9 @@ impl Checker<'_> {
     /// Refuses the values that don't carry enough to be written as a program would write them.
     pub fn require_printable(&mut self, ty: &Ty, span: Span) -> Option<()> {
         let help = match ty {
+            _ if ty.contains(|part| *part == Ty::Secret) => {
+                "only a command can see a secret, through `env: { NAME: secret }`"
+            }
             _ if ty.contains(|part| matches!(part, Ty::Option(_))) => "say what a missing value shows as, with `??`",
             _ if ty.contains(|part| matches!(part, Ty::Record(_) | Ty::Map(..))) => {
                 "pick out its parts, or use `to_json()`"

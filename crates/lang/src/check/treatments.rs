@@ -134,6 +134,9 @@ impl Checker<'_> {
                 let error = Diagnostic::at(parameter.name.span, "`main` takes only values, from the command line");
                 return self.fail(error.help("take a path, and `read` it"));
             }
+            if parameter.ty != Ty::Secret && parameter.ty.contains(|part| *part == Ty::Secret) {
+                return self.fail(Diagnostic::at(parameter.name.span, "each secret needs a parameter of its own"));
+            }
             let mut default = default.map_or(Some(None), |default| default.map(Some))?;
             let places = numbered(&variables);
             default.iter_mut().for_each(|expr| walk::rename(expr, &mut |symbol| places[&symbol]));

@@ -15,6 +15,7 @@ pub enum Ty {
     Byte,
     String,
     Duration,
+    Secret,
     File,
     List(Rc<Ty>),
     Option(Rc<Ty>),
@@ -201,6 +202,7 @@ impl Ty {
             Self::Byte => Type::Byte,
             Self::String => Type::String,
             Self::Duration => Type::Duration,
+            Self::Secret => Type::Secret,
             Self::File => Type::File,
             Self::List(item) => Type::List(item.lower().into()),
             Self::Option(item) => Type::Option(item.lower().into()),
@@ -224,6 +226,7 @@ impl From<&Type> for Ty {
             Type::Byte => Self::Byte,
             Type::String => Self::String,
             Type::Duration => Self::Duration,
+            Type::Secret => Self::Secret,
             Type::File => Self::File,
             Type::List(item) => Self::List(part(item)),
             Type::Option(item) => Self::Option(part(item)),
@@ -241,7 +244,14 @@ impl fmt::Display for Ty {
         let named =
             |fields: &Fields| fields.iter().map(|(name, ty)| format!("{name}: {ty}")).collect::<Vec<_>>().join(", ");
         match self {
-            Self::Bool | Self::Int | Self::Float | Self::Byte | Self::String | Self::Duration | Self::File => {
+            Self::Bool
+            | Self::Int
+            | Self::Float
+            | Self::Byte
+            | Self::String
+            | Self::Duration
+            | Self::Secret
+            | Self::File => {
                 write!(f, "{self:?}")
             }
             Self::List(item) => write!(f, "List<{item}>"),

@@ -66,6 +66,7 @@ impl World<'_> {
         let run = Run {
             program: scenario.program.clone(),
             arguments: scenario.arguments.clone(),
+            secrets: Default::default(),
             records: self.journal.records.clone(),
             forecast: offshoot_fleet::forecast(&scenario.program, &scenario.arguments, &size_of),
             seed: scenario.seed,

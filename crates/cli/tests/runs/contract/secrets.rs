@@ -1,0 +1,82 @@
+//! A secret reaches the commands that use it, and nothing else.
+
+use crate::support::*;
+
+const KEY: &str = "-----BEGIN KEY-----\nq7Zr0wXk3mPv\nn4Jd8sLc2bYt\n-----END KEY-----\n";
+/// The value of `OFFSHOOT_TOKEN` in every test.
+const TOKEN: &str = "the-token-of-a-test-orchestrator";
+
+fn assert_hidden(place: &str, content: &[u8]) {
+    for part in KEY.lines().chain([TOKEN]) {
+        assert!(!String::from_utf8_lossy(content).contains(part), "{place} shows {part}");
+    }
+}
+
+#[test]
+fn a_key_printed_a_byte_at_a_time_is_in_no_log_or_record() {
+    let program = r#"treatment main(key: Secret, token: Secret) {
+        let user = { sh('''
+            printf %s "$KEY" > key
+            for at in $(seq 0 $(wc -c < key)); do dd if=key bs=1 skip=$at count=1 status=none; printf . >&2; done
+            sed 's/^/> /' key >&2
+            echo "token $TOKEN" >&2
+            hold printed
+            exit 1''', env: { KEY: key, TOKEN: token }) on engine() } on engine()
+        sh('''env >&2; tally listed''') on engine()
+    }"#;
+    let folder = Folder::new();
+    folder.write("key.pem", KEY);
+    let mut run = folder.start(program, "key=file:key.pem token=env:OFFSHOOT_TOKEN");
+    run.until_held("printed", 1);
+    folder
+        .processes()
+        .into_iter()
+        .for_each(|pid| assert_hidden("a command line", processes::command_line(pid).concat().as_bytes()));
+    run.until_held("listed", 1);
+    let engine = run.engine_at(2);
+    run.lose(&engine);
+    run.until_held("printed", 2);
+    folder.release("printed");
+    let ended = run.ends("failed");
+    assert!(ended.stderr.contains("> ***") && ended.stderr.contains("token ***"), "{}", ended.stderr);
+    // The events and what the root printed are among these.
+    for path in folder.files(".").iter().filter(|path| *path != "key.pem") {
+        assert_hidden(path, &folder.read(path));
+    }
+    let log = folder.ask(&format!("logs {}", ended.state));
+    assert!(log.contains("PATH="));
+    assert_hidden("the log", log.replace('.', "").as_bytes());
+}
+
+#[test]
+fn resume_reads_a_secret_again() {
+    let program = r#"treatment main(word: Secret) {
+        sh('''[ "$WORD" = right ]; printf '<%s>' "$WORD"''', env: { WORD: word }) on engine() | write("out")
+    }"#;
+    let folder = Folder::new();
+    folder.write("word", "wrong\n");
+    let state = folder.start(program, "word=file:word").ends("failed").state;
+    folder.write("word", "\u{feff}right\r\n");
+    folder.resume(&state, "").succeeds();
+    assert_eq!(folder.text("out"), "<right>");
+}
+
+#[test]
+fn a_secret_that_is_written_out_missing_or_used_as_text_is_refused() {
+    let folder = Folder::new();
+    folder.write("empty", "\n");
+    let plain = "treatment main(token: Secret) {}";
+    for (program, words, reason) in [
+        (plain, &*format!("token={TOKEN}"), "never as its value"),
+        (plain, "token=env:NO_SUCH_VARIABLE", "isn't set"),
+        (plain, "token=file:missing", "cannot read `missing`"),
+        (plain, "token=file:empty", "from 4 bytes"),
+        (r#"treatment main(token: Secret) { exec(["echo", "{token}"]) }"#, "", "can't be turned into text"),
+        (r#"treatment main(token: Secret) { exec([token]) }"#, "", "mismatched types"),
+        ("treatment main(tokens: List<Secret>) {}", "", "a parameter of its own"),
+    ] {
+        let ended = folder.start(program, words).ends("invalid");
+        assert_hidden("the refusal", format!("{}{}", ended.assert_says(reason).stderr, ended.outcome).as_bytes());
+        assert!(!folder.has(&ended.state));
+    }
+}
