@@ -99,6 +99,7 @@ fn command(argv: &[&'static str], stdin: bool) -> CommandSpec {
         timeout: None,
         read: [true, false, false],
         salvage: false,
+        later_steps: Vec::new(),
         secrets: Vec::new(),
         log_stdout: false,
     }

@@ -8,6 +8,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq)]
 pub struct CommandSpec {
     pub argv: Vec<Bytes>,
+    /// Further programs to run in the same folder, each once the one before is accepted. Only the first is fed.
+    pub later_steps: Vec<Vec<Bytes>>,
     pub env: Vec<(String, Bytes)>,
     /// The values in `env` that must not reach the log.
     pub secrets: Vec<Bytes>,
@@ -47,6 +49,8 @@ pub enum CommandEvent {
     Output { output: CommandOutput, pieces: Vec<Piece> },
     /// Something that it printed. The next waits until this one is confirmed.
     Log(Bytes),
+    /// A step was accepted with this status, after all of its output and log, and the next is about to start.
+    NextStep(i64),
     /// Always last, and after all of the log. If accepted or salvaged, it is after all of every output that is read, too.
     Finished(CommandOutcome),
 }

@@ -115,11 +115,13 @@ pub struct NeedsExpr {
     pub image: Option<Expr>,
 }
 
-/// An `exec` or `sh`. Its `after` is among the node's `blocks`.
+/// An `exec`, `sh` or `steps`. Its `after` is among the node's `blocks`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
-    /// `List<String>`
+    /// `List<String>`, or a list of those if it has `steps`.
     pub argv: Expr,
+    /// For `steps`, the name of each. They run in order in one folder, and the status is a list of theirs.
+    pub steps: Vec<String>,
     /// Each value is a `String`.
     pub env: Vec<(String, Expr)>,
     /// The names in `env` whose value is a `Secret`.

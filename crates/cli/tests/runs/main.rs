@@ -20,6 +20,7 @@ mod contract {
     mod programs;
     mod refusals;
     mod secrets;
+    mod steps;
     mod streams;
 }
 

@@ -49,8 +49,9 @@ pub struct Launched {
 
 /// Refuses what could never start, before any files are laid out for it.
 pub fn check(spec: &CommandSpec) -> Result<(), String> {
-    let texts = || spec.argv.iter().chain(spec.env.iter().map(|(_, value)| value));
-    if spec.argv.first().is_none_or(Bytes::is_empty) {
+    let argvs = || std::iter::once(&spec.argv).chain(&spec.later_steps);
+    let texts = || argvs().flatten().chain(spec.env.iter().map(|(_, value)| value));
+    if argvs().any(|argv| argv.first().is_none_or(Bytes::is_empty)) {
         Err("the command names no program".into())
     } else if texts().any(|text| text.contains(&0)) {
         Err("an argument or a value in `env` has a zero byte, which no command can be given".into())
@@ -67,10 +68,11 @@ pub fn check(spec: &CommandSpec) -> Result<(), String> {
     }
 }
 
-pub async fn launch(attempt: &Attempt, folder: &Folder) -> Step<Launched> {
+pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize) -> Step<Launched> {
     let (spec, work) = (&attempt.spec, folder.work());
+    let argv = step.checked_sub(1).map_or(&spec.argv, |later| &spec.later_steps[later]);
     let mut named = Vec::new();
-    for name in &spec.pipes {
+    for name in spec.pipes.iter().filter(|_| step == 0) {
         let path = work.join(name);
         let created = attempt.resources.on_disk(move || NamedPipe::create(&path)).await;
         named.push(created.map_err(|error| failure(&format!("its pipe `{name}` could not be made"), error))?);
@@ -81,12 +83,12 @@ pub async fn launch(attempt: &Attempt, folder: &Folder) -> Step<Launched> {
     }
     let mut timer = Timer::new(spec.timeout);
     let Pipes { inputs, outputs, ends } =
-        Pipes::new(spec, named, &mut timer).map_err(|error| failure("its pipes could not be made", error))?;
-    let process = Arc::new(attempt.guard.launch(describe(spec, folder), ends));
+        Pipes::new(spec, step, named, &mut timer).map_err(|error| failure("its pipes could not be made", error))?;
+    let process = Arc::new(attempt.guard.launch(describe(spec, argv, folder), ends));
     match process.started().await? {
         Ok(pid) => Ok(Launched { process, inputs, outputs, timer: timer.for_process(pid) }),
         Err(error) => {
-            let program = spec.argv[0].clone();
+            let program = argv[0].clone();
             Err(CommandOutcome::Failed(attempt.resources.on_disk(move || explain(&program, &work, &error)).await))
         }
     }
@@ -100,16 +102,21 @@ struct Pipes {
 }
 
 impl Pipes {
-    fn new(spec: &CommandSpec, named: Vec<(NamedPipe, PipeWriter)>, timer: &mut Timer) -> io::Result<Self> {
+    fn new(
+        spec: &CommandSpec,
+        step: usize,
+        named: Vec<(NamedPipe, PipeWriter)>,
+        timer: &mut Timer,
+    ) -> io::Result<Self> {
         let (stdin, stdin_end) = PipeWriter::new()?;
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: vec![stdin_end] };
         for (name, logged) in [(CommandOutput::Stdout, spec.log_stdout), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
             timer.watch_output(&end)?;
-            pipes.outputs.push(Output { name, pipe, logged });
+            pipes.outputs.push(Output { name, pipe, logged, step });
             pipes.ends.push(end);
         }
-        let stdin = spec.stdin.then_some((None, stdin));
+        let stdin = (spec.stdin && step == 0).then_some((None, stdin));
         for (name, pipe) in stdin.into_iter().chain(named.into_iter().map(|(name, pipe)| (Some(name), pipe))) {
             let pipe = Arc::new(pipe);
             timer.watch_input(&pipe);
@@ -120,7 +127,7 @@ impl Pipes {
     }
 }
 
-fn describe(spec: &CommandSpec, folder: &Folder) -> Launch {
+fn describe(spec: &CommandSpec, argv: &[Bytes], folder: &Folder) -> Launch {
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.into_string().ok()?;
         let passes = name.starts_with("LC_") || INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name));
@@ -132,11 +139,11 @@ fn describe(spec: &CommandSpec, folder: &Folder) -> Launch {
         .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&path))));
     let given = spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
     // Systems differ on which folder a relative path to a program starts from.
-    let program = match spec.argv[0].contains(&b'/') {
-        true => Bytes::copy_from_slice(path_bytes(&folder.work().join(path_from_bytes(&spec.argv[0])))),
-        false => spec.argv[0].clone(),
+    let program = match argv[0].contains(&b'/') {
+        true => Bytes::copy_from_slice(path_bytes(&folder.work().join(path_from_bytes(&argv[0])))),
+        false => argv[0].clone(),
     };
-    let (arguments, env) = (spec.argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
+    let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
     Launch { program, arguments, env, folder: path_bytes(&folder.work()).to_vec() }
 }
 

@@ -20,12 +20,14 @@ use offshoot_filetree::Glob;
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
 use std::io;
 use std::sync::Arc;
-use tokio::sync::{Notify, SetOnce, mpsc};
+use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
 use tokio::task::JoinSet;
 
 pub type Events = Arc<dyn Fn(u64, CommandEvent) + Send + Sync>;
 /// The error is the outcome that cuts the attempt short.
 type Step<T> = Result<T, CommandOutcome>;
+
+type PipeTasks = JoinSet<io::Result<()>>;
 
 pub enum Feed {
     Pieces(Vec<Piece>),
@@ -61,8 +63,8 @@ pub struct Attempt {
     killed: SetOnce<()>,
     /// It can no longer be accepted, so what it prints goes only to the log.
     abandoned: SetOnce<()>,
-    /// Its whole tree is gone, so its pipes hold all that they ever will.
-    exited: SetOnce<()>,
+    /// For each step: its whole tree is gone, so its pipes hold all that they ever will.
+    exited: Vec<SetOnce<()>>,
 }
 
 impl Controls {
@@ -99,7 +101,8 @@ impl Attempt {
         let input_count = usize::from(spec.stdin) + usize::from(spec.files) + spec.pipes.len();
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
-        let [killed, abandoned, exited] = [(); 3].map(|()| SetOnce::new());
+        let (killed, abandoned) = (SetOnce::new(), SetOnce::new());
+        let exited = (0..=spec.later_steps.len()).map(|_| SetOnce::new()).collect();
         let log_is_free = Notify::new();
         log_is_free.notify_one();
         let attempt = Arc::new(Self { id, spec, guard, resources, events, log_is_free, killed, abandoned, exited });
@@ -127,24 +130,18 @@ impl Attempt {
         if self.spec.files {
             folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
-        let Launched { process, inputs, outputs, timer } = launch::launch(self, folder).await?;
-
-        let mut tasks = JoinSet::new();
-        for (input, feeds) in inputs.into_iter().zip(feeds) {
-            tasks.spawn(input.run(self.clone(), process.clone(), feeds));
+        let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
+        let (mut result, mut tasks) = self.run_step(folder, 0, feeds, &reads).await?;
+        for step in 1..self.exited.len() {
+            let Ok(status) = result else { break };
+            drain(tasks).await?;
+            if self.abandoned.initialized() {
+                return Err(KILLED);
+            }
+            self.emit(CommandEvent::NextStep(status));
+            (result, tasks) = self.run_step(folder, step, Vec::new(), &reads).await?;
         }
-        for (output, reads) in outputs.into_iter().zip([stdout_reads, stderr_reads]) {
-            tasks.spawn(output.run(self.clone(), reads));
-        }
-        let mut result = self.await_status(&process, timer).await;
-        let salvaged =
-            self.spec.salvage && matches!(result, Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)));
-        if result.is_err() && !salvaged {
-            self.abandoned.set(()).ok();
-        }
-        self.exited.set(()).ok();
-
-        if (result.is_ok() || salvaged)
+        if self.wants_outputs(&result)
             && self.spec.read[CommandOutput::Files as usize]
             && !self.spec.keep.is_empty()
             && let Err(outcome) = keep::send(self, keep.walk(folder.work(), None), file_reads).await
@@ -152,8 +149,40 @@ impl Attempt {
             self.abandoned.set(()).ok();
             result = Err(outcome);
         }
-        let moved: io::Result<()> = tasks.join_all().await.into_iter().collect();
-        result.and_then(|status| moved.map(|()| status).map_err(|error| failure("a pipe to it broke", error)))
+        let moved = drain(tasks).await;
+        result.and_then(|status| moved.map(|()| status))
+    }
+
+    /// Runs one process until it exits. The tasks still carry what it left in its pipes.
+    async fn run_step(
+        self: &Arc<Self>,
+        folder: &Folder,
+        step: usize,
+        feeds: Vec<Feeds>,
+        reads: &[Arc<Mutex<Reads>>; 2],
+    ) -> Step<(Step<i64>, PipeTasks)> {
+        let Launched { process, inputs, outputs, timer } = launch::launch(self, folder, step).await?;
+        let mut tasks = JoinSet::new();
+        for (input, feeds) in inputs.into_iter().zip(feeds) {
+            tasks.spawn(input.run(self.clone(), process.clone(), feeds));
+        }
+        for (output, reads) in outputs.into_iter().zip(reads) {
+            tasks.spawn(output.run(self.clone(), reads.clone()));
+        }
+        let result = self.await_status(&process, timer).await;
+        if !self.wants_outputs(&result) {
+            self.abandoned.set(()).ok();
+        }
+        self.exited[step].set(()).ok();
+        Ok((result, tasks))
+    }
+
+    fn wants_outputs(&self, result: &Step<i64>) -> bool {
+        match result {
+            Ok(_) => true,
+            Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)) => self.spec.salvage,
+            Err(_) => false,
+        }
     }
 
     /// Stops the process if it must, and gives its status if that is accepted.
@@ -193,6 +222,11 @@ impl Attempt {
             (self.events)(self.id, event);
         }
     }
+}
+
+async fn drain(tasks: PipeTasks) -> Step<()> {
+    let moved: io::Result<()> = tasks.join_all().await.into_iter().collect();
+    moved.map_err(|error| failure("a pipe to it broke", error))
 }
 
 fn failure(context: &str, error: io::Error) -> CommandOutcome {

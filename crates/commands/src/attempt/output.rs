@@ -7,6 +7,7 @@ use offshoot_graph::{CommandEvent, CommandOutput, Piece};
 use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::sync::Arc;
+use tokio::sync::Mutex;
 
 const LOG_BYTES_MAX: usize = 64 << 10;
 
@@ -14,11 +15,12 @@ pub struct Output {
     pub name: CommandOutput,
     pub pipe: PipeReader,
     pub logged: bool,
+    pub step: usize,
 }
 
 impl Output {
-    pub async fn run(self, attempt: Arc<Attempt>, mut reads: Reads) -> io::Result<()> {
-        self.carry_all(&attempt, &mut reads).await.inspect_err(|_| {
+    pub async fn run(self, attempt: Arc<Attempt>, reads: Arc<Mutex<Reads>>) -> io::Result<()> {
+        self.carry_all(&attempt, &mut *reads.lock().await).await.inspect_err(|_| {
             attempt.abandoned.set(()).ok();
         })
     }
@@ -29,7 +31,7 @@ impl Output {
         loop {
             tokio::select! {
                 biased;
-                _ = attempt.exited.wait() => break,
+                _ = attempt.exited[self.step].wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
             }
             growth.carried(self.carry_some(attempt, reads, &mut mask).await?, |bytes| self.pipe.grow(bytes));

@@ -38,6 +38,7 @@ pub fn exec(argv: &[&str]) -> CommandSpec {
         timeout: None,
         read: [true, false, false],
         salvage: false,
+        later_steps: Vec::new(),
         secrets: Vec::new(),
         log_stdout: false,
     }
@@ -124,6 +125,7 @@ impl Bench {
         let mut record = Record::default();
         loop {
             match self.next() {
+                CommandEvent::NextStep(_) => panic!("these commands have one step"),
                 CommandEvent::Fed { input } => feed(input),
                 CommandEvent::Closed { input } => record.closed.push(input),
                 CommandEvent::Output { output, pieces } => {

@@ -34,6 +34,9 @@ pub(crate) struct CommandRun {
     stoppable: bool,
     retries: i64,
     on_failure: OnFailure,
+    /// The names of its steps, if it has any, and the statuses of those that have been accepted.
+    steps: Vec<String>,
+    statuses: Vec<Value>,
     /// Whether a piece of its log is on its way to the root.
     logging: bool,
 }
@@ -48,8 +51,11 @@ fn specify(command: &Command, values: &Evaluator, read: [bool; 3]) -> Result<Com
         Value::Bool(checked) => checked.then(|| vec![0]),
         list => Some(list.as_slice().iter().map(Value::as_int).collect()),
     };
+    let argv = values.one(&command.argv)?;
+    let argvs = if command.steps.is_empty() { std::slice::from_ref(&argv) } else { argv.as_slice() };
     Ok(CommandSpec {
-        argv: strings(&values.one(&command.argv)?),
+        argv: strings(&argvs[0]),
+        later_steps: argvs[1..].iter().map(strings).collect(),
         env: command.env.iter().map(variable).collect::<Result<_, Fault>>()?,
         secrets: Vec::new(),
         stdin: command.stdin,
@@ -97,6 +103,8 @@ impl Engine {
             stoppable: spec.accepted.is_none() && !status_read && spec.read.contains(&true),
             retries,
             on_failure: command.on_failure,
+            steps: command.steps.clone(),
+            statuses: Vec::new(),
             unclaimed: Some(spec),
             logging: false,
         };
@@ -144,8 +152,17 @@ impl Engine {
         self.wake(id);
     }
 
+    /// The command's name, with that of the step that it has reached.
+    fn step_name(&mut self, id: NodeId) -> String {
+        let (name, run) = (self.node_name(id), self.command(id));
+        match run.steps.get(run.statuses.len()) {
+            Some(step) => format!("{name}/{step}"),
+            None => name,
+        }
+    }
+
     fn log(&mut self, id: NodeId, text: Bytes) {
-        let message = ToRoot::Log { id: self.command(id).id, name: self.node_name(id), text };
+        let message = ToRoot::Log { id: self.command(id).id, name: self.step_name(id), text };
         self.tell_root(message);
     }
 
@@ -236,6 +253,10 @@ impl Engine {
                 self.command(id).logging = true;
                 return self.log(id, text);
             }
+            CommandEvent::NextStep(status) => {
+                self.command(id).statuses.push(Value::Int(status));
+                self.log(id, Bytes::new());
+            }
             CommandEvent::Finished(outcome) => {
                 self.commands.remove(&command);
                 return self.on_exit(id, outcome);
@@ -246,7 +267,15 @@ impl Engine {
 
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
         let (code, message) = match outcome {
-            CommandOutcome::Accepted(code) => return self.give_last(id, CommandOutput::Status, &Value::Int(code)),
+            CommandOutcome::Accepted(code) => {
+                let (run, last) = (self.command(id), Value::Int(code));
+                let status = if run.steps.is_empty() {
+                    last
+                } else {
+                    Value::List(run.statuses.drain(..).chain([last]).collect())
+                };
+                return self.give_last(id, CommandOutput::Status, &status);
+            }
             CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
             CommandOutcome::DiskFull(why) => return self.check(id, Err(Fault::OverLimit(why))),
@@ -266,7 +295,7 @@ impl Engine {
     }
 
     fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
-        let failure = Failure::new(&self.node_name(id), message, exit_code);
+        let failure = Failure::new(&self.step_name(id), message, exit_code);
         match self.command(id).on_failure {
             OnFailure::EndRun => {
                 self.fail(Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })

@@ -15,7 +15,7 @@ use offshoot_graph::{Expr, Function, Op, Place, Value};
 use std::rc::Rc;
 
 /// The calls that the compiler itself defines.
-const FORMS: [&str; 5] = ["each", "exec", "fail", "sh", "matrix"];
+const FORMS: [&str; 6] = ["each", "exec", "fail", "sh", "steps", "matrix"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Callee {

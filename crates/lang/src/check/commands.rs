@@ -1,4 +1,4 @@
-//! Checks `exec` and `sh`.
+//! Checks `exec`, `sh` and `steps`.
 
 use super::arguments::{Given, Piped, Source};
 use super::drafts::node;
@@ -10,20 +10,29 @@ use crate::diagnostics::Diagnostic;
 use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Command, Expr, Node, OnFailure, Op, Value};
+use std::collections::BTreeMap;
 
 type Variable = (String, Expr);
 
 impl Checker<'_> {
     pub fn command(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
-        let is_script = &*call.name.text == "sh";
-        let first = if is_script { "script" } else { "argv" };
+        let first = match &*call.name.text {
+            "sh" => "script",
+            "exec" => "argv",
+            _ => "steps",
+        };
         #[rustfmt::skip]
         let names =
             [first, "stdin", "files", "pipes", "env", "keep", "check", "timeout", "retries", "repeatable", "once", "after", "log"];
         let [program, stdin, files, pipes, env, keep, check, timeout, retries, repeatable, once, after, log] =
             self.assign_fixed(call, piped.input, names, 1, 1)?;
 
-        let argv = if is_script { self.script(program?) } else { self.argv(program?) };
+        let mut steps = Vec::new();
+        let argv = match first {
+            "script" => self.script(program?),
+            "argv" => self.argv(program?),
+            _ => self.steps(program?, &mut steps),
+        };
         let streams = [(stdin, Ty::Byte), (files, Ty::File)];
         let [stdin, files] =
             streams.map(|(stream, item)| stream.map(|stream| self.argument_of(stream, &Ty::stream(item))?.symbol()));
@@ -40,6 +49,7 @@ impl Checker<'_> {
         let (env, secrets): (_, Vec<_>) = env?.into_iter().unzip();
         let command = Command {
             argv: argv?,
+            steps: steps.clone(),
             env,
             secrets: secrets.into_iter().flatten().collect(),
             stdin: stdin.is_some(),
@@ -56,8 +66,25 @@ impl Checker<'_> {
         };
         let inputs = [all(stdin.into_iter().chain(files))?, pipe_wires].concat();
         let node = Node { blocks: after?, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
-        let like = self.new_parameter(&results(), &mut std::iter::empty());
-        Some(self.emit_at(node, like, piped.place))
+        let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());
+        Some(name_statuses(self.emit_at(node, like, piped.place), &steps))
+    }
+
+    /// Gives a list of each step's `argv`, and adds their names to `names`.
+    fn steps(&mut self, steps: Given, names: &mut Vec<String>) -> Option<Expr> {
+        let Source::Written(ast::Expr { kind: ExprKind::Bundle(parts), .. }) = steps.source else {
+            let error = Diagnostic::at(steps.span, "the steps must be written out, each with a name");
+            return self.fail(error.help("as in `steps((fetch: '''git pull''', build: [\"make\"]))`"));
+        };
+        let argvs = all(parts.iter().map(|(name, part)| {
+            names.push(name.text.to_string());
+            let step = Given { name: None, span: part.span, piped: false, source: Source::Written(part) };
+            match part.kind {
+                ExprKind::Literal(Value::String(_)) | ExprKind::Interpolate(_) => self.script(step),
+                _ => self.argv(step),
+            }
+        }));
+        argvs.map(Expr::List)
     }
 
     fn script(&mut self, script: Given) -> Option<Expr> {
@@ -172,8 +199,22 @@ impl Checker<'_> {
 }
 
 /// In the order of [`offshoot_graph::CommandOutput`].
-fn results() -> Ty {
+fn results(has_steps: bool) -> Ty {
+    let status = if has_steps { Ty::list(Ty::Int) } else { Ty::Int };
     let bytes = Ty::stream(Ty::Byte);
-    let parts = [("stdout", bytes.clone()), ("stderr", bytes), ("files", Ty::stream(Ty::File)), ("status", Ty::Int)];
+    let parts = [("stdout", bytes.clone()), ("stderr", bytes), ("files", Ty::stream(Ty::File)), ("status", status)];
     Ty::Bundle(parts.map(|(name, ty)| (name.into(), ty)).into())
+}
+
+/// Turns the list of statuses that steps give into a record, by their names.
+fn name_statuses(mut result: Operand, steps: &[String]) -> Operand {
+    if let Operand::Bundle(parts) = &mut result
+        && let Some((_, Operand::Value(ty @ Ty::List(_), list))) = parts.last_mut()
+    {
+        let places: BTreeMap<&str, i64> = steps.iter().map(String::as_str).zip(0..).collect();
+        let status = |&place| Expr::Index(list.clone().into(), Expr::Const(Value::Int(place)).into());
+        *list = Expr::Record(places.values().map(status).collect());
+        *ty = Ty::record(places.into_keys().map(|name| (name.into(), Ty::Int)).collect());
+    }
+    result
 }
