@@ -64,8 +64,9 @@ impl Engine {
         if stopped && !pipe.tainted {
             // Nothing rests on this reader, but two whole attempts that differ must not pass unnoticed.
             return match (pos.end, head.end) {
-                (End::Full | End::Caught(_), End::Full | End::Caught(_)) => Verdict::Differs,
-                (End::Full | End::Caught(_), _) => Verdict::NotYet,
+                (End::Failed, _) => Verdict::Agrees,
+                (seen, made) if seen.is_final() && made.is_final() && made != End::Failed => Verdict::Differs,
+                (seen, _) if seen.is_final() => Verdict::NotYet,
                 _ => Verdict::Agrees,
             };
         }

@@ -16,7 +16,9 @@ pub(crate) enum End {
     Short,
     /// It was cut short by a failure that the `try` this many levels out deals with.
     Caught(u16),
-    /// It was cut short by a failure that fails the run. A later attempt may get further.
+    /// It was cut short by a `fail` that nothing catches, as every later attempt on the same input would be.
+    Refused,
+    /// It was cut short by a command whose failure fails the run. A later attempt may get further.
     Failed,
 }
 

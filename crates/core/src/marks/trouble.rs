@@ -10,7 +10,7 @@ pub(crate) struct Trouble {
     /// The first few, in the program's order.
     listed: Vec<Failure>,
     count: u64,
-    /// Whether a command failed or something was skipped. `resume` tries these again, so such a mark is never part
+    /// Whether a command failed, or something was skipped for that. `resume` tries these again, so such a mark is never part
     /// of an acknowledged cut.
     pub unfinished: bool,
 }

@@ -17,7 +17,7 @@ impl Engine {
     /// Ends a step with a failure of its own. If it is `unfinished`, `resume` runs it again.
     pub(super) fn fail_step(&mut self, id: NodeId, failure: Failure, unfinished: bool) {
         self.nodes[id].trouble = Trouble::new(failure, unfinished);
-        self.skip(id, End::Failed);
+        self.skip(id, if unfinished { End::Failed } else { End::Refused });
     }
 
     /// Skips a node that is about to start, if one of its blocks failed or the step that it waits for did.

@@ -64,7 +64,7 @@ impl Checker<'_> {
         let longer = Expr::Binary(BinaryOp::Add, kept.clone().into(), Expr::List(vec![next]).into());
         let op =
             Op::Builtin { name: "fold".into(), lambdas: vec![Expr::If(has_room.into(), longer.into(), kept.into())] };
-        self.emit(node("", op, vec![Expr::List(Vec::new())], stream.split().1), &Ty::list(Ty::from(&Failure::ty())))
+        self.emit(node("try", op, vec![Expr::List(Vec::new())], stream.split().1), &Ty::list(Ty::from(&Failure::ty())))
     }
 
     /// Its result never arrives, so it can stand for any.

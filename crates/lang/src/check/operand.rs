@@ -133,6 +133,10 @@ impl Checker<'_> {
             (Operand::Value(_, Expr::List(items)), Ty::List(stream)) if wanted.is_stream_list() && items.is_empty() => {
                 Operand::Streams(stream.parts()[0].clone(), Vec::new())
             }
+            (Operand::Value(Ty::Never, never), Ty::Stream(_) | Ty::Bundle(_)) => {
+                let like = self.new_parameter(wanted, &mut std::iter::empty());
+                self.failed_like(&never, like)
+            }
             (Operand::Value(ty, expr), _) if wanted.is_value() => {
                 Operand::Value(wanted.clone(), convert(expr, &ty, wanted)?)
             }

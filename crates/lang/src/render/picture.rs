@@ -80,6 +80,10 @@ impl Painter<'_> {
         for node in &graph.nodes {
             let read = |wires: &[u32]| wires.iter().map(|&w| (feeders[w as usize], &graph.wires[w as usize])).collect();
             let (blocks, inputs): (Vec<_>, Vec<_>) = (read(&node.blocks), read(&node.inputs));
+            if let (true, Some(&(feeder, _))) = (only_guards(node), inputs.first()) {
+                feeders[node.outputs[0] as usize] = feeder;
+                continue;
+            }
             let shapes: Vec<_> = node.outputs.iter().map(|&wire| &graph.wires[wire as usize]).collect();
             self.labels.push(&node.label);
             let (part, outputs) = self.node(node, &blocks, &inputs, &shapes);
@@ -181,10 +185,16 @@ impl Painter<'_> {
     }
 }
 
+/// Whether it only passes a connection on, as part of a `try`.
+fn only_guards(node: &Node) -> bool {
+    let Op::Builtin { name, .. } = &node.op else { return false };
+    matches!((name.as_str(), node.inputs.len()), ("_enter" | "_recover" | "_unless", _) | ("_failures", 1))
+}
+
 fn title(node: &Node) -> String {
     match &node.op {
         _ if !node.label.is_empty() => node.label.clone(),
-        Op::Builtin { name, .. } => name.clone(),
+        Op::Builtin { name, .. } => name.trim_start_matches('_').into(),
         Op::Command(_) => "command".into(),
         Op::Each { .. } => "each".into(),
         Op::If { .. } => "if".into(),

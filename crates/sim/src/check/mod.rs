@@ -131,6 +131,7 @@ pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Durati
             );
         }
         Status::OverLimit => weather.spool_bytes.is_some() || record.disk_failed,
+        Status::Failed if is_refusal(outcome) => true,
         Status::Failed if lost_once_command(outcome) => record.destruction || record.disk_failed || record.kept_going,
         Status::Failed
             if record.kept_going && (outcome.exit_code == Some(1) || outcome.message.contains("skipped")) =>
@@ -143,6 +144,11 @@ pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Durati
     let reason =
         outcome.subgraph.as_ref().and_then(|name| outcome.message.strip_prefix(name)).unwrap_or(&outcome.message);
     Failure::unless(explained, Check::Status, &format!("{:?} {reason}", outcome.status), outcome)
+}
+
+/// Such a run has finished everything that it can.
+pub fn is_refusal(outcome: &Outcome) -> bool {
+    outcome.status == Status::Failed && outcome.message.contains(crate::generate::REFUSAL)
 }
 
 /// Such a run fails again if it is resumed.

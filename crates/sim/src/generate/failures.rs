@@ -1,8 +1,8 @@
 //! Steps that catch failures.
 
-use super::Generator;
 use super::scope::{Kind, Scope, Var};
 use super::steps::BLOCK_BYTES;
+use super::{Generator, REFUSAL};
 use offshoot_graph::OnFailure;
 
 impl Generator {
@@ -19,6 +19,18 @@ impl Generator {
         let name = self.write_let(scope, &format!("try {}{place}", inner.block(&format!("(x: {result})"))));
         let choice = format!("if {name}.ok {{ {name}.x }} else {{ \"failed\" | bytes() }}");
         self.bind(scope, Kind::Bytes, size + BLOCK_BYTES, &choice);
+    }
+
+    /// A `fail` that nothing catches. It costs the run its success and one output.
+    pub(super) fn refusal(&mut self, scope: &mut Scope) {
+        if self.real_commands {
+            return self.attempt(scope);
+        }
+        let (number, data) = (self.read(scope, Kind::Int).name, self.read(scope, Kind::Bytes).name);
+        let choice =
+            self.write_let(scope, &format!("if {number} % 2 == 0 {{ {data} }} else {{ fail(\"{REFUSAL}\") }}"));
+        let (place, sink) = (self.place(scope), self.name("s"));
+        self.write_let(scope, &format!("{choice} | xor(1){place} | write(\"{}{sink}\")", scope.at));
     }
 
     /// A `try` around one command, whose outputs are read even if it fails.

@@ -1,5 +1,5 @@
 //! Writes random, well-typed programs that succeed when nothing goes wrong, once they are resumed after any
-//! failure that `keep_going` reports.
+//! failure that `keep_going` reports. The one exception fails with [`REFUSAL`].
 //!
 //! A program is `main(dir: String, out: String)`. It reads the files of [`Generated::inputs`] from `dir`, and writes
 //! only directly under `out`.
@@ -15,6 +15,9 @@ use clap::ValueEnum;
 use offshoot_graph::OnFailure;
 use scope::Scope;
 use std::collections::BTreeSet;
+
+/// The message of a `fail` that nothing catches.
+pub const REFUSAL: &str = "refused by the program";
 
 /// Something that a program may use. Sources, sinks, forks and simple built-ins are always allowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]

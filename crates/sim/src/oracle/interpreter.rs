@@ -11,6 +11,8 @@ use offshoot_treatment::{Failing, Input, Output, Start, Want};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+/// A level that no `try` has.
+const UNCAUGHT: u16 = u16::MAX;
 const VALUE_BYTES_MAX: usize = 16 << 20;
 
 /// All that one connection carries.
@@ -44,6 +46,8 @@ pub struct Reference {
     pub outputs: BTreeMap<String, Vec<u8>>,
     /// The outputs that a caught failure keeps from ever being complete.
     pub abandoned: Vec<String>,
+    /// Whether it reaches a `fail` that nothing catches.
+    pub refused: bool,
     /// Checked commands that had to run, and have no accepted attempt on their input.
     pub untested: Vec<String>,
     /// Commands that have a further attempt to try.
@@ -185,7 +189,10 @@ impl Interpreter<'_> {
                 Want::Nothing => match treatment.failing() {
                     None => return Ok(out.pieces.into()),
                     Some(Failing::Caught { level }) => return Ok(Stream { caught: Some(level), ..out.pieces.into() }),
-                    Some(Failing::Uncaught(message)) => return Err(message),
+                    Some(Failing::Uncaught(_)) => {
+                        self.reference.refused = true;
+                        return Ok(Stream::failed(UNCAUGHT));
+                    }
                 },
             };
             let mut step = Output::new(out.room());

@@ -130,7 +130,7 @@ impl World<'_> {
         self.record.kept_going = self.scenario.program.graphs.iter().flat_map(|graph| &graph.nodes).any(keeps_going)
             && self.history.values().flatten().any(|ending| *ending == Ending::Rejected);
         check::ending(outcome, &self.weather, &self.record, age)?;
-        let succeeded = outcome.status == Status::Succeeded;
+        let succeeded = outcome.status == Status::Succeeded || check::is_refusal(outcome);
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
         self.progress();
         if !succeeded && !check::lost_once_command(outcome) {
@@ -140,6 +140,8 @@ impl World<'_> {
             return Ok(());
         }
         if succeeded {
+            let agrees = reference.refused == check::is_refusal(outcome);
+            Failure::unless(agrees, Check::Status, "a `fail` was missed or made up", outcome)?;
             check::memory(&self.scenario.settings.limits, &reference, self.peak_buffered_bytes)?;
         }
         if self.calm {

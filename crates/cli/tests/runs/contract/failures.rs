@@ -36,17 +36,22 @@ fn a_failed_test_keeps_its_reports_and_a_skipped_write_leaves_no_file() {
     let body = r#"
         let tests = try {
             let run = sh('''tally test; echo red > report.xml; exit 1''', keep: ["*.xml"], retries: 1) on engine()
-            run | write("skipped")
+            run | write("cut")
             run
         }
         tests.files | write_files("reports")
         tests.stdout | write("log")
-        if tests.ok { sh('''tally deploy''', once: true) } else { fail("the tests are red") }"#;
+        if tests.ok { sh('''tally deploy''', once: true) } 
+        let passed = if tests.ok { tests.stdout } else { fail("the tests are red") }
+        passed | exec(["cat"]) on engine() | write("skipped")"#;
     let ended = folder.start_body(body, "").ends("failed");
     ended.assert_says("the tests are red");
     folder.resume(&ended.state, "").ends("failed").assert_says("the tests are red");
     assert_eq!((folder.text("reports/report.xml"), folder.text("log")), ("red\n".into(), "2\n".into()));
-    assert_eq!((folder.tally("test"), folder.tally("deploy"), folder.has("skipped")), (2, 0, false));
+    assert_eq!(
+        (folder.tally("test"), folder.tally("deploy"), folder.has("cut") || folder.has("skipped")),
+        (2, 0, false)
+    );
 }
 
 #[test]
