@@ -23,6 +23,13 @@ group of its own. The price is that the two commands no longer overlap.
 acknowledged by then, in 24 of 10,000 seeds. A live sink now takes all of a caught stream. An `each` also forgot the
 marks of stored commands, in 2 of those seeds.
 
+After a `resume`, `if t.ok { t.stdout }` could run for ever, in at least 6 of 100,000 seeds. The branch needed the stream again,
+so the command ran again. That retracted `ok` only when it ended, by when the branch had used the stream up, and needed
+it once more. Unrepeatable data that has to be made again twice is now retained.
+
+A `fail` first ended its outputs as a failed command does, which left a red test's reports staged whenever the program
+also read the `fail`'s result. It now has an end of its own, which can be acknowledged.
+
 **Left out.** Errors of built-ins aren't caught. How much a built-in emits before its error depends on how its input
 was cut, so a replay could differ. Treating every built-in in a `try` as unrepeatable would mend that, but each one
 upstream of a `once` command would then have to be stored.
