@@ -51,3 +51,15 @@ fn a_commit_is_built_tested_and_packaged_after_a_builder_and_a_shard_die() {
     let said = shell(&folder, "cd out; sha256sum --check --quiet SHA256SUMS; tar -xzf shop.tar.gz; shop/bin/shop");
     assert_eq!(said, "committed");
 }
+
+#[test]
+#[ignore = "needs git and cargo-nextest"]
+fn a_failed_test_keeps_every_log_and_gives_no_package() {
+    let folder = Folder::new();
+    ["debug", "release", "test"].into_iter().for_each(|name| folder.release(name));
+    let words = commit_project(&folder, "#[test] fn broken() { panic!() }");
+    folder.start(&example("build"), &words).ends("failed").assert_says("tests failed in 1 of 3 shards");
+    assert_eq!(logged(&folder, "PASS").len(), TESTS);
+    assert!(logged(&folder, "FAIL").contains(&"broken".into()));
+    assert!(!folder.has("out/shop.tar.gz") && !folder.has("out/SHA256SUMS"));
+}
