@@ -6,8 +6,22 @@ use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 /// The options of `offshoot run` that a submission may give. The service chooses the rest.
-pub const RUN_OPTIONS: [&str; 10] =
-    ["single", "memory", "spool", "lease", "deadline", "attempts", "no-ask-ahead", "extra", "spares", "relay"];
+pub const RUN_OPTIONS: [&str; 14] = [
+    "single",
+    "memory",
+    "spool",
+    "lease",
+    "deadline",
+    "attempts",
+    "no-ask-ahead",
+    "extra",
+    "spares",
+    "relay",
+    "keep-going",
+    "timeout",
+    "grace",
+    "finally-timeout",
+];
 
 /// A program to run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

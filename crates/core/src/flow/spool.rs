@@ -61,7 +61,7 @@ impl Engine {
     }
 
     /// Whether the next page may not fit.
-    pub(super) fn is_at_quota(&self) -> bool {
+    pub(crate) fn is_at_quota(&self) -> bool {
         self.spool.refused || self.spool.bytes + self.settings.limits.page_bytes > self.spool_quota()
     }
 

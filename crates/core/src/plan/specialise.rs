@@ -167,7 +167,9 @@ impl Planner<'_> {
         for &id in &node.outputs {
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.tainted = wire.read && (taints || demand.tainted_outside);
-            (wire.costly, wire.retained) = (costly, costly && demand.at_risk);
+            // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
+            let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
+            (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile);
             // A build's output stays with the parent, so that losing a test doesn't redo the build.
             wire.direct &= !(costly && demand.remote_command);
             let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });

@@ -173,7 +173,7 @@ impl Engine {
         each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
         item.done = done;
         // What a finished item read needn't be kept any longer.
-        if let Some(body) = item.body.filter(|_| !runs_once) {
+        if let Some(body) = item.body.filter(|_| !runs_once && each.rereads == 0) {
             self.pipes[body].retained = false;
             self.touch(body);
         }
@@ -248,10 +248,11 @@ impl Engine {
 
     /// An item needs its body again, which the spool no longer holds.
     pub(crate) fn reread_item(&mut self, id: NodeId, number: u64) {
-        let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
+        // Starting items again may cut a `once` command short. If the quota is to blame, it is better to say so.
+        let hopeless = self.nodes[id].step().contents.has(Contents::ONCE) && self.is_at_quota();
         let each = self.each(id);
         each.rereads += 1;
-        if each.rereads <= REREADS_MAX && !runs_once {
+        if each.rereads <= REREADS_MAX && !hopeless {
             return self.redo_items(id, number);
         }
         let message = "this item needs its file again, which the spool couldn't keep";

@@ -52,7 +52,8 @@ impl Engine {
             let out = self.nodes[id].outs[port];
             let start = self.nodes[id].marks.last().map_or(Pos::START, |mark| mark.outs[port]);
             self.make_local(out);
-            if (self.pipes[out].head, start) != (Pos::START, Pos::START) {
+            // A node with marks waits for its readers, who must first be told where it is.
+            if self.pipes[out].head != Pos::START || !self.nodes[id].marks.is_empty() {
                 self.restart_at(out, start);
             }
             let sealed = self.nodes[id].marks.iter().filter(|mark| mark.sealed);

@@ -72,7 +72,7 @@ impl Engine {
         let key = tainted.then(|| marks::key(Pos::START.after(piece).digest));
         // Reading a body again starts its item again, which a `once` command wouldn't survive.
         let contents = self.nodes[id].step().contents;
-        let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE);
+        let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
         let each = self.each(id);
         let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
         let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
