@@ -19,6 +19,9 @@ const SPARE_FILES_MAX: usize = 64;
 /// With less free than this, the engine is short of disk.
 const FREE_BYTES_MIN: u64 = 256 << 20;
 
+/// The spool leaves a quarter of its own size free on its disk, up to this much.
+const HEADROOM_BYTES_MAX: u64 = 1 << 30;
+
 pub struct Spool {
     folder: PathBuf,
     state: Mutex<State>,
@@ -29,6 +32,7 @@ pub struct Spool {
 #[derive(Default)]
 struct State {
     pages: HashMap<u64, (u64, Seal)>,
+    page_bytes: u64,
     spares: Vec<Slot>,
     files_made: u64,
     room: Room,
@@ -57,7 +61,7 @@ impl Spool {
     /// Whether the page was saved.
     pub fn write(&self, page: u64, pieces: &[Piece]) -> bool {
         let closed = self.closed.read();
-        if *closed {
+        if *closed || self.crowds_its_disk() {
             return false;
         }
         let slot = self.take_slot();
@@ -69,7 +73,11 @@ impl Spool {
             self.write_to(&slot, pieces)
         });
         match written {
-            Ok(seal) => _ = self.state.lock().pages.insert(page, (slot.number, seal)),
+            Ok(seal) => {
+                let mut state = self.state.lock();
+                state.page_bytes += seal.bytes;
+                state.pages.insert(page, (slot.number, seal));
+            }
             Err(_) => _ = fs::remove_file(self.path(slot.number)),
         }
         written.is_ok()
@@ -85,6 +93,7 @@ impl Spool {
     pub fn forget(&self, page: u64) -> Option<PathBuf> {
         let mut state = self.state.lock();
         let (number, Seal { bytes, .. }) = state.pages.remove(&page)?;
+        state.page_bytes -= bytes;
         let spare_bytes: u64 = state.spares.iter().map(|spare| spare.bytes).sum();
         if state.spares.len() == SPARE_FILES_MAX || spare_bytes + bytes > SPARE_BYTES_MAX {
             return Some(self.path(number));
@@ -109,6 +118,12 @@ impl Spool {
     /// Waits for the writes under way and refuses more, so that the folder can be removed for good.
     pub fn close(&self) {
         *self.closed.write() = true;
+    }
+
+    /// Outputs may share the disk, and can't wait for room. A refused page has the core drop what it can make again.
+    fn crowds_its_disk(&self) -> bool {
+        let headroom = (self.state.lock().page_bytes / 4).min(HEADROOM_BYTES_MAX);
+        offshoot_os::free_disk_bytes(&self.folder).is_ok_and(|free| free < headroom)
     }
 
     fn take_slot(&self) -> Slot {

@@ -168,3 +168,17 @@ fn bytes_that_have_been_shown_leave_the_quota() {
     assert_same(&ended.stdout, &noise(40 * MIB, 0));
     assert_same(&folder.read("out"), &ended.stdout);
 }
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn retained_output_gives_way_to_a_sink_on_the_same_disk() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "small", 1000);
+        let body = r#"
+            let data = sh('''head -c 700000000 /dev/zero''').stdout
+            data | write("small/out")
+            data | blake3() on engine() | bytes() | write("sum")"#;
+        folder.start_body(body, "--memory 64MiB --scratch small").succeeds();
+        assert_eq!(folder.path("small/out").metadata().unwrap().len(), 700_000_000);
+    });
+}
