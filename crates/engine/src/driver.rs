@@ -203,5 +203,9 @@ impl Parts {
 
 fn write_page(spool: &Spool, page: u64, pieces: Vec<Piece>) -> impl Iterator<Item = Input> + use<> {
     let written = Input::PageWritten { page, saved: spool.write(page, &pieces) };
-    [written].into_iter().chain(spool.has_run_short().then_some(Input::Leave))
+    let is_short = spool.has_run_short();
+    if is_short {
+        crate::warn("this engine's scratch disk is nearly full. Unless it is the root, its work will move");
+    }
+    [written].into_iter().chain(is_short.then_some(Input::Leave))
 }
