@@ -7,8 +7,8 @@
 use super::{Check, Mode, PipeId, Reader};
 use crate::{Engine, Time};
 
-/// A window that fits in a processor's cache, and is enough unless a round trip is long.
-const FIRST_WINDOW_CHUNKS: u64 = 4;
+/// Enough to keep the threads on both sides of a hop busy, unless its round trip is long.
+const FIRST_WINDOW_CHUNKS: u64 = 8;
 
 /// No window is wider than this rate needs. A wider one only leaves the cache, and has more to redo after a death.
 const LINK_BYTES_A_SECOND_MAX: f64 = 4e9;

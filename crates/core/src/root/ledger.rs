@@ -3,7 +3,7 @@
 //! A journal record is a run of postcard [`Entry`]s. Replayed in order they give the root's store of marks.
 
 use crate::flow::Producer;
-use crate::marks::{Cut, Mark, Path, Pos, Staging, Update, without_keys};
+use crate::marks::{Cut, End, Mark, Path, Pos, Staging, Update, without_keys};
 use crate::message::{FromRoot, ToOwner};
 use crate::run::{NodeId, Parent};
 use crate::{Action, Engine, JournalOrder, Outcome, Peer, Status};
@@ -82,7 +82,9 @@ impl Engine {
                 }
             }
         }
-        self.marks.remove(&[], |mark, _| mark.trouble.unfinished);
+        // What failed is tried again, so nothing that saw the failure stands.
+        let saw_failure = |mark: &Mark| mark.ins.iter().chain(&mark.outs).any(|pos| pos.end == End::Failed);
+        self.marks.remove(&[], |mark, _| mark.trouble.unfinished || saw_failure(mark));
         if records.is_empty() {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
         }
