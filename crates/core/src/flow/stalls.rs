@@ -81,13 +81,18 @@ impl Engine {
         };
         let (pin, unheard_of) = (reader.needs_from(), reader.mode == Mode::Unsought && reader.slot.is_some());
 
+        let unsought = reader.mode == Mode::Unsought;
         let (stuck, starving) = (self.is_stuck(slow, 0), self.starves_another(id));
         let pipe = &mut self.pipes[id];
         let still = pipe.stall.pin.replace(pin) == Some(pin);
         if !still {
             pipe.stall.moved_at = self.now;
         }
-        let stuck = stuck || (!pipe.tainted && starving && self.now >= pipe.stall.moved_at + BUSY_PATIENCE);
+        // Dropping tainted data ends the run, so that waits as long as the run would for the reader's engine.
+        let patience =
+            if pipe.tainted { unsought.then_some(self.settings.policy.deadline) } else { Some(BUSY_PATIENCE) };
+        let out_of_patience = patience.is_some_and(|patience| self.now >= pipe.stall.moved_at + patience);
+        let stuck = stuck || (starving && out_of_patience);
         // A command needn't wait for a reader that is waiting for something else.
         let wanted = starving || (pipe.costly && stuck && !unheard_of);
         let draining = wanted && (still || pipe.stall.draining || lag > 4 * window.max(pipe.window));
