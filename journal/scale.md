@@ -12,6 +12,7 @@ checked in Python.
 | Case | Result |
 |---|---|
 | `tree.flow`, 20 GB, through a power loss, a destroyed machine, a partition, clocks an hour out and a killed orchestrator | Right in 112 s, with 22 engines lost and 78 MB redone |
+| The same with unrepeatable leaves, and without killing the orchestrator | Right in 165 s, with 12 lost. Another run lost power at the root, and was right after `resume`. |
 | 1,000 children of one root | Right. The root took 27 MiB, and 0.6 cores in its busiest second. |
 | 200 GB through 50 trees of 20 engines, losing 419 | Right in 206 s. The root took 45 MiB and 0.54 cores. |
 | 8 levels | Right, but at only 48 MB/s. Why wasn't found out. |
@@ -40,13 +41,15 @@ other. One `tree.flow` at 2 GB takes 11 s alone, all of it through the service's
 That is 22% of linear. The limit is the store or its network, so whether Offshoot would scale beyond it is unknown.
 
 **A cache filled the disk.** With the state folder and an output on an 8 GiB disk, the root's spool grew toward its
-50 GiB quota, and the sink ended the run as `over_limit`. `resume --spool 1GiB` finished it, with right outputs.
+50 GiB quota, and the sink ended the run as `over_limit`. `resume --spool 1GiB` finished it, with right outputs. The
+spool now leaves room on its disk, which hasn't been measured here.
 
 **A host that came back quickly kept dead engines' folders.** Its one sweep passed over folders younger than a minute.
-It now sweeps when it starts, and needs no age where the engine's record shows that it had started.
+It now sweeps when it starts, and needs no age where the engine's record shows that it had started. A power loss
+can still leave an empty folder, as on 3 machines of 5.
 
-**Four healthy engines moved at once**, with their subtrees, and 2 GB was redone. The answer was right. No event gives
-the reason for a move, and it wasn't found.
+**Four healthy engines moved at once**, with their subtrees, and 2 GB was redone. The answer was right. They were on that
+full disk, and an engine leaves when its disk fails it, so that is the likely cause.
 
 ## Mistakes in the tests
 
