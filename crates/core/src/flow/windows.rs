@@ -12,8 +12,6 @@ const FIRST_WINDOW_CHUNKS: u64 = 8;
 
 /// No window is wider than this rate needs. A wider one only leaves the cache, and has more to redo after a death.
 const LINK_BYTES_A_SECOND_MAX: f64 = 4e9;
-/// A parent that waits for more engines than this keeps little in memory meanwhile.
-const CROWD_MIN: u64 = 8;
 /// Hand-offs that wait for an engine count as flowing, or the first to start would take windows that can't be taken
 /// back. Many more than this must be waiting for capacity, and won't start together.
 const PENDING_SHARES_MAX: u64 = 512;
@@ -79,7 +77,7 @@ impl Engine {
     /// Above this, data that will wait goes to the spool. If it waits for an engine that will take seconds, so there
     /// is less point in keeping it at hand.
     pub(super) fn spill_memory(&self) -> u64 {
-        self.settings.limits.buffer_bytes / 8 * if self.family.pending() > CROWD_MIN { 1 } else { 5 }
+        self.settings.limits.buffer_bytes / 8 * if self.family.is_mostly_waiting() { 1 } else { 5 }
     }
 
     /// Above this, pipes that run ahead wait for the spool.

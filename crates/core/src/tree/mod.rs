@@ -91,6 +91,12 @@ impl Family {
         self.wants.len() as u64
     }
 
+    /// Whether it waits for more engines than it has at work, or for very many.
+    pub fn is_mostly_waiting(&self) -> bool {
+        const CROWD: usize = 8;
+        self.wants.len() > self.jobs.len().min(CROWD)
+    }
+
     pub fn note_peer(&mut self, peer: Peer) {
         self.peers.insert(peer.id);
     }
