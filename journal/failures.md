@@ -33,3 +33,7 @@ also read the `fail`'s result. It now has an end of its own, which can be acknow
 **Left out.** Errors of built-ins aren't caught. How much a built-in emits before its error depends on how its input
 was cut, so a replay could differ. Treating every built-in in a `try` as unrepeatable would mend that, but each one
 upstream of a `once` command would then have to be stored.
+
+**A wrong output.** One seed in a million ended as a success with a short output. A `repeatable` command that kept going
+failed, its engine was lost, and the next attempt passed. The first attempt's failed end had reached a reader, and nothing
+retracted it, since the connection counted as repeatable. A command that keeps going is now never repeatable.

@@ -36,7 +36,7 @@ These were compared by reasoning. Only the last was built.
 
 ## What the simulator and the history check found
 
-Neither found a wrong output. These would have been a hang, a crash or a needless failure:
+Neither found a wrong output in this part (`failures.md` has the one that was found). These would have been a hang, a crash or a needless failure:
 
 | Fault | Cause | Fix |
 |---|---|---|

@@ -70,6 +70,8 @@ impl<'a> Inventory<'a> {
         match op {
             Op::Command(command) => Contents::COMMAND
                 .with(Contents::UNREPEATABLE, !command.repeatable || command.once)
+                // Its failure is then part of its output, and one attempt may fail where the next doesn't.
+                .with(Contents::UNREPEATABLE, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::ONCE, command.once)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::RETRIES, command.retries != Expr::Const(Value::Int(0))),
