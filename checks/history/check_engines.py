@@ -1,5 +1,6 @@
 """Checks what engines and commands did: promises 3 and 5, and how much work was redone."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -53,19 +54,39 @@ def redone_through_parent(history: History) -> Iterator[str]:
                 yield f"started without a live parent's request: {event}"
 
 
+def _was_short_of_capacity(history: History, time: float) -> bool:
+    """Whether the engines at work and those requested were more than `--capacity`, so that one had to be given back."""
+    limits = [int(word.split("=")[1]) for word in history.command if word.startswith("--capacity=")]
+    started = [event for event in history.events("engine_started") if event["time"] <= time]
+    ended = [*history.events("engine_finished"), *history.events("engine_lost")]
+    working = {event["engine"] for event in started} - {event["engine"] for event in ended if event["time"] < time}
+    waiting = {
+        request["subgraph"]
+        for request in history.events("engine_requested")
+        if request["time"] <= time
+        and not any(event["subgraph"] == request["subgraph"] and event["time"] >= request["time"] for event in started)
+    }
+    return any(len(working) + len(waiting) > limit for limit in limits)
+
+
 def no_false_death(history: History) -> Iterator[str]:
     """Resets, short pauses, short partitions and moves lose no engine. Without moves, no command restarts."""
     kinds = {fault.kind for fault in history.faults}
     if not kinds <= GENTLE | MOVES or "poison" in history.traits:
         return
-    # A move can need more engines than `--capacity` allows, and then the run gives one back on purpose.
-    may_give_back = kinds & MOVES and any(word.startswith("--capacity") for word in history.command)
+    given_back_items: set[str] = set()
     for event in history.events("engine_lost"):
-        if not (may_give_back and "given back" in event["reason"]):
+        took = [start["subgraph"] for start in history.events("engine_started") if start["engine"] == event["engine"]]
+        # Only an engine that works for items may go, or one that a move asked for.
+        dispensable = all("[" in subgraph for subgraph in took) or bool(kinds & MOVES)
+        if "given back" in event["reason"] and dispensable and _was_short_of_capacity(history, event["time"]):
+            given_back_items.update(item for subgraph in took for item in re.findall(r"\[\d+\]", subgraph))
+        else:
             yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}"
     if not kinds & MOVES and "flaky" not in history.traits:
         for name in _restarted(history):
-            yield f"{name} restarted under only {sorted(kinds)}"
+            if not any(item in name for item in given_back_items):
+                yield f"{name} restarted under only {sorted(kinds)}"
 
 
 def once_runs_once(history: History) -> Iterator[str]:
