@@ -135,6 +135,27 @@ pub fn take_string<'a>(batch: &mut &'a [u8]) -> &'a [u8] {
     text
 }
 
+/// The fields of a record of `N` strings, truths and whole numbers, or `None` if `encoded` is anything else.
+pub(crate) fn flat_record<const N: usize>(mut encoded: &[u8]) -> Option<[View<'_>; N]> {
+    if encoded.try_get_u8().ok()? != RECORD || encoded.try_get_u64_le().ok()? != N as u64 {
+        return None;
+    }
+    let mut fields = [View::Bool(false); N];
+    for field in &mut fields {
+        *field = match encoded.try_get_u8().ok()? {
+            tag @ (FALSE | TRUE) => View::Bool(tag == TRUE),
+            INT => View::Int(encoded.try_get_i64_le().ok()?),
+            STRING => {
+                let length = encoded.try_get_u64_le().ok()?.try_into().ok()?;
+                View::String(encoded.split_off(..length)?)
+            }
+            length @ ..SHORT_STRING_LIMIT => View::String(encoded.split_off(..length.into())?),
+            _ => return None,
+        };
+    }
+    encoded.is_empty().then_some(fields)
+}
+
 /// Takes the first item without decoding it.
 #[inline]
 pub fn take_encoded<'a>(batch: &mut &'a [u8]) -> &'a [u8] {

@@ -9,7 +9,7 @@
 //!
 //! How `Data` is cut never affects a result, an offset or a digest.
 
-use crate::{Value, item};
+use crate::{Value, View, item};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,33 @@ pub enum Piece {
     /// An encoded [`FileHeader`].
     FileStart(Bytes),
     FileEnd,
+}
+
+const DATA: u8 = 0;
+const FILE_START: u8 = 1;
+const FILE_END: u8 = 2;
+
+static NO_BYTES: Bytes = Bytes::new();
+
+impl Piece {
+    /// Its kind and its bytes, for a message or a file.
+    pub fn parts(&self) -> (u8, &Bytes) {
+        match self {
+            Self::Data(data) => (DATA, data),
+            Self::FileStart(header) => (FILE_START, header),
+            Self::FileEnd => (FILE_END, &NO_BYTES),
+        }
+    }
+
+    /// The reverse of [`Self::parts`], or `None` if no piece has these parts.
+    pub fn from_parts(kind: u8, bytes: Bytes) -> Option<Self> {
+        match kind {
+            DATA if !bytes.is_empty() => Some(Self::Data(bytes)),
+            FILE_START if header_fields(&bytes).is_some() => Some(Self::FileStart(bytes)),
+            FILE_END if bytes.is_empty() => Some(Self::FileEnd),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,15 +90,53 @@ impl FileHeader {
         Piece::FileStart(item::to_bytes(&self.to_value()))
     }
 
-    /// Reads the content of a [`Piece::FileStart`].
+    /// Reads the content of a [`Piece::FileStart`]. A malformed one, which [`Piece::from_parts`] never lets in, has
+    /// an empty path, and so can't be written anywhere.
     pub fn decode(encoded: &Bytes) -> Self {
-        let record = item::take(&mut encoded.clone());
-        let [_, kind, mode, path] = record.as_slice() else { panic!("a file header has four fields") };
-        let kind = match &kind.as_bytes()[..] {
+        let Some((kind, mode, path)) = header_fields(encoded) else { return Self::plain("") };
+        let kind = match kind {
             b"symlink" => FileKind::Symlink,
             b"folder" => FileKind::Folder,
             _ => FileKind::File,
         };
-        Self { path: path.as_bytes().clone(), kind, mode: mode.as_int() as u32 }
+        Self { path: encoded.slice_ref(path), kind, mode: mode as u32 }
+    }
+}
+
+/// The kind, mode and path in an encoded header.
+fn header_fields(encoded: &[u8]) -> Option<(&[u8], i64, &[u8])> {
+    let [View::Bool(_), View::String(kind), View::Int(mode), View::String(path)] = item::flat_record(encoded)? else {
+        return None;
+    };
+    Some((kind, mode, path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_is_made_again_from_its_parts() {
+        let header = FileHeader { path: vec![b'a'; 300].into(), kind: FileKind::Symlink, mode: 0o777 };
+        assert_eq!(FileHeader::decode(header.to_piece().parts().1), header);
+        for piece in [header.to_piece(), Piece::Data("body".into()), Piece::FileEnd] {
+            let (kind, bytes) = piece.parts();
+            let accepted: Vec<_> = (FILE_START..=u8::MAX).filter_map(|k| Piece::from_parts(k, bytes.clone())).collect();
+            assert_eq!(accepted.len(), usize::from(kind != DATA));
+            assert_eq!(Piece::from_parts(kind, bytes.clone()), Some(piece.clone()));
+        }
+    }
+
+    #[test]
+    fn a_damaged_header_is_refused_or_is_another_header() {
+        let whole = FileHeader::plain(vec![b'a'; 250]).to_piece().parts().1.clone();
+        for place in 0..whole.len() {
+            assert_eq!(Piece::from_parts(FILE_START, whole.slice(..place)), None);
+            for byte in 0..=u8::MAX {
+                let damaged = Bytes::from([&whole[..place], &[byte], &whole[place + 1..]].concat());
+                let is_accepted = Piece::from_parts(FILE_START, damaged.clone()).is_some();
+                assert_eq!(is_accepted, !FileHeader::decode(&damaged).path.is_empty());
+            }
+        }
     }
 }

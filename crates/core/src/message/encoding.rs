@@ -7,18 +7,6 @@ use offshoot_graph::Piece;
 /// Below this, stream data rides with control messages, and so never waits behind a large transfer.
 const BULK_BYTES_MIN: usize = 16 << 10;
 
-const DATA: u8 = 0;
-const FILE_START: u8 = 1;
-const FILE_END: u8 = 2;
-
-fn split(piece: &Piece) -> (u8, Bytes) {
-    match piece {
-        Piece::Data(data) => (DATA, data.clone()),
-        Piece::FileStart(header) => (FILE_START, header.clone()),
-        Piece::FileEnd => (FILE_END, Bytes::new()),
-    }
-}
-
 impl Message {
     fn batch(&self) -> Option<&Batch> {
         let Body::Downstream { news: Downstream::Batch(batch), .. } = &self.0 else { return None };
@@ -33,10 +21,12 @@ impl Message {
     /// Its bytes, in parts that share the stream data's memory.
     pub fn encode(&self) -> Vec<Bytes> {
         let pieces = self.batch().map_or(&[][..], |batch| &batch.pieces);
-        let (kinds, payloads): (Vec<u8>, Vec<Bytes>) = pieces.iter().map(split).unzip();
-        let table: Vec<(u8, usize)> = kinds.into_iter().zip(payloads.iter().map(Bytes::len)).collect();
+        let parts = pieces.iter().map(Piece::parts);
+        let table: Vec<(u8, usize)> = parts.clone().map(|(kind, payload)| (kind, payload.len())).collect();
         let head = postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
-        std::iter::once(head.into()).chain(payloads.into_iter().filter(|payload| !payload.is_empty())).collect()
+        std::iter::once(head.into())
+            .chain(parts.map(|(_, payload)| payload.clone()).filter(|payload| !payload.is_empty()))
+            .collect()
     }
 
     /// `None` if it is malformed.
@@ -46,12 +36,7 @@ impl Message {
         for (kind, length) in table {
             let Body::Downstream { news: Downstream::Batch(batch), .. } = &mut body else { return None };
             let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-            batch.pieces.push(match (kind, length) {
-                (DATA, 1..) => Piece::Data(payload),
-                (FILE_START, 1..) => Piece::FileStart(payload),
-                (FILE_END, 0) => Piece::FileEnd,
-                _ => return None,
-            });
+            batch.pieces.push(Piece::from_parts(kind, payload)?);
         }
         bytes.is_empty().then_some(Self(body))
     }

@@ -155,7 +155,7 @@ mod tests {
     fn random_page(random: &mut fastrand::Rng) -> Vec<Piece> {
         let piece = |random: &mut fastrand::Rng| match random.u8(..6) {
             0 => Piece::FileEnd,
-            1 => Piece::FileStart(vec![random.u8(..); 20].into()),
+            1 => offshoot_graph::FileHeader::plain(vec![random.u8(..); 20]).to_piece(),
             2 => Piece::Data(vec![random.u8(..); random.usize(1..400_000)].into()),
             _ => Piece::Data(vec![random.u8(..); random.usize(1..300)].into()),
         };

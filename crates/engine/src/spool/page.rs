@@ -11,10 +11,6 @@ const ENTRY_BYTES: usize = 9;
 /// Pieces that are read back share allocations of about this size, so that one which lingers pins little.
 const ALLOCATION_BYTES: u64 = 8 << 10;
 
-const DATA: u8 = 0;
-const FILE_START: u8 = 1;
-const FILE_END: u8 = 2;
-
 #[derive(Clone, Copy)]
 pub struct Seal {
     pub bytes: u64,
@@ -22,21 +18,13 @@ pub struct Seal {
     checksum: u64,
 }
 
-fn parts(piece: &Piece) -> (u8, &[u8]) {
-    match piece {
-        Piece::Data(bytes) => (DATA, bytes),
-        Piece::FileStart(bytes) => (FILE_START, bytes),
-        Piece::FileEnd => (FILE_END, &[]),
-    }
-}
-
 pub fn write(file: &mut impl Write, pieces: &[Piece]) -> io::Result<Seal> {
     let mut table = Vec::with_capacity(pieces.len() * ENTRY_BYTES);
-    for (kind, bytes) in pieces.iter().map(parts) {
+    for (kind, bytes) in pieces.iter().map(Piece::parts) {
         table.put_u8(kind);
         table.put_u64_le(bytes.len() as u64);
     }
-    let contents = [&table[..]].into_iter().chain(pieces.iter().map(|piece| parts(piece).1));
+    let contents = [&table[..]].into_iter().chain(pieces.iter().map(|piece| &piece.parts().1[..]));
     let mut slices: Vec<_> = contents.filter(|bytes| !bytes.is_empty()).map(IoSlice::new).collect();
     let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
     slices.iter().for_each(|slice| digest.update(slice));
@@ -75,12 +63,7 @@ pub fn read(file: &mut impl Read, seal: Seal) -> Option<Vec<Piece>> {
             });
             shared = next(totals.take_while(|&total| total <= ALLOCATION_BYTES).last().unwrap_or(length))?;
         }
-        let bytes = shared.split_to(length as usize);
-        pieces.push(match kind {
-            DATA => Piece::Data(bytes),
-            FILE_START => Piece::FileStart(bytes),
-            _ => Piece::FileEnd,
-        });
+        pieces.push(Piece::from_parts(kind, shared.split_to(length as usize))?);
     }
     (digest.finalize() == seal.checksum).then_some(pieces)
 }
@@ -88,10 +71,11 @@ pub fn read(file: &mut impl Read, seal: Seal) -> Option<Vec<Piece>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use offshoot_graph::FileHeader;
 
     #[test]
     fn every_damaged_byte_and_every_truncation_is_noticed() {
-        let pieces = [Piece::FileStart("head".into()), Piece::Data("body".into()), Piece::FileEnd];
+        let pieces = [FileHeader::plain("head").to_piece(), Piece::Data("body".into()), Piece::FileEnd];
         let mut file = Vec::new();
         let seal = write(&mut file, &pieces).unwrap();
         assert_eq!(read(&mut &file[..], seal).unwrap(), pieces);
@@ -111,8 +95,9 @@ mod tests {
         for _ in 0..20_000 {
             let mut piece = || {
                 let length_max = [4, 300, 20_000][random.usize(..3)];
-                let bytes = Bytes::from(vec![random.u8(..); random.usize(..length_max)]);
-                [Piece::Data(bytes.clone()), Piece::FileStart(bytes), Piece::FileEnd][random.usize(..3)].clone()
+                let bytes = Bytes::from(vec![random.u8(..); random.usize(1..length_max)]);
+                [Piece::Data(bytes.clone()), FileHeader::plain(bytes).to_piece(), Piece::FileEnd][random.usize(..3)]
+                    .clone()
             };
             let (pieces, mut file) = ([(); 6].map(|()| piece()), Vec::new());
             let seal = write(&mut file, &pieces).unwrap();
