@@ -4,6 +4,7 @@ use crate::support::namespace::isolated;
 use crate::support::*;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::process::Child;
 
 const SIZE: usize = 160 * MIB;
 
@@ -126,6 +127,36 @@ fn a_log_that_cannot_be_saved_fails_the_run() {
     });
 }
 
+/// Holds up each thread's first call of each of these kinds for 4 s, and lists the calls in the file `calls`.
+fn delay_first_calls(folder: &Folder, pids: &[u32], calls: &str) -> Child {
+    let mut strace = folder.command("strace");
+    strace.args(["-f", "-qq", "-o", "calls", "-e", &format!("trace={calls}")]);
+    strace.args(["-e", &format!("inject={calls}:delay_enter=4s:when=1")]);
+    let strace = strace.args(pids.iter().map(|pid| format!("-p{pid}"))).spawn().unwrap();
+    wait_until("strace attached", || pids.iter().all(|&pid| processes::is_traced(pid)));
+    strace
+}
+
+#[test]
+#[ignore = "needs root and strace"]
+fn a_slow_sync_does_not_let_a_stream_run_ahead_of_a_stalled_reader() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("concat(stdin(), random_bytes(400MiB)) | stdout()", "");
+    run.feed(b"a");
+    run.read_to(1);
+    let mut strace = delay_first_calls(&folder, &[run.pid()], "fdatasync");
+    drop(run.take_input());
+    run.read_to(2);
+    folder.try_signal(strace.id(), processes::Signal::TERM);
+    strace.wait().unwrap();
+    let staged = folder.files(&format!("{}/data", run.state));
+    let size = |name| folder.path(&format!("{}/data/{name}", run.state)).metadata().map_or(0, |file| file.len());
+    let staged_bytes = staged.iter().map(size).sum::<u64>() as usize;
+    assert!(folder.text("calls").contains("(DELAYED)"));
+    assert!((1..64 * MIB).contains(&staged_bytes), "{} MiB are staged", staged_bytes / MIB);
+    assert_same(&run.succeeds().stdout[1..], &noise(400 * MIB, 0));
+}
+
 #[test]
 #[ignore = "needs root and strace"]
 fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
@@ -133,12 +164,7 @@ fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
     let mut run = folder.start(&piped_program("diamond"), "out=out --memory 64MiB --lease 3s");
     run.until("all three started", |events| events.started().len() == 3);
     let pids = Vec::from_iter(run.events().started().iter().map(|engine| engine.pid).chain([run.pid()]));
-    let calls = "fsync,fdatasync,pwrite64,pwritev";
-    let mut strace = folder.command("strace");
-    strace.args(["-f", "-qq", "-o", "calls", "-e", &format!("trace={calls}")]);
-    strace.args(["-e", &format!("inject={calls}:delay_enter=4s:when=1")]);
-    let mut strace = strace.args(pids.iter().map(|pid| format!("-p{pid}"))).spawn().unwrap();
-    run.until("strace attached", |_| pids.iter().all(|&pid| processes::is_traced(pid)));
+    let mut strace = delay_first_calls(&folder, &pids, "fsync,fdatasync,pwrite64,pwritev");
     let delayed = || folder.text("calls").matches("(DELAYED)").count();
     std::thread::scope(|scope| {
         let (mut stdin, input) = (run.take_input(), &input);

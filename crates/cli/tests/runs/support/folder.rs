@@ -1,8 +1,10 @@
-//! A test's own working directory. Every process that was started from it ends with it.
+//! A test's own working directory. Every process that was started from it ends with it, and if the test has failed it
+//! shows what each run reported.
 
 use super::processes::{self, FOLDER_VARIABLE, Signal};
+use super::story::Story;
 use super::{Ended, Run, poll};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
@@ -39,13 +41,15 @@ pub fn printed(body: &str) -> String {
 pub struct Folder {
     directory: TempDir,
     names: Cell<u32>,
+    stories: RefCell<Vec<Story>>,
 }
 
 impl Folder {
     pub fn new() -> Self {
         // The system's temporary folder may be in memory.
         let parent = crate::places::disk().canonicalize().unwrap();
-        Self { directory: tempfile::Builder::new().prefix("a rün ").tempdir_in(parent).unwrap(), names: Cell::new(0) }
+        let directory = tempfile::Builder::new().prefix("a rün ").tempdir_in(parent).unwrap();
+        Self { directory, names: Cell::new(0), stories: RefCell::default() }
     }
 
     pub fn root(&self) -> &Path {
@@ -109,6 +113,10 @@ impl Folder {
     pub(super) fn fresh_name(&self, stem: &str) -> String {
         self.names.set(self.names.get() + 1);
         format!("{stem}-{}", self.names.get())
+    }
+
+    pub(super) fn tell_on_failure(&self, story: Story) {
+        self.stories.borrow_mut().push(story);
     }
 
     /// Starts a program's text. `words` are its parameters and options.
@@ -201,6 +209,10 @@ impl Folder {
 
 impl Drop for Folder {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.stories.get_mut().iter().for_each(Story::tell);
+            eprintln!("still running: {:?}", self.processes());
+        }
         processes::kill_all_of(self.root());
     }
 }

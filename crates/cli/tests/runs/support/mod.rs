@@ -10,6 +10,7 @@ mod folder;
 pub mod namespace;
 pub mod processes;
 mod run;
+mod story;
 
 pub use data::{MIB, NESTED_MASK, assert_same, noise, sha256, xor};
 pub use events::{Engine, Events};

@@ -1,6 +1,7 @@
 //! One root process, from its start to what it leaves behind.
 
 use super::processes::{self, Signal};
+use super::story::Story;
 use super::{Engine, Events, Folder, MIB, TIME_LIMIT, poll};
 use serde_json::Value;
 use std::fs::File;
@@ -21,13 +22,10 @@ const EXIT_CODES: [(&str, i32); 7] = [
     ("cancelled", 130),
 ];
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// How much of the events and of standard error a failed test shows.
-const SHOWN_LINES_MAX: usize = 25;
 
 pub struct Run<'a> {
     folder: &'a Folder,
     pub state: String,
-    line: String,
     root: Child,
     events: Events,
     stdout: Vec<u8>,
@@ -78,6 +76,8 @@ fn watch(root: u32, folder: &Path, stop: &Receiver<()>) -> Watched {
 impl<'a> Run<'a> {
     pub(super) fn start(folder: &'a Folder, state: &str, line: &str) -> Self {
         let (events_name, stderr_name) = (folder.fresh_name("events"), folder.fresh_name("stderr"));
+        let (events, stderr) = (folder.path(&events_name), folder.path(&stderr_name));
+        folder.tell_on_failure(Story { command_line: line.into(), events, stderr });
         let mut command = folder.command(&crate::places::binary());
         command.args(line.split_whitespace()).args(["--events", &events_name]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(File::create(folder.path(&stderr_name)).unwrap());
@@ -85,7 +85,7 @@ impl<'a> Run<'a> {
         let (pid, path, (stop, stopped)) = (root.id(), folder.root().to_owned(), mpsc::channel());
         let watch = Some((stop, std::thread::spawn(move || watch(pid, &path, &stopped))));
         let events = Events::new(folder.path(&events_name));
-        Self { folder, state: state.into(), line: line.into(), root, events, stdout: Vec::new(), stderr_name, watch }
+        Self { folder, state: state.into(), root, events, stdout: Vec::new(), stderr_name, watch }
     }
 
     pub fn pid(&self) -> u32 {
@@ -108,7 +108,7 @@ impl<'a> Run<'a> {
             let ended = self.has_ended();
             look(self.events()).map(Some).or(ended.then_some(None))
         });
-        let Some(Some(found)) = found else { panic!("the run ended or hung before {what}\n{}", self.story()) };
+        let Some(Some(found)) = found else { panic!("the run ended or hung before {what}") };
         found
     }
 
@@ -172,7 +172,7 @@ impl<'a> Run<'a> {
     #[track_caller]
     pub fn feed(&mut self, bytes: &[u8]) {
         if let Err(error) = self.root.stdin.as_mut().unwrap().write_all(bytes) {
-            panic!("cannot feed the run: {error}\n{}", self.story());
+            panic!("cannot feed the run: {error}");
         }
     }
 
@@ -186,7 +186,7 @@ impl<'a> Run<'a> {
     pub fn read_to(&mut self, offset: usize) -> &[u8] {
         let missing = (offset - self.stdout.len()) as u64;
         self.root.stdout.as_mut().unwrap().take(missing).read_to_end(&mut self.stdout).unwrap();
-        assert!(self.stdout.len() == offset, "the output ended at {}\n{}", self.stdout.len(), self.story());
+        assert!(self.stdout.len() == offset, "the output ended at {}", self.stdout.len());
         &self.stdout
     }
 
@@ -206,7 +206,7 @@ impl<'a> Run<'a> {
         let outcome = self.events.all.last().cloned().unwrap_or_default();
         let status = outcome["status"].as_str().unwrap_or_default().to_owned();
         let code = self.root.wait().unwrap().code().unwrap_or(-1);
-        assert!(EXIT_CODES.contains(&(&status, code)), "exit code {code} with status {status:?}\n{}", self.story());
+        assert!(EXIT_CODES.contains(&(&status, code)), "exit code {code} with status {status:?}");
         let (stderr, Watched { peak_resident_bytes, engines_at_once, .. }) = (self.stderr(), watched);
         let Self { state, events, stdout, .. } = self;
         Ended { state, status, events, outcome, stdout, stderr, engines_at_once, peak_resident_bytes }
@@ -215,14 +215,9 @@ impl<'a> Run<'a> {
     /// Checks the status and its exit code, and that no process or scratch data is left.
     #[track_caller]
     pub fn ends(self, status: &str) -> Ended {
-        let (folder, line) = (self.folder, self.line.clone());
+        let folder = self.folder;
         let ended = self.exits();
-        assert!(
-            ended.status == status,
-            "{}, not {status}\n{}",
-            ended.status,
-            story(&line, &ended.events, &ended.stderr)
-        );
+        assert_eq!(ended.status, status);
         folder.assert_no_process_is_left();
         assert_eq!(folder.files(&format!("{}/scratch", ended.state)), [""; 0], "scratch data is left");
         ended
@@ -241,24 +236,13 @@ impl<'a> Run<'a> {
         let (stop, watcher) = self.watch.take().unwrap();
         drop(stop);
         let watched = watcher.join().unwrap();
-        assert!(!watched.timed_out, "the run hung\n{}", self.story());
+        assert!(!watched.timed_out, "the run hung");
         watched
     }
 
     pub fn stderr(&self) -> String {
         String::from_utf8_lossy(&self.folder.read(&self.stderr_name)).into_owned()
     }
-
-    fn story(&mut self) -> String {
-        self.events.catch_up();
-        story(&self.line, &self.events, &self.stderr())
-    }
-}
-
-fn story(line: &str, events: &Events, stderr: &str) -> String {
-    let tail = |lines: Vec<String>| lines[lines.len().saturating_sub(SHOWN_LINES_MAX)..].join("\n");
-    let events = tail(events.all.iter().map(Value::to_string).collect());
-    format!("offshoot {line}\n{events}\n{}", tail(stderr.lines().map(|line| format!("{line:.300}")).collect()))
 }
 
 impl Ended {
