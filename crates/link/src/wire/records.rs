@@ -1,8 +1,7 @@
 //! TLS 1.3 application records (RFC 8446, section 5.2) under the keys that rustls negotiated.
 //!
 //! rustls's own record path keeps buffers for each connection and allocates for each record. Here the caller lends the
-//! buffer, and large payloads are encrypted straight from where they lie. Anything but application data, such as an
-//! alert or a key update, ends the connection.
+//! buffer. Anything but application data, such as an alert or a key update, ends the connection.
 
 use std::io;
 
@@ -18,8 +17,6 @@ pub const RECORD_BYTES_MAX: usize = HEADER_BYTES + PLAIN_BYTES_MAX + TRAILER_BYT
 const APPLICATION_DATA: u8 = 23;
 /// AES-GCM's limit for one key (RFC 8446, section 5.5). The connection then ends, and its successor has new keys.
 const RECORDS_MAX: u64 = 1 << 24;
-/// From this size, a record of its own costs less than a copy into a shared one.
-const OWN_RECORD_BYTES_MIN: usize = 4096;
 
 fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "damaged TLS record")
@@ -79,34 +76,29 @@ impl Sealer {
     }
 
     /// Appends records that hold the pieces, in order. After an error, `out` must not be sent.
+    ///
+    /// Each record is copied first and encrypted in place. Payloads come from another core's cache, and a copy reads
+    /// them faster than the cipher does.
     pub fn seal<'a>(&mut self, pieces: impl IntoIterator<Item = &'a [u8]>, out: &mut Vec<u8>) -> io::Result<()> {
-        // Small pieces gather as plain text at the end of `out`, from here.
-        let mut gathering = out.len();
-        for chunk in pieces.into_iter().flat_map(|piece| piece.chunks(PLAIN_BYTES_MAX)) {
-            let own_record = chunk.len() >= OWN_RECORD_BYTES_MIN;
-            if own_record || out.len() - gathering + chunk.len() > HEADER_BYTES + PLAIN_BYTES_MAX {
-                self.seal_gathered(gathering, out)?;
-                gathering = out.len();
-            }
-            if own_record {
-                self.seal_alone(chunk, out)?;
-                gathering = out.len();
-            } else {
-                out.resize(out.len().max(gathering + HEADER_BYTES), 0);
-                out.extend_from_slice(chunk);
+        let mut start = out.len();
+        for mut piece in pieces {
+            while !piece.is_empty() {
+                out.resize(out.len().max(start + HEADER_BYTES), 0);
+                let full = start + HEADER_BYTES + PLAIN_BYTES_MAX;
+                let taken;
+                (taken, piece) = piece.split_at(piece.len().min(full - out.len()));
+                out.extend_from_slice(taken);
+                if out.len() == full {
+                    self.seal_from(start, out)?;
+                    start = out.len();
+                }
             }
         }
-        self.seal_gathered(gathering, out)
+        self.seal_from(start, out)
     }
 
-    fn seal_alone(&mut self, plain: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
-        let (header, nonce) = (header(plain.len()), self.0.next_nonce(plain.len())?);
-        out.extend_from_slice(&header);
-        let sealed = self.0.key.seal_out_of_place_append(nonce, Aad::from(header), plain, &[APPLICATION_DATA], out);
-        sealed.map_err(io::Error::other)
-    }
-
-    fn seal_gathered(&mut self, start: usize, out: &mut Vec<u8>) -> io::Result<()> {
+    /// Seals the record that starts there and runs to the end of `out`, if there is one.
+    fn seal_from(&mut self, start: usize, out: &mut Vec<u8>) -> io::Result<()> {
         let Some(plain_bytes) = (out.len() - start).checked_sub(HEADER_BYTES) else { return Ok(()) };
         let (header, nonce) = (header(plain_bytes), self.0.next_nonce(plain_bytes)?);
         out.push(APPLICATION_DATA);
