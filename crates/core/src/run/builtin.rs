@@ -108,6 +108,9 @@ impl Engine {
             return Ok(false);
         }
         let Some(wants) = wants else { return Ok(false) };
+        if self.is_ahead_of_commit(id) {
+            return Ok(false);
+        }
         let mut room = self.room(out);
         let mut small = moved < INLINE_BYTES_MAX;
         let inputs = match wants {

@@ -15,6 +15,9 @@ use std::time::Duration;
 
 /// Each commit syncs a disk, so unless a sink is watched or the group has finished they are this far apart.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// How many marks' worth a live sink may stage while a commit is under way. What is acknowledged is what holds it back
+/// for its reader, so without this a slow sync would let a whole stream onto the disk.
+const UNCOMMITTED_MARKS_MAX: u64 = 4;
 
 /// One mark for each member, or `None` for its start.
 type Choice = Vec<Option<Arc<Mark>>>;
@@ -77,6 +80,17 @@ impl Engine {
         let node = &self.nodes[id];
         let group = node.step().after.and_then(|member| node.plan.steps[member as usize].group);
         group.is_none_or(|group| self.frames[node.frame].groups[group as usize].acknowledged)
+    }
+
+    /// Whether the node is a live sink that must wait for the commit under way. A tainted one can't be held to its
+    /// cuts, since the next may only come at the end of its input.
+    pub(super) fn is_ahead_of_commit(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let Some((frame, group)) = self.group_of(id).filter(|_| !node.step().tainted) else { return false };
+        let state = &self.frames[frame].groups[group];
+        let ([Some(committed)], Some(_)) = (&state.last[..], state.committing) else { return false };
+        let ahead = self.readers[node.inputs()[0]].pos.offset.saturating_sub(committed.ins[0].offset);
+        node.plan.groups[group].live && ahead >= UNCOMMITTED_MARKS_MAX * self.settings.limits.mark_every_bytes
     }
 
     /// The latest consistent cut: wherever two ends disagree, the one that is ahead steps back.
@@ -204,6 +218,8 @@ impl Engine {
             self.settle_group(frame, number);
         } else if last {
             plan.groups[number].members.iter().for_each(|&step| self.restage(nodes[step as usize]));
+        } else if let [sink] = plan.groups[number].members[..] {
+            self.wake(nodes[sink as usize]);
         }
     }
 

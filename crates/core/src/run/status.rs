@@ -51,6 +51,7 @@ impl Engine {
                 Site::On { host, .. } => Wait::Delegate(host.id),
             },
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,
+            State::Builtin(_) if self.is_ahead_of_commit(id) => Wait::Disk,
             _ => match node.outs.iter().find_map(|&out| self.held_by(out)) {
                 Some(wait) => wait,
                 None if waiting(Waiting::Disk) => Wait::Disk,
