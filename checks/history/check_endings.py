@@ -117,7 +117,7 @@ def _allowed_exits(history: History, index: int) -> set[int]:
         ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _blames_work(root), {4}),
         ("once" in history.traits and _once_was_lost(history, root), {1}),
     ]
-    plain = {1} if "poison" in history.traits else {0}
+    plain = {1} if "poison" in history.traits or root.has_failing_step else {0}
     return plain.union(*(codes for cause, codes in causes if cause))
 
 

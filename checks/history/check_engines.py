@@ -1,11 +1,10 @@
 """Checks what engines and commands did: promises 3 and 5, and how much work was redone."""
 
-import re
 from collections import Counter
 from collections.abc import Iterator
 
 from check_outputs import first_rewind
-from kinds import ENGINE_LOSSES, GENTLE, HARMFUL, MOVES, ROOT_KILLS
+from kinds import ENGINE_LOSSES, HARMFUL, MOVES, ROOT_KILLS
 from record import Fault, History, Json
 
 # Time for a guard to be scheduled and kill its commands on a loaded machine.
@@ -17,10 +16,15 @@ _CUTS = ENGINE_LOSSES | ROOT_KILLS | {"freeze_root"}
 
 
 def memory_bounded(history: History) -> Iterator[str]:
-    """No engine's peak resident memory passes `--memory`."""
+    """No engine's peak resident memory, with its guard's, passes `--memory`."""
+    guards: dict[int, int] = {}
     for process in history.processes.values():
-        if process.role in ("root", "engine") and process.peak_rss > history.settings.memory:
-            yield f"{process.role} {process.pid} reached {process.peak_rss >> 20} MiB, over its limit"
+        if process.role == "guard":
+            guards[process.engine] = max(process.peak_rss, guards.get(process.engine, 0))
+    for process in history.processes.values():
+        peak = process.peak_rss + guards.get(process.pid, 0)
+        if process.role in ("root", "engine") and peak > history.settings.memory:
+            yield f"{process.role} {process.pid} reached {peak / (1 << 20):.1f} MiB, over its limit"
 
 
 def orphans_stop(history: History) -> Iterator[str]:
@@ -54,44 +58,9 @@ def redone_through_parent(history: History) -> Iterator[str]:
                 yield f"started without a live parent's request: {event}"
 
 
-def _was_short_of_capacity(history: History, time: float) -> bool:
-    """Whether the engines at work and those requested were more than `--capacity`, so that one had to be given back."""
-    limits = [int(word.split("=")[1]) for word in history.command if word.startswith("--capacity=")]
-    started = [event for event in history.events("engine_started") if event["time"] <= time]
-    ended = [*history.events("engine_finished"), *history.events("engine_lost")]
-    working = {event["engine"] for event in started} - {event["engine"] for event in ended if event["time"] < time}
-    waiting = {
-        request["subgraph"]
-        for request in history.events("engine_requested")
-        if request["time"] <= time
-        and not any(event["subgraph"] == request["subgraph"] and event["time"] >= request["time"] for event in started)
-    }
-    return any(len(working) + len(waiting) > limit for limit in limits)
-
-
-def no_false_death(history: History) -> Iterator[str]:
-    """Resets, short pauses, short partitions and moves lose no engine. Without moves, no command restarts."""
-    kinds = {fault.kind for fault in history.faults}
-    if not kinds <= GENTLE | MOVES or "poison" in history.traits:
-        return
-    given_back_items: set[str] = set()
-    for event in history.events("engine_lost"):
-        took = [start["subgraph"] for start in history.events("engine_started") if start["engine"] == event["engine"]]
-        # Only an engine that works for items may go, or one that a move asked for.
-        dispensable = all("[" in subgraph for subgraph in took) or bool(kinds & MOVES)
-        if "given back" in event["reason"] and dispensable and _was_short_of_capacity(history, event["time"]):
-            given_back_items.update(item for subgraph in took for item in re.findall(r"\[\d+\]", subgraph))
-        else:
-            yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}"
-    if not kinds & MOVES and "flaky" not in history.traits:
-        for name in _restarted(history):
-            if not any(item in name for item in given_back_items):
-                yield f"{name} restarted under only {sorted(kinds)}"
-
-
 def once_runs_once(history: History) -> Iterator[str]:
     """A `once` command never starts twice, and what runs `after` it starts only once it has ended."""
-    if "deploy" in _restarted(history):
+    if "deploy" in restarted(history):
         yield "the once command started twice"
     ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
     for trace in history.traces:
@@ -103,16 +72,10 @@ def saved_work_stays_done(history: History) -> Iterator[str]:
     """A command whose output has been shown never starts again, on `resume` either."""
     if "liar" in history.traits:
         return
-    for name, stamp in history.expected.stamps.items():
-        places = {path: data.find(f"{name} {stamp}".encode()) for path, data in history.expected.files.items()}
-        shown = [sample.time for sample in history.samples if 0 <= places.get(sample.path, -1) < sample.length]
-        for trace in history.traces:
-            if (
-                shown
-                and (trace.name, trace.what) == (name, "start")
-                and min(shown) < trace.time < first_rewind(history)
-            ):
-                yield f"{name} started again {trace.time - min(shown):.2f} s after its output was saved"
+    for trace in history.traces:
+        shown = history.shown.get(trace.name)
+        if shown and trace.what == "start" and shown < trace.time < first_rewind(history):
+            yield f"{trace.name} started again {trace.time - shown:.2f} s after its output was saved"
 
 
 def items_fail_alone(history: History) -> Iterator[str]:
@@ -124,7 +87,7 @@ def items_fail_alone(history: History) -> Iterator[str]:
     victims |= {event["engine"] for event in history.events("engine_lost")}
     hit = {event["subgraph"].split("/")[0] for event in history.events("engine_started") if event["engine"] in victims}
     if "build" not in hit:
-        for name in sorted(set(_restarted(history)) - hit):
+        for name in sorted(set(restarted(history)) - hit):
             yield f"{name} restarted, though only the engines of {sorted(hit)} were lost"
 
 
@@ -149,7 +112,7 @@ def drained_engines_leave(history: History) -> Iterator[str]:
             yield f"engine {fault.engines} was never released after {fault.kind}"
 
 
-def _restarted(history: History) -> list[str]:
+def restarted(history: History) -> list[str]:
     starts = Counter(trace.name for trace in history.traces if trace.what == "start")
     return [name for name, count in starts.items() if count > 1]
 

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterator
 
 import check_endings
 import check_engines
+import check_failures
+import check_losses
 import check_outputs
 from record import History
 
@@ -20,7 +22,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_engines.memory_bounded,
     check_engines.orphans_stop,
     check_engines.redone_through_parent,
-    check_engines.no_false_death,
+    check_losses.no_false_death,
     check_engines.once_runs_once,
     check_engines.saved_work_stays_done,
     check_engines.items_fail_alone,
@@ -34,6 +36,9 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_endings.one_root,
     check_endings.cancel_is_prompt,
     check_endings.nothing_left,
+    check_failures.others_keep_going,
+    check_failures.finally_runs,
+    check_failures.secrets_stay_hidden,
 ]
 
 

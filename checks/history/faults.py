@@ -14,10 +14,11 @@ import processes
 from network import Network
 from observer import STATE
 from record import Fault, Json
-from session import Session
+from session import MENDED, Session
 
 JOURNAL = Path(STATE, "journal")
 _ENGINE_WAIT_SECONDS_MAX = 3
+_EXIT_FAILED = 1
 _EXIT_NO_ENGINE = 3
 _EXIT_CANCELLED = 130
 
@@ -44,6 +45,10 @@ class Injector:
             getattr(self, step.kind)()
         session.await_root()
         self._await_repairs()
+        if session.root.has_failing_step and session.root.exit_code == _EXIT_FAILED:
+            MENDED.touch()
+            session.resume()
+            session.await_root()
         session.record_remains()
 
     def kill(self) -> None:

@@ -100,7 +100,7 @@ class Graph:
             return
         source, name = self._pick(), f"step{len(self.commands)}"
         self.commands.append(name)
-        script = '. "$KIT"; emit 3 100; cat; emit 3 100; note end'
+        script = 'eval "$KIT"; emit 3 100; cat; emit 3 100; note end'
         call = f"sh('''{script}''', env: {{ KIT: kit, NAME: \"{name}\" }}){self._cut()}"
 
         def value(stamps: Stamps) -> bytes:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 import threading
 import time
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import processes
 from record import ABSENT, STDOUT, Acknowledgement, History, Json, Process, Sample, Status, Trace, is_under
+from workloads import SECRET_FILE, Oracle
 
 STATE = "state"
 EVENTS = "events"
@@ -18,7 +20,8 @@ CLIENT_SECONDS_MAX = 20
 
 
 class Observer:
-    def __init__(self, binary: str, history: History) -> None:
+    def __init__(self, binary: str, history: History, secret: bytes) -> None:
+        self._secret_lines = secret.split()
         self.binary = binary
         self.history = history
         # The start of what `status` last called acknowledged in each staging file, where stamps can be read.
@@ -48,14 +51,17 @@ class Observer:
                 file.seek(self._events_read)
                 lines = file.read().split(b"\n")[:-1]
             self._events_read += sum(len(line) + 1 for line in lines)
-            events = [_parse(line) or {"unreadable": repr(line)} for line in lines]
-            self.history.roots[-1].events += events
-            for event in events:
-                if event.get("event") == "output_acknowledged":
-                    path, seen = event["path"], time.time()
-                    acknowledgement = Acknowledgement(seen, path, event["bytes"], event["complete"], _visible(path))
-                    self.history.acknowledgements.append(acknowledgement)
-                    self.sample_outputs()
+            self.take_events(lines)
+
+    def take_events(self, lines: list[bytes]) -> None:
+        events = [parse(line) or {"unreadable": repr(line)} for line in lines]
+        self.history.roots[-1].events += events
+        for event in events:
+            if event.get("event") == "output_acknowledged":
+                path, seen = event["path"], time.time()
+                acknowledgement = Acknowledgement(seen, path, event["bytes"], event["complete"], _visible(path))
+                self.history.acknowledgements.append(acknowledgement)
+                self.sample_outputs()
 
     def sample_outputs(self) -> None:
         with self._lock:
@@ -82,12 +88,32 @@ class Observer:
             # A child that hasn't reached `exec` yet looks like its parent, so the last look decides.
             seen.engine = process.pid if process.role in ("root", "engine") else above or seen.engine
             seen.peak_rss = process.peak_rss
+            self._note_leak(f"the command line of {process.pid}", process.command.encode())
         return live
+
+    def look_for_secret(self, *folders: Path) -> None:
+        if not self._secret_lines:
+            return
+        for path in (path for folder in folders for path in folder.rglob("*") if path.name != SECRET_FILE):
+            with contextlib.suppress(OSError):
+                if path.is_file():
+                    self._note_leak(str(path), path.read_bytes())
+
+    def conclude(self, oracle: Oracle, printed: list[bytes]) -> None:
+        """Adds what the outputs hold in the end, and what they should hold."""
+        self.sample_outputs()
+        history = self.history
+        history.found = {path: Path(path).read_bytes() for path in output_files()}
+        history.expected = oracle([*history.found.values(), *self.staged.values(), *printed])
+        history.note_first_showings()
+
+    def fetch_status(self) -> Json | None:
+        return parse(self.client("status", STATE, "--json")[1].encode())
 
     def ask_status(self, at_rest: bool = False) -> Json | None:
         with self.state_lock:
             asked, root = time.time(), len(self.history.roots) - 1
-            answer = _parse(self.client("status", STATE, "--json")[1].encode())
+            answer = self.fetch_status()
             visible = {sink: _visible(sink) for sink in self.history.sinks if sink != STDOUT} if at_rest else None
             self.history.statuses.append(Status(asked, root, answer, visible))
             for output in self.staging_files(answer):
@@ -97,6 +123,10 @@ class Observer:
     def staging_files(self, status: Json | None) -> list[Json]:
         outputs = status["outputs"] if status else []
         return [out for out in outputs if out["staging"] and self.history.sinks.get(out["path"]) == "write"]
+
+    def _note_leak(self, place: str, data: bytes) -> None:
+        if place not in self.history.leaks and any(line in data for line in self._secret_lines):
+            self.history.leaks.append(place)
 
     def _sample_staging(self, output: Json, at_rest: bool) -> None:
         path, promised = output["path"], output["acknowledged_bytes"]
@@ -122,11 +152,20 @@ def output_files(top: str = "out") -> list[str]:
     return sorted(found)
 
 
-def read_traces() -> list[Trace]:
-    lines = Path("trace").read_text().splitlines() if os.path.exists("trace") else []
+def read_traces(path: Path) -> list[Trace]:
+    lines = path.read_text().splitlines() if path.exists() else []
     # A command that was killed while it read the clock leaves a line with no time.
     rows = [row for row in (line.split(" ") for line in lines) if len(row) > 1 and row[1]]
-    return [Trace(int(row[0]), float(row[1]), *row[2:5]) for row in rows]
+    traces = [Trace(int(row[0]), float(row[1])) for row in rows]
+    for trace, row in zip(traces, rows, strict=True):
+        if row[2:]:
+            trace.name, trace.stamp, trace.what = row[2:5]
+            trace.engine = int(row[5]) if row[5].isdigit() else 0
+    return traces
+
+
+def stdout_offsets(stderr: bytes) -> list[int]:
+    return [int(offset) for offset in re.findall(rb"stdout continues from offset (\d+)", stderr)]
 
 
 def _visible(sink: str) -> int:
@@ -134,7 +173,7 @@ def _visible(sink: str) -> int:
     return sum(sizes) if sizes else ABSENT
 
 
-def _parse(line: bytes) -> Json | None:
+def parse(line: bytes) -> Json | None:
     try:
         value = json.loads(line)
     except ValueError:

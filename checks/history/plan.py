@@ -56,13 +56,15 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
         memory=random.choice([64, 64, 256]) * MIB,
         attempts=3 if name == "poison" else 50,
         small_spool=random.random() < 0.25,
+        capacity=workload.engines + random.randrange(3) if random.random() < 0.25 else None,
     )
     count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0
     spans = [workload.seconds / (3 if index else 1) for index in range(count)]
     steps = [Step(random.choice(kinds), random.uniform(0, span), random.choice(_CUES)) for span in spans]
     refuse = random.choice([0, 0, 0, 0, 0.2])
     starts_starved = theme == "root" and name != "poison" and random.random() < 0.1
-    return Plan(name, workload, settings, _options(random, workload, settings), refuse, starts_starved, steps)
+    options = draw_options(random, workload, settings) + _local_options(random, settings)
+    return Plan(name, workload, settings, options, refuse, starts_starved, steps)
 
 
 def _applies(kind: str, workload: Workload, has_network: bool) -> bool:
@@ -76,20 +78,23 @@ def _applies(kind: str, workload: Workload, has_network: bool) -> bool:
     return has_network or kind not in NETWORK
 
 
-def _options(random: Random, workload: Workload, settings: Settings) -> list[str]:
+def draw_options(random: Random, workload: Workload, settings: Settings) -> list[str]:
+    """The options that suit any orchestrator."""
     options = [
         f"--lease={settings.lease * 1000:.0f}ms",
         f"--memory={settings.memory // MIB}MiB",
         f"--attempts={settings.attempts}",
-        f"--seed={random.randrange(1 << 30)}",
     ]
-    chances = {
-        "--delay=0.02..0.3": 0.2,
-        f"--capacity={workload.engines + random.randrange(3)}": 0.2,
-        "--relay": 0.15,
-        "--no-ask-ahead": 0.1,
-    }
-    options += [option for option, chance in chances.items() if random.random() < chance]
+    options += [option for option, chance in (("--relay", 0.15), ("--no-ask-ahead", 0.1)) if random.random() < chance]
     if settings.small_spool:
         options.append(f"--spool={workload.small_spool // MIB}MiB")
+    return options
+
+
+def _local_options(random: Random, settings: Settings) -> list[str]:
+    options = [f"--seed={random.randrange(1 << 30)}"]
+    if random.random() < 0.2:
+        options.append("--delay=0.02..0.3")
+    if settings.capacity:
+        options.append(f"--capacity={settings.capacity}")
     return options

@@ -37,12 +37,13 @@ def descendants(binary: str) -> list[Live]:
         parent = parents.pop()
         for pid in _children(parent):
             with contextlib.suppress(OSError):
-                peak = _PEAK_RSS.search(Path(f"/proc/{pid}/status").read_text())
+                # In this order, a child that reaches `exec` in between doesn't get its parent's memory.
                 words = Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
-                if peak:
+                peak = _PEAK_RSS.search(Path(f"/proc/{pid}/status").read_text())
+                if peak and len(words) > 1:
                     role = _ROLES.get(words[1], "client") if words[0] == binary else "command"
-                    found.append(Live(pid, parent, role, int(peak[1]) << 10, " ".join(words)[:100]))
-                    parents.append(pid)
+                    found.append(Live(pid, parent, role, int(peak[1]) << 10, " ".join(words)))
+                parents.append(pid)
     return found
 
 

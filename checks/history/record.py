@@ -20,6 +20,7 @@ class Settings:
     memory: int = 256 << 20
     attempts: int = 50
     small_spool: bool = False
+    capacity: int | None = None
 
 
 @dataclass
@@ -36,6 +37,8 @@ class Root:
     events: list[Json] = field(default_factory=list)
     stdout: bytes = b""
     stdout_offset: int = 0
+    # Set while a step of the program is sure to fail.
+    has_failing_step: bool = False
 
 
 @dataclass
@@ -104,6 +107,8 @@ class Trace:
     name: str = ""
     stamp: str = ""
     what: str = "tick"
+    # The pid of the engine that ran it.
+    engine: int = 0
 
 
 @dataclass
@@ -133,7 +138,7 @@ class History:
     settings: Settings
     # Each sink's path, and its built-in: write, write_files, append or stdout.
     sinks: dict[str, str]
-    # What is special about the program: once, liar, flaky, poison, long or isolated_items.
+    # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
     roots: list[Root] = field(default_factory=list)
@@ -144,6 +149,10 @@ class History:
     processes: dict[int, Process] = field(default_factory=dict)
     traces: list[Trace] = field(default_factory=list)
     remains: list[Remains] = field(default_factory=list)
+    # Where a line of the run's secret was found.
+    leaks: list[str] = field(default_factory=list)
+    # When each named command's stamp first showed under a final name.
+    shown: dict[str, float] = field(default_factory=dict)
     found: dict[str, bytes] = field(default_factory=dict)
     expected: Expected = field(default_factory=lambda: Expected({}))
 
@@ -159,6 +168,13 @@ class History:
 
     def sink_of(self, path: str) -> str:
         return next((sink for sink in self.sinks if is_under(path, sink)), path)
+
+    def note_first_showings(self) -> None:
+        for name, stamp in self.expected.stamps.items():
+            places = {path: data.find(f"{name} {stamp}".encode()) for path, data in self.expected.files.items()}
+            times = [sample.time for sample in self.samples if 0 <= places.get(sample.path, -1) < sample.length]
+            if times:
+                self.shown[name] = min(times)
 
     def save(self, path: Path) -> None:
         text = json.dumps(dataclasses.asdict(self), indent=1, default=lambda data: f"{len(data)} bytes")

@@ -14,6 +14,8 @@ ARTIFACT = "out/artifact"
 MASKED = "out/masked"
 ENGINE_PID, COMMAND_PID = 102, 200
 
+Edits = list[Callable[[History], object]]
+
 
 def _event(name: str, time: float, **fields: object) -> Json:
     return {"event": name, "time": time, **fields}
@@ -56,6 +58,7 @@ def _sound() -> History:
     history.acknowledgements = [Acknowledgement(8, sink, size, True, size) for sink, size in sizes.items()]
     outputs = [{"path": sink, "acknowledged_bytes": size, "complete": True} for sink, size in sizes.items()]
     history.statuses = [Status(9.5, 0, {"status": "succeeded", "outputs": outputs}, sizes)]
+    history.note_first_showings()
     history.remains = [Remains(0, [], [], [])]
     return history
 
@@ -94,8 +97,34 @@ def _mixture(history: History) -> bytes:
     return head + OTHER.encode() + tail
 
 
+def _give_back(history: History, victim: str = "work[1]/sh", time: float = 2.5, capacity: int = 3) -> None:
+    """With these defaults, a later item rightly gives way to an essential subgraph that has waited for 2 s."""
+    history.settings.capacity = capacity
+    history.roots[0].events[4:4] = [
+        _started(3, 0, 1, victim),
+        _event("engine_requested", 0.3, subgraph="work[0]/sh/deeper", parent=2, attempt=1),
+        _event("engine_lost", time, engine=3, reason="it was given back"),
+    ]
+
+
+def _fail_one(history: History) -> None:
+    history.roots[0].has_failing_step = True
+    _end(history, 1, status="failed")
+
+
+def _clean_up(history: History, status: str) -> None:
+    history.traits.append("cleaned")
+    history.traces.append(Trace(COMMAND_PID, 8.5, "finally", OTHER, status))
+
+
+# Histories that come close to breaking a claim, and don't.
+_NEAR_MISSES: list[Edits] = [
+    [],
+    [_give_back, lambda h: _restart(h, "work[1]")],
+    [lambda h: _clean_up(h, "succeeded")],
+]
 # Each doctoring is a list of edits, after the claim that it must break.
-_DOCTORINGS: list[tuple[str, list[Callable[[History], object]]]] = [
+_DOCTORINGS: list[tuple[str, Edits]] = [
     ("right_outputs", [lambda h: h.found.update({ARTIFACT: _mixture(h)})]),
     ("right_outputs", [lambda h: h.found.update({ARTIFACT: h.found[ARTIFACT][:-1]})]),
     ("right_outputs", [lambda h: h.found.pop(MASKED)]),
@@ -118,12 +147,18 @@ _DOCTORINGS: list[tuple[str, list[Callable[[History], object]]]] = [
     ("status_is_exact", [lambda h: _end(h, 130), lambda h: _listed(h).update(complete=False)]),
     ("status_is_exact", [lambda h: setattr(h.statuses[-1], "answer", None)]),
     ("memory_bounded", [lambda h: setattr(h.processes[ENGINE_PID], "peak_rss", h.settings.memory + 1)]),
+    ("memory_bounded", [lambda h: h.processes.update({9: Process(9, "guard", ENGINE_PID, 1, 250 << 20)})]),
     ("orphans_stop", [lambda h: _strike(h, "kill"), lambda h: h.traces.append(Trace(COMMAND_PID, 1.8))]),
     ("orphans_stop", [lambda h: _strike(h, "kill_root"), lambda h: setattr(h.processes[ENGINE_PID], "last_seen", 4)]),
     ("redone_through_parent", [lambda h: _lose(h, 1, 3)]),
     ("redone_through_parent", [lambda h: h.roots[0].events.pop(2)]),
     ("no_false_death", [lambda h: _strike(h, "reset"), lambda h: _lose(h, 2, 4)]),
     ("no_false_death", [lambda h: _strike(h, "pause"), lambda h: _restart(h, "build")]),
+    ("no_false_death", [lambda h: _give_back(h, capacity=4)]),
+    ("no_false_death", [lambda h: _give_back(h, victim="build/sh")]),
+    ("no_false_death", [lambda h: _give_back(h, victim="work[0]/other")]),
+    ("no_false_death", [lambda h: _give_back(h, time=1)]),
+    ("no_false_death", [_give_back, lambda h: _restart(h, "work[0]")]),
     ("once_runs_once", [lambda h: _restart(h, "deploy")]),
     ("once_runs_once", [lambda h: _restart(h, "smoke")]),
     ("saved_work_stays_done", [lambda h: _restart(h, "build", 8.5)]),
@@ -152,16 +187,28 @@ _DOCTORINGS: list[tuple[str, list[Callable[[History], object]]]] = [
     ("nothing_left", [lambda h: h.remains[0].processes.append("102 offshoot engine")]),
     ("nothing_left", [lambda h: h.remains[0].scratch.append("state/scratch/spool")]),
     ("nothing_left", [lambda h: h.remains[0].lost_log_lines.append("build began")]),
+    ("others_keep_going", [_fail_one, lambda h: _listed(h).update(complete=False)]),
+    ("finally_runs", [lambda h: _clean_up(h, "failed")]),
+    ("finally_runs", [lambda h: _clean_up(h, "succeeded"), lambda h: h.samples.clear()]),
+    ("secrets_stay_hidden", [lambda h: h.leaks.append("state/commands.log")]),
 ]
 
 
+def _edited(edits: Edits) -> History:
+    history = _sound()
+    for edit in edits:
+        edit(history)
+    return history
+
+
 def self_test() -> bool:
-    problems = [f"the sound history breaks {claim}: {why}" for claim, why in violations(_sound()).items()]
+    problems = [
+        f"sound history {index} breaks {claim}: {why}"
+        for index, edits in enumerate(_NEAR_MISSES)
+        for claim, why in violations(_edited(edits)).items()
+    ]
     for index, (claim, edits) in enumerate(_DOCTORINGS):
-        history = _sound()
-        for edit in edits:
-            edit(history)
-        if claim not in violations(history):
+        if claim not in violations(_edited(edits)):
             problems.append(f"{claim} missed doctoring {index}")
     untested = {claim.__name__ for claim in CLAIMS} - {claim for claim, _ in _DOCTORINGS}
     problems += [f"no doctoring for {claim}" for claim in sorted(untested)]

@@ -1,20 +1,19 @@
 """One run of the product in the current folder, through all of its roots."""
 
-import contextlib
 import os
-import re
+import shlex
 import signal
 import subprocess
-import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import IO
 
 import processes
-from observer import EVENTS, STATE, Observer, output_files, read_traces
+from background import Watchers, feed
+from observer import EVENTS, STATE, Observer, read_traces, stdout_offsets
 from plan import Plan
 from record import History, Json, Remains, Root
+from workloads import KIT
 
 # A run hangs when neither events nor traces have moved for this long, or when one root takes the longer time.
 SILENCE_SECONDS_MAX = 20
@@ -22,16 +21,16 @@ ROOT_SECONDS_MAX = 90
 # How long past the lease processes may take to go away.
 EXIT_SLACK_SECONDS = 3
 STARVED_DEADLINE_SECONDS = 0.6
-_STDIN_PIECES = 40
+# Once this exists, the step that fails in onward.flow passes.
+MENDED = Path("mended")
 
 
 class Session:
     def __init__(self, binary: str, plan: Plan) -> None:
         self.plan = plan
         self.history = History(plan.name, plan.settings, plan.workload.sinks, plan.workload.traits)
-        self.observer = Observer(binary, self.history)
-        self._over = threading.Event()
-        self._watchers: list[threading.Thread] = []
+        self.observer = Observer(binary, self.history, plan.workload.secret)
+        self._watchers = Watchers()
         self._process: subprocess.Popen[bytes]
 
     @property
@@ -43,17 +42,13 @@ class Session:
         return self._process.poll() is None
 
     def start(self) -> None:
-        workload = self.plan.workload
-        for name, data in workload.inputs.items():
-            Path(name).parent.mkdir(exist_ok=True)
-            Path(name).write_bytes(data)
-        arguments = [argument.format(here=os.getcwd()) for argument in workload.arguments]
-        self.history.command = ["run", str(workload.program), *arguments, f"--state={STATE}", *self.plan.options]
+        program = self.plan.workload.lay_out(f"here={shlex.quote(os.getcwd())}; . {shlex.quote(str(KIT))}")
+        self.history.command = ["run", *program, f"--state={STATE}", *self.plan.options]
         self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
-        self._every(0.003, self.observer.read_events)
-        self._every(0.03, self.observer.sample_outputs)
-        self._every(0.04, self.observer.sample_processes)
-        self._every(0.25, self._poll_status)
+        self._watchers.every(0.003, self.observer.read_events)
+        self._watchers.every(0.03, self.observer.sample_outputs)
+        self._watchers.every(0.04, self.observer.sample_processes)
+        self._watchers.every(0.25, self._poll_status)
 
     def resume(self, starved: bool = False) -> None:
         self._launch(["resume", STATE], starved)
@@ -92,8 +87,8 @@ class Session:
         self.observer.ask_status(at_rest=True)
         index = len(self.history.roots) - 1
         root.stdout = Path(f"stdout.{index}").read_bytes()
-        offset = re.search(rb"stdout continues from offset (\d+)", Path(f"stderr.{index}").read_bytes())
-        root.stdout_offset = int(offset[1]) if offset else 0
+        root.stdout_offset = max(stdout_offsets(Path(f"stderr.{index}").read_bytes()), default=0)
+        self.observer.look_for_secret(Path())
 
     def record_remains(self, log_before: str = "") -> None:
         until = time.monotonic() + self.plan.settings.lease + EXIT_SLACK_SECONDS
@@ -102,7 +97,7 @@ class Session:
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
         log = self.observer.client("logs", STATE)[1] if log_before else ""
         lost = [line for line in log_before.splitlines() if line not in log]
-        left = [f"{process.pid} {process.command}" for process in live]
+        left = [f"{process.pid} {process.command[:100]}" for process in live]
         self.history.remains.append(Remains(len(self.history.roots) - 1, left, scratch, lost))
 
     def kill_everything(self) -> None:
@@ -112,38 +107,23 @@ class Session:
             time.sleep(0.005)
 
     def conclude(self) -> History:
-        self._over.set()
-        for watcher in self._watchers:
-            watcher.join()
-        self.observer.sample_outputs()
-        history = self.history
-        history.traces = read_traces()
-        history.found = {path: Path(path).read_bytes() for path in output_files()}
-        shown = [*history.found.values(), *self.observer.staged.values(), *(root.stdout for root in history.roots)]
-        history.expected = self.plan.workload.oracle(shown)
-        return history
+        self._watchers.stop()
+        self.history.traces = read_traces(Path("trace"))
+        self.observer.conclude(self.plan.workload.oracle, [root.stdout for root in self.history.roots])
+        return self.history
 
     def _launch(self, arguments: list[str], starved: bool) -> None:
         deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX
         supply = [f"--refuse={1 if starved else self.plan.refuse}", f"--deadline={deadline * 1000:.0f}ms"]
         index = len(self.history.roots)
         root = Root(0, time.time(), deadline if starved else None)
+        root.has_failing_step = "keep_going" in self.history.traits and not MENDED.exists()
         with self.observer.state_lock, open(f"stdout.{index}", "wb") as out, open(f"stderr.{index}", "wb") as err:
             self.history.roots.append(root)
             command = [self.observer.binary, *arguments, *supply]
             self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=out, stderr=err)
         root.pid = self._process.pid
-        threading.Thread(target=self._feed, args=[self._process.stdin], daemon=True).start()
-
-    def _feed(self, pipe: IO[bytes]) -> None:
-        """Gives every root the whole input from its start, slowly enough for faults to fall inside it."""
-        data, seconds = self.plan.workload.stdin, self.plan.workload.seconds
-        size = len(data) // _STDIN_PIECES + 1
-        with contextlib.suppress(BrokenPipeError), pipe:
-            for at in range(0, len(data), size):
-                pipe.write(data[at : at + size])
-                pipe.flush()
-                time.sleep(seconds / _STDIN_PIECES)
+        feed(self._process.stdin, self.plan.workload)
 
     def _is_hanging(self) -> bool:
         changes = [os.path.getmtime(path) for path in (EVENTS, "trace") if os.path.exists(path)]
@@ -154,11 +134,3 @@ class Session:
         with self.observer.state_lock:
             if self.root.events and not self.root.ended:
                 self.observer.ask_status()
-
-    def _every(self, seconds: float, look: Callable[[], object]) -> None:
-        def watch() -> None:
-            while not self._over.wait(seconds):
-                look()
-
-        self._watchers.append(threading.Thread(target=watch, daemon=True))
-        self._watchers[-1].start()

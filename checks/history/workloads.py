@@ -10,9 +10,11 @@ from oracle import UNSEEN_STAMP, emitted, random_bytes, sha256, stamp_of, xor
 from record import STDOUT, Expected
 
 FLOWS = Path(__file__).resolve().parent / "flows"
+KIT = FLOWS / "kit.sh"
 PROGRAMS = FLOWS.parents[2] / "programs"
 MIB = 1 << 20
 RESULT = "out/result"
+SECRET_FILE = "key"
 
 # Given what the outputs hold, says what they should hold. Only stamps are taken from them.
 Oracle = Callable[[list[bytes]], Expected]
@@ -33,6 +35,20 @@ class Workload:
     # A spool that holds what can't be made again, and little else.
     small_spool: int = 8 * MIB
     traits: list[str] = field(default_factory=list)
+
+    @property
+    def secret(self) -> bytes:
+        return self.inputs.get(SECRET_FILE, b"")
+
+    def lay_out(self, kit: str) -> list[str]:
+        """Writes the inputs to the current folder, and gives the program with its parameters.
+
+        `kit` is the shell text with which a command loads kit.sh.
+        """
+        for name, data in self.inputs.items():
+            Path(name).parent.mkdir(exist_ok=True)
+            Path(name).write_bytes(data)
+        return [str(self.program), *(argument.format(here=Path.cwd(), kit=kit) for argument in self.arguments)]
 
 
 def _fixed(files: dict[str, bytes]) -> Oracle:
@@ -70,8 +86,7 @@ def _file_to_file(name: str, source: bytes, result: bytes, engines: int) -> Work
 
 
 def _with_kit(name: str, sinks: dict[str, str], oracle: Oracle, seconds: float, engines: int) -> Workload:
-    inputs = {"kit.sh": (FLOWS / "kit.sh").read_bytes()}
-    return Workload(FLOWS / f"{name}.flow", sinks, oracle, seconds, engines, ["out=out", "kit={here}/kit.sh"], inputs)
+    return Workload(FLOWS / f"{name}.flow", sinks, oracle, seconds, engines, ["out=out", "kit={kit}"])
 
 
 def relay(random: Random) -> Workload:
@@ -251,6 +266,45 @@ def matrix(_: Random) -> Workload:
     return _with_kit("matrix", {"out/report": "append"}, _stamped(["build", *names], files), 0.8, 4)
 
 
+def secret(random: Random) -> Workload:
+    key = b"\n".join(random.randbytes(16).hex().encode() for _ in range(3))
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        return {"out/artifact": emitted("build", stamps["build"], 8, 1) + sha256([key]) + b"\n"}
+
+    workload = _with_kit("secret", {"out/artifact": "write"}, _stamped(["build"], files), 0.9, 2)
+    workload.inputs[SECRET_FILE] = key
+    workload.arguments.append(f"key=file:{SECRET_FILE}")
+    return workload
+
+
+def caught(_: Random) -> Workload:
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        stamp = stamps["build"]
+        return {
+            "out/log": emitted("build", stamp, 10, 500),
+            "out/kept/report": emitted("build", stamp, 1, 1),
+            "out/verdict": b"failed 1\n" if stamp < "8" else b"passed\n",
+        }
+
+    sinks = {"out/log": "append", "out/kept": "write_files", "out/verdict": "write"}
+    return _with_kit("caught", sinks, _stamped(["build"], files), 0.7, 3)
+
+
+def onward(_: Random) -> Workload:
+    names = {f"out/{n}.log": f"work[{n}]" for n in range(5)}
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        tested = f"build {stamps['build']} 3\n".encode()
+        logs = {path: tested + emitted(name, stamps[name], 5, 10) for path, name in names.items()}
+        return logs | {"out/artifact": emitted("build", stamps["build"], 3, 1000)}
+
+    sinks = dict.fromkeys(["out/artifact", *names], "write")
+    workload = _with_kit("onward", sinks, _stamped(["build", *names.values()], files), 0.9, 2)
+    workload.traits = ["keep_going"]
+    return workload
+
+
 def long(random: Random) -> Workload:
     source = _noise(random, 8 * MIB, 9 * MIB)
     oracle = _fixed({"out/sum": sha256(xor(source, n ^ 192) for n in range(72))})
@@ -304,6 +358,10 @@ WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "deploy": (deploy, 8),
     "paced": (paced, 8),
     "matrix": (matrix, 8),
+    "secret": (secret, 4),
+    "caught": (caught, 7),
+    "onward": (onward, 7),
+    "cleaned": (lambda _: _one_command("cleaned", "write", 12, 100, 2), 5),
     "long": (long, 2),
     "generated": (generated, 30),
     "flaky": (lambda _: _one_command("flaky", "append", 6, 2000, 2), 3),

@@ -1,8 +1,9 @@
-# Sourced by every command of these programs. Each attempt draws a stamp, and records what it does in `trace`.
+# Sourced by every command of these programs. Each attempt draws a stamp, and records what it does in `$here/trace`.
 stamp=$(od -An -N8 -tx8 /dev/urandom | tr -d ' ')
-here=${KIT%/*}
+# A command's parent is the guard, whose parent is the engine.
+read -r _ _ _ engine _ < /proc/$PPID/stat || engine=-
 
-note() { echo "$$ $(date +%s.%N) $NAME $stamp $1" >> "$here/trace"; }
+note() { echo "$$ $(date +%s.%N) $NAME $stamp $1 $engine" >> "$here/trace"; }
 
 # Prints $1 batches of $2 stamped lines, twenty batches a second.
 emit() {
