@@ -4,7 +4,8 @@ use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain};
 use crate::error::{Result, fail};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ClientOptions, GetOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::signer::{Method, SignedUrlOptions, Signer};
+use object_store::{BackoffConfig, ClientOptions, GetOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -12,7 +13,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-const RETRIES_MAX: usize = 8;
+/// With these pauses they span about half a minute, which outlasts a server's restart or a `SlowDown`. The library draws
+/// each pause at random below `base` times the last, so with its own base of 2 they would hardly grow.
+const RETRIES_MAX: usize = 18;
+const PAUSES: BackoffConfig =
+    BackoffConfig { init_backoff: Duration::from_millis(100), max_backoff: Duration::from_secs(2), base: 6.0 };
+const SIGNATURE_TIME: Duration = Duration::from_secs(600);
 /// A request is given up once it has taken as long as this many silences.
 const TIMEOUTS_MAX: u32 = 2;
 /// Long enough for the largest part on a slow link.
@@ -72,7 +78,7 @@ fn connect(bucket: &str, silence_max: Duration) -> Result<AmazonS3> {
         .with_retry(RetryConfig {
             max_retries: RETRIES_MAX,
             retry_timeout: TIMEOUTS_MAX * silence_max,
-            ..Default::default()
+            backoff: PAUSES,
         });
     if let Some(token) = token {
         builder = builder.with_token(token);
@@ -120,6 +126,13 @@ impl Location {
 
     pub fn sender(&self) -> &AmazonS3 {
         &self.bucket.sender
+    }
+
+    /// For a request that the library has no call for. The URL grants that request, so no message may show it.
+    pub async fn signed(&self, method: Method, query: [(&str, &str); 2]) -> Result<reqwest::Url> {
+        let query = SignedUrlOptions::default().with_query(query);
+        let url = self.client().signed_url_opts(method, &self.key, SIGNATURE_TIME, &query).await;
+        url.map_err(|error| self.cant("sign a request for", &error))
     }
 
     pub fn cant(&self, verb: &str, error: &object_store::Error) -> Fault {

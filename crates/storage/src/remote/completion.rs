@@ -2,7 +2,7 @@
 
 use super::batch::{STAMP, Upload};
 use super::bucket::Location;
-use super::{REQUESTS_MAX, explain, wait, web};
+use super::{REQUESTS_MAX, wait, web};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
 use crate::prefix::Prefix;
@@ -12,13 +12,9 @@ use crate::syncs::Syncs;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::Attribute;
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::signer::{Method, SignedUrlOptions, Signer};
-use offshoot_treatment::Fault;
+use object_store::signer::Method;
 use reqwest::StatusCode;
 use std::path::Path;
-use std::time::Duration;
-
-const SIGNATURE_TIME: Duration = Duration::from_secs(600);
 
 pub struct Completion {
     target: Location,
@@ -111,9 +107,7 @@ async fn is_published(root: &Root, location: &Location, upload: &Upload) -> Resu
 /// An upload that has expired must fail the commit before the journal has it. Any other answer is left to the
 /// completion, which retries, and which needs no right to list parts.
 async fn check_staged(location: &Location, upload: &Upload) -> Result<()> {
-    let query = SignedUrlOptions::default().with_query([("uploadId", &upload.id[..]), ("max-parts", "1")]);
-    let url = location.client().signed_url_opts(Method::GET, &location.key, SIGNATURE_TIME, &query).await;
-    let url = url.map_err(|error| Fault::Failed(explain(&error)))?;
+    let url = location.signed(Method::GET, [("uploadId", &upload.id), ("max-parts", "1")]).await?;
     let Ok(answer) = web::client()?.get(url).send().await else { return Ok(()) };
     let status = answer.status();
     // Some servers list an upload that is gone as having no parts.

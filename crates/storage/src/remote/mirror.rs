@@ -11,9 +11,10 @@ use crate::encoding::{decode, encode};
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, open_private};
 use crate::journal::{already_a_run, no_run};
-use crate::prefix::checksum;
+use crate::prefix::Prefix;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{GetOptions, ObjectStore, PutMode, PutPayload};
 use offshoot_os::{create_private_dir, path_bytes, write_at};
 use parking_lot::Mutex;
@@ -66,6 +67,11 @@ impl Mirror {
         let mirror = Self::new(url)?;
         if !wait(mirror.put(0, "", 0, Bytes::new()))? {
             return already_a_run(url);
+        }
+        // Some servers ignore the condition, and would let two roots overwrite each other's records.
+        let stranger = mirror.writer.wrapping_add(1);
+        if wait(mirror.put_as(stranger, 0, "", 0, Bytes::new()))? {
+            return fail(format!("`{}` can't hold a run's state: its server ignores `If-None-Match`", url.display()));
         }
         mirror.state.lock().next = 1;
         Ok(mirror)
@@ -143,14 +149,18 @@ impl Mirror {
 
     /// Returns false if another root has the number.
     async fn put(&self, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
-        let header = Header { version: VERSION, writer: self.writer, name: name.into(), offset, crc: checksum(&data) };
+        self.put_as(self.writer, number, name, offset, data).await
+    }
+
+    async fn put_as(&self, writer: u64, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
+        let header = Header { version: VERSION, writer, name: name.into(), offset, crc: seal(name, offset, &data) };
         let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
         let payload: PutPayload = [header.clone(), data].into_iter().collect();
         let put = || object.sender().put_opts(&object.key, payload.clone(), PutMode::Create.into());
         let mut answer = put().await;
         // The library doesn't repeat a conditional put that may have arrived.
         for _ in 1..PUT_TRIES_MAX {
-            if let Err(object_store::Error::Generic { .. }) = answer {
+            if answer.as_ref().is_err_and(may_have_arrived) {
                 answer = put().await;
             }
         }
@@ -200,7 +210,7 @@ impl Mirror {
     fn apply(&self, number: u64, content: &[u8]) -> Result<()> {
         let is_sound = |(header, data): &(Header, &[u8])| {
             let is_inside = header.name.is_empty() || offshoot_filetree::check_relative(header.name.as_bytes()).is_ok();
-            header.version == VERSION && header.crc == checksum(data) && is_inside
+            header.version == VERSION && header.crc == seal(&header.name, header.offset, data) && is_inside
         };
         let Some((Header { name, offset, .. }, data)) = postcard::take_from_bytes(content).ok().filter(is_sound) else {
             return fail(format!(
@@ -217,6 +227,15 @@ impl Mirror {
         }
         Ok(())
     }
+}
+
+fn seal(name: &str, offset: u64, data: &[u8]) -> u64 {
+    Prefix::default().then(&encode(&(name, offset))).then(data).crc
+}
+
+fn may_have_arrived(error: &object_store::Error) -> bool {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
+    causes.any(|cause| cause.downcast_ref::<HttpError>().is_some_and(|lost| lost.kind() != HttpErrorKind::Connect))
 }
 
 fn only_header() -> GetOptions {

@@ -9,6 +9,7 @@ mod completion;
 pub mod listing;
 mod mirror;
 pub mod objects;
+mod part;
 pub mod upload;
 pub mod web;
 
@@ -18,6 +19,7 @@ pub use mirror::Mirror;
 
 use crate::error::{Context, Result};
 use offshoot_treatment::Fault;
+use reqwest::StatusCode;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::LazyLock;
@@ -40,6 +42,11 @@ pub fn is_object(path: &[u8]) -> bool {
 
 pub fn is_web(path: &[u8]) -> bool {
     path.starts_with(b"https://") || path.starts_with(b"http://")
+}
+
+/// Whether the same request may get a better answer later.
+fn is_passing(status: StatusCode) -> bool {
+    status.is_server_error() || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
 }
 
 /// Apart from the engine's own, so that leases never wait behind a transfer.

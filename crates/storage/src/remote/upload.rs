@@ -6,6 +6,7 @@
 
 use super::batch::{STAMP, Upload};
 use super::bucket::Location;
+use super::part::{PARTS_MAX, Part};
 use super::{REQUESTS_MAX, Task, runtime, wait};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
@@ -13,22 +14,16 @@ use crate::sinks::{Kind, SinkState};
 use crate::store::{Store, now_ns};
 use bytes::Bytes;
 use object_store::multipart::MultipartStore;
-use object_store::{Attribute, Attributes, PutPayload, PutPayloadMut};
+use object_store::{Attribute, Attributes};
 use offshoot_graph::{FileHeader, FileKind, Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// S3's own limits.
-const PART_BYTES_MIN: usize = 5 << 20;
-const PARTS_MAX: usize = 10_000;
-/// Parts start at this size, and double after each thousand as far as memory allows.
-const FIRST_PART_BYTES: usize = 8 << 20;
 /// Whole parts that are sent at once, memory allowing.
-const PARTS_AHEAD: usize = 4;
-/// Smaller pieces are copied, so that each needn't be a write of its own.
-const SHARED_PIECE_BYTES_MIN: usize = 32 << 10;
+const PARTS_AHEAD: u64 = 4;
 /// At the end of a file, it waits for all requests and so has a state again, if either of these has been reached.
 const UNSAVED_FILES_MAX: usize = 512;
 const UNSAVED_TIME_MAX: Duration = Duration::from_millis(500);
@@ -49,12 +44,13 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         store: store.clone(),
         target,
         is_tree,
-        buffer_bytes_max: start.value_bytes_max,
+        buffer_bytes_max: start.value_bytes_max as u64,
+        scratch: start.scratch.into(),
         state,
         unsaved: Vec::new(),
         is_open: false,
         parts: 0,
-        buffer: PutPayloadMut::new(),
+        filling: None,
         requests: VecDeque::new(),
         saved_at: None,
         is_done: false,
@@ -65,14 +61,15 @@ struct Uploader {
     store: Arc<Store>,
     target: Location,
     is_tree: bool,
-    buffer_bytes_max: usize,
+    buffer_bytes_max: u64,
+    scratch: PathBuf,
     state: SinkState,
     /// Uploads that aren't in the state yet.
     unsaved: Vec<Upload>,
     /// Whether the last of those has more to come, and how many of its parts have been sent.
     is_open: bool,
     parts: usize,
-    buffer: PutPayloadMut,
+    filling: Option<Part>,
     requests: VecDeque<Request>,
     saved_at: Option<Instant>,
     is_done: bool,
@@ -81,7 +78,8 @@ struct Uploader {
 struct Request {
     /// An index into `unsaved`.
     upload: usize,
-    bytes: usize,
+    bytes: u64,
+    memory_bytes: u64,
     /// Gives the upload's id and the part's ETag.
     task: Task<(String, String)>,
 }
@@ -107,8 +105,13 @@ impl Uploader {
         Ok(())
     }
 
-    fn part_bytes(&self) -> usize {
-        (FIRST_PART_BYTES << (self.parts / 1000).min(8)).min(self.buffer_bytes_max / 3).max(PART_BYTES_MIN)
+    /// The part that is being filled, or else the next.
+    fn take_part(&mut self) -> Result<Part> {
+        match self.filling.take() {
+            Some(part) => Ok(part),
+            None if self.parts < PARTS_MAX => Part::new(self.parts, self.buffer_bytes_max / 3, &self.scratch),
+            None => Err(Fault::OverLimit(format!("an object in `{}` is over 5 TiB", self.target))),
+        }
     }
 
     fn add(&mut self, mut data: Bytes) -> Result<()> {
@@ -117,36 +120,34 @@ impl Uploader {
         };
         upload.content = upload.content.then(&data);
         while !data.is_empty() {
-            let part = data.split_to(data.len().min(self.part_bytes() - self.buffer.content_length()));
-            if part.len() < SHARED_PIECE_BYTES_MIN {
-                self.buffer.extend_from_slice(&part)
+            let mut part = self.take_part()?;
+            part.fill(&mut data, &self.scratch)?;
+            if part.len == part.capacity {
+                self.send(part)?;
             } else {
-                self.buffer.push(part)
-            }
-            if self.buffer.content_length() == self.part_bytes() {
-                self.send()?;
+                self.filling = Some(part);
             }
         }
         Ok(())
     }
 
-    /// Sends the buffer as the next part, and waits until there is room to fill another.
-    fn send(&mut self) -> Result<()> {
+    /// Sends a part, and waits until there is room to fill another.
+    fn send(&mut self, part: Part) -> Result<()> {
         let index = self.unsaved.len() - 1;
         let location = self.target.with_key(&self.unsaved[index].key)?;
-        if self.parts == PARTS_MAX {
-            return Err(Fault::OverLimit(format!("`{location}` doesn't fit in {PARTS_MAX} parts. Raise `--memory`")));
-        }
         if self.is_open && self.parts == 0 {
             self.unsaved[index].id = wait(create(&location, &self.unsaved[index].stamp))?;
         }
-        let (Upload { id, stamp, .. }, payload) = (&self.unsaved[index], std::mem::take(&mut self.buffer).freeze());
-        let bytes = payload.content_length();
-        let task = Task::spawn(put_part(location, id.clone(), stamp.clone(), self.parts, payload))?;
-        self.requests.push_back(Request { upload: index, bytes, task });
+        let Upload { id, stamp, .. } = &self.unsaved[index];
+        let (bytes, memory_bytes, capacity) = (part.len, part.memory_bytes(), part.capacity);
+        let task = Task::spawn(put_part(location, id.clone(), stamp.clone(), part))?;
+        self.requests.push_back(Request { upload: index, bytes, memory_bytes, task });
         self.parts += 1;
-        let room = self.buffer_bytes_max.saturating_sub(self.part_bytes()).min(PARTS_AHEAD * self.part_bytes());
-        while self.requests.len() > REQUESTS_MAX || self.requests.iter().map(|sent| sent.bytes).sum::<usize>() > room {
+        let room = self.buffer_bytes_max.saturating_sub(capacity);
+        while self.requests.len() > REQUESTS_MAX
+            || self.requests.iter().map(|sent| sent.bytes).sum::<u64>() > PARTS_AHEAD * capacity
+            || self.requests.iter().map(|sent| sent.memory_bytes).sum::<u64>() > room
+        {
             self.await_request()?;
         }
         Ok(())
@@ -162,8 +163,12 @@ impl Uploader {
     }
 
     fn close(&mut self) -> Result<()> {
-        let has_more = self.parts == 0 || !self.buffer.is_empty();
-        if std::mem::take(&mut self.is_open) && has_more { self.send() } else { Ok(()) }
+        let has_more = self.parts == 0 || self.filling.is_some();
+        if std::mem::take(&mut self.is_open) && has_more {
+            self.take_part().and_then(|part| self.send(part))
+        } else {
+            Ok(())
+        }
     }
 
     /// Moves all uploads to the state.
@@ -206,16 +211,10 @@ async fn create(location: &Location, stamp: &str) -> Result<String> {
 }
 
 /// With no `id`, this is the only part, and the upload is made here too.
-async fn put_part(
-    location: Location,
-    id: String,
-    stamp: String,
-    part: usize,
-    payload: PutPayload,
-) -> Result<(String, String)> {
+async fn put_part(location: Location, id: String, stamp: String, part: Part) -> Result<(String, String)> {
     let id = if id.is_empty() { create(&location, &stamp).await? } else { id };
-    let sent = location.sender().put_part(&location.key, &id, part, payload).await;
-    Ok((id, sent.map_err(|error| location.cant("write", &error))?.content_id))
+    let etag = part.send(&location, &id).await?;
+    Ok((id, etag))
 }
 
 impl Treatment for Uploader {

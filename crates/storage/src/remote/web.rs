@@ -3,7 +3,7 @@
 //! It carries on after a break with a range request that names the first answer's ETag. From a server without those,
 //! it reads again from the start, and compares the part that it has already given.
 
-use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain, wait};
+use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain, is_passing, wait};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
@@ -11,7 +11,7 @@ use crate::sources::changed;
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
-use reqwest::header::{CONTENT_RANGE, ETAG, IF_MATCH, RANGE, TRANSFER_ENCODING};
+use reqwest::header::{CONTENT_RANGE, ETAG, IF_MATCH, RANGE, RETRY_AFTER, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,8 @@ pub(super) fn client() -> Result<&'static Client> {
         });
         let builder =
             Client::builder().user_agent("offshoot").redirect(redirects).no_gzip().no_brotli().no_zstd().no_deflate();
-        builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(SILENCE_MAX).build()
+        // A `Referer` would show the query, which may be a secret, to whichever server it is redirected to.
+        builder.referer(false).connect_timeout(CONNECT_TIMEOUT).read_timeout(SILENCE_MAX).build()
     });
     CLIENT.as_ref().map_err(|error| Fault::Failed(format!("can't make web requests: {}", explain(error))))
 }
@@ -68,7 +69,8 @@ struct Download {
 }
 
 enum Trouble {
-    Passing(String),
+    /// With the pause that the server asks for.
+    Passing(String, Option<Duration>),
     Final(Fault),
 }
 
@@ -80,7 +82,7 @@ impl From<Fault> for Trouble {
 
 impl From<reqwest::Error> for Trouble {
     fn from(error: reqwest::Error) -> Self {
-        Self::Passing(explain(&error.without_url()))
+        Self::Passing(explain(&error.without_url()), None)
     }
 }
 
@@ -113,8 +115,9 @@ impl Download {
                 self.skip(&mut answer, 1).await?;
             }
             StatusCode::PARTIAL_CONTENT | StatusCode::PRECONDITION_FAILED => changed(&self.name)?,
-            status if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS => {
-                return Err(Trouble::Passing(format!("the server answers {status}")));
+            status if is_passing(status) => {
+                let pause = header(RETRY_AFTER).and_then(|seconds| seconds.parse().ok()).map(Duration::from_secs);
+                return Err(Trouble::Passing(format!("the server answers {status}"), pause));
             }
             status => fail(format!("can't read `{}`: the server answers {status}", self.name))?,
         }
@@ -160,7 +163,7 @@ impl Download {
                 return if self.state.has_ended {
                     Ok(())
                 } else {
-                    Err(Trouble::Passing("the answer is too short".into()))
+                    Err(Trouble::Passing("the answer is too short".into(), None))
                 };
             };
             self.held = chunk;
@@ -175,10 +178,13 @@ impl Download {
             match self.fill().await {
                 Ok(()) => return Ok(()),
                 Err(Trouble::Final(fault)) => return Err(fault),
-                Err(Trouble::Passing(why)) if tries == TRIES_MAX => {
+                Err(Trouble::Passing(why, _)) if tries == TRIES_MAX => {
                     return fail(format!("can't read `{}`: {why}", self.name));
                 }
-                Err(Trouble::Passing(_)) => tokio::time::sleep(FIRST_PAUSE * (1 << (tries - 1))).await,
+                Err(Trouble::Passing(_, asked)) => {
+                    let asked = asked.unwrap_or_default().min(SILENCE_MAX);
+                    tokio::time::sleep(asked.max(FIRST_PAUSE * (1 << (tries - 1)))).await;
+                }
             }
             tries += 1;
         }

@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use crate::in_own_process;
+use offshoot_storage::Store;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
@@ -64,5 +65,41 @@ fn a_record_whose_answer_was_lost_is_put_again() {
     with_script(answer, || {
         let engine = Engine::create_at("s3://test/state".as_ref(), ".".as_ref());
         assert_eq!(engine.store.append(b"record", true), Ok(()));
+    });
+}
+
+#[test]
+fn a_server_that_ignores_conditions_cannot_hold_a_run() {
+    with_script(
+        |_, _| Some((200, Vec::new())),
+        || assert_fails(Store::create("s3://test/state".as_ref(), b"", ".".as_ref(), observer().0), "If-None-Match"),
+    );
+}
+
+#[test]
+fn an_upload_outlasts_each_of_amazons_passing_errors() {
+    let error = |status, code| Some((status, format!("<Error><Code>{code}</Code></Error>").into_bytes()));
+    let ok = |xml: &str| Some((200, xml.into()));
+    let mut script = [
+        ("POST", error(500, "InternalError")),
+        ("POST", ok("<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")),
+        ("PUT", error(503, "SlowDown")),
+        ("PUT", error(400, "RequestTimeout")),
+        ("PUT", None),
+        ("PUT", ok("")),
+        ("GET", ok("<Part>")),
+        ("POST", error(200, "InternalError")),
+        ("POST", error(200, "InvalidPart")),
+        ("HEAD", error(404, "")),
+    ]
+    .into_iter();
+    let answer = move |request: &str, _| match script.next() {
+        Some((method, answer)) if request.starts_with(method) => answer,
+        _ => error(403, "OffScript"),
+    };
+    with_script(answer, || {
+        let base = tempfile::tempdir().unwrap();
+        // The last error is a lasting one behind a status of 200, and must not pass for a success.
+        assert_fails(Engine::create(base.path()).save("write", 1, "s3://test/a", &data(b"a")), "InvalidPart");
     });
 }

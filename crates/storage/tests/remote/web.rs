@@ -22,6 +22,9 @@ fn answer(mut stream: impl Read + Write, count: usize) -> std::io::Result<()> {
     let from = header("range: bytes=").map_or(0, |range| range.trim_end_matches('-').parse().unwrap());
     let status = match () {
         _ if has("missing") => "404 Not Found".into(),
+        _ if header("referer: ").is_some() => "403 Forbidden".into(),
+        _ if has("elsewhere") => "302 Found\r\nlocation: /plain".into(),
+        _ if has("busy") && count == 0 => "429 Too Many Requests\r\nretry-after: 1".into(),
         _ if has("moved") => format!("302 Found\r\nlocation: http://{}/", header("host: ").unwrap()),
         _ if header("if-match: ").is_some_and(|wanted| wanted != etag) => "412 Precondition Failed".into(),
         _ if from > 0 => format!("206 Partial Content\r\ncontent-range: bytes {from}-{}/{LEN}", LEN - 1),
@@ -88,4 +91,21 @@ fn a_short_changed_or_missing_body_is_a_failure() {
 #[test]
 fn an_unknown_certificate_is_refused() {
     with_server(false, |server| assert_fails(Engine::detached().read("read", &[server]), "certificate"));
+}
+
+#[test]
+fn a_redirect_does_not_pass_the_query_on() {
+    with_server(true, |server| {
+        let body = Engine::detached().read("read", &[&format!("{server}/elsewhere?token=secret")]).unwrap();
+        assert!(bytes_of(&body) == random(0, LEN));
+    });
+}
+
+#[test]
+fn a_busy_server_gets_the_pause_that_it_asks_for() {
+    with_server(true, |server| {
+        let began = std::time::Instant::now();
+        assert!(bytes_of(&Engine::detached().read("read", &[&format!("{server}/busy")]).unwrap()) == random(0, LEN));
+        assert!(began.elapsed().as_secs() >= 1);
+    });
 }
