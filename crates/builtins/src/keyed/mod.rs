@@ -1,14 +1,16 @@
 //! Built-ins that order items by a key. They keep to the memory limit by sorting on disk, and save no state.
 
-mod driver;
+mod by_key;
+mod entry;
 mod fold;
 mod key;
+mod runs;
 mod sorter;
 
 use crate::Entry;
 use crate::streams::ListBuilder;
 use crate::support::{Encoding, Limit, lambda};
-use driver::{Consumer, by_key};
+use by_key::{Consumer, by_key};
 use fold::Fold;
 use offshoot_graph::{Arena, View, item};
 use offshoot_treatment::{Cost, Fault};
@@ -27,8 +29,12 @@ const SORT_BY: Entry = Entry {
 struct Sort(Encoding);
 
 impl Consumer for Sort {
-    fn item(&mut self, _: usize, item: View<'_>, _: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault> {
-        self.0.put(item, out).map(|()| true)
+    fn item(&mut self, _: usize, mut item: &[u8], arena: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault> {
+        match self.0 {
+            Encoding::Items => out.extend_from_slice(item),
+            Encoding::Raw => self.0.put(item::take_view(&mut item, arena), out)?,
+        }
+        Ok(true)
     }
 }
 
@@ -37,23 +43,31 @@ const GROUP_BY: Entry = Entry {
     doc: "Each key with its items, in the order of `sort_by`. One group must fit in the limit for one value: `fold_by` has\n\
           no such limit.",
     cost: Cost::Blocking,
-    start: |start| by_key(start, Group { limit: Limit::of(start), items: ListBuilder::default() }),
+    start: |start| by_key(start, Group { limit: Limit::of(start), key: Vec::new(), items: ListBuilder::default() }),
 };
 
 struct Group {
     limit: Limit,
+    /// Encoded as an item.
+    key: Vec<u8>,
     items: ListBuilder,
 }
 
 impl Consumer for Group {
-    fn item(&mut self, _: usize, item: View<'_>, _: &Arena, _: &mut Vec<u8>) -> Result<bool, Fault> {
-        self.items.push(item, self.limit, "one key's group").map(|()| true)
+    const GIVES_KEYS: bool = true;
+
+    fn start_key(&mut self, key: View<'_>) {
+        item::put_view(key, &mut self.key);
     }
 
-    fn end_key(&mut self, key: View<'_>, out: &mut Vec<u8>) {
+    fn item(&mut self, _: usize, mut item: &[u8], arena: &Arena, _: &mut Vec<u8>) -> Result<bool, Fault> {
+        self.items.push(item::take_view(&mut item, arena), self.limit, "one key's group").map(|()| true)
+    }
+
+    fn end_key(&mut self, out: &mut Vec<u8>) {
         item::put_record_prefix(2, out);
         self.items.move_to(out);
-        item::put_view(key, out);
+        out.append(&mut self.key);
     }
 }
 
@@ -84,23 +98,23 @@ struct Join {
 }
 
 impl Consumer for Join {
-    fn item(&mut self, input: usize, item: View<'_>, _: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault> {
+    fn item(&mut self, input: usize, item: &[u8], _: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault> {
         if input == 1 {
-            item::put_view(item, &mut self.rights);
+            self.rights.extend_from_slice(item);
             return self.limit.check(self.rights.len(), "one key's share of `right`").map(|()| true);
         }
         // One pair a call, since a single item may have more partners than there is room for.
         let mut unpaired = &self.rights[self.paired_bytes..];
         if !unpaired.is_empty() {
             item::put_record_prefix(2, out);
-            item::put_view(item, out);
+            out.extend_from_slice(item);
             out.extend_from_slice(item::take_encoded(&mut unpaired));
         }
         self.paired_bytes = if unpaired.is_empty() { 0 } else { self.rights.len() - unpaired.len() };
         Ok(unpaired.is_empty())
     }
 
-    fn end_key(&mut self, _: View<'_>, _: &mut Vec<u8>) {
+    fn end_key(&mut self, _: &mut Vec<u8>) {
         self.rights.clear();
     }
 }

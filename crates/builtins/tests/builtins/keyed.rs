@@ -16,6 +16,8 @@ fn rows(kind: u64, count: i64, random: &mut Rng) -> Vec<Value> {
         1 => Value::Float(f64::from(random.i8(..)) / 4.0),
         2 => Value::Duration(Duration::from_millis(random.u64(..300) * 7)),
         3 => record([short(random), Value::Bool(random.bool()), short(random)]),
+        // Around the length that is compared without looking the key up.
+        4 => text([vec![1; random.usize(9..17)], vec![random.u8(..3); random.usize(..3)]].concat()),
         _ => list((0..random.u8(..4)).map(|_| short(random))),
     };
     (0..count).map(|serial| record([key(), int(serial)])).collect()
@@ -33,7 +35,7 @@ fn sorted(rows: &[Value]) -> Vec<Value> {
 
 #[test]
 fn sorting_is_stable_at_any_memory_limit() {
-    for kind in 0..5 {
+    for kind in 0..6 {
         let rows = rows(kind, 1500, &mut Rng::with_seed(kind));
         // The least makes a run of every row, which takes two levels of merging.
         for limit in [1, 5000, 1 << 20] {
@@ -45,7 +47,7 @@ fn sorting_is_stable_at_any_memory_limit() {
 
 #[test]
 fn groups_folds_and_joins_match_plain_loops() {
-    for kind in 0..5 {
+    for kind in 0..6 {
         let mut random = Rng::with_seed(kind);
         let (left, right) = (rows(kind, 400, &mut random), rows(kind, 300, &mut random));
         let [lefts, rights] = [&left, &right].map(|rows| Stream::of_items(OTHER, rows.clone()));

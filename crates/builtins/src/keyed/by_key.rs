@@ -8,15 +8,26 @@ use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 
 /// Receives items by rising key. Among equal keys, later inputs come first, and each input keeps its order.
 pub trait Consumer: Send + 'static {
-    /// Says whether it is done with the item. If not, it is given the same one again.
-    fn item(&mut self, input: usize, item: View<'_>, arena: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault>;
+    /// Whether it needs `start_key`, for which the key is worked out again.
+    const GIVES_KEYS: bool = false;
+
+    /// Comes before the first item of each key.
+    fn start_key(&mut self, _key: View<'_>) {}
+
+    /// Says whether it is done with the encoded item. If not, it is given the same one again.
+    fn item(&mut self, input: usize, item: &[u8], arena: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault>;
 
     /// Follows the last item of each key.
-    fn end_key(&mut self, _key: View<'_>, _out: &mut Vec<u8>) {}
+    fn end_key(&mut self, _out: &mut Vec<u8>) {}
 
-    /// Offers an item before it is sorted, and says whether it was taken. Once one is declined, all must be.
+    /// Offers an item before it is sorted, and says whether it was taken. Once one is declined, all of its key must be.
     fn absorb(&mut self, _encoded_key: &[u8], _key: View<'_>, _item: View<'_>, _: &Arena) -> Result<bool, Fault> {
         Ok(false)
+    }
+
+    /// Whether what it has absorbed takes too much memory to keep.
+    fn is_overfull(&self) -> bool {
+        false
     }
 
     fn take_absorbed(&mut self) -> impl Iterator<Item = Partial> {
@@ -44,6 +55,7 @@ pub fn by_key(start: &Start<'_>, consumer: impl Consumer) -> Started {
             inputs_ended: 0,
             sorter: Sorter::new(start.scratch, start.value_bytes_max),
             sorted: None,
+            key: None,
         }))
     })
 }
@@ -55,6 +67,8 @@ struct ByKey<C> {
     /// Its keys end with one more byte, which tells the input. Its items are always encoded.
     sorter: Sorter,
     sorted: Option<Sorted>,
+    /// The encoded key that the consumer is in the middle of.
+    key: Option<Vec<u8>>,
 }
 
 impl<C: Consumer> ByKey<C> {
@@ -62,12 +76,20 @@ impl<C: Consumer> ByKey<C> {
         let (encoding, key_of) = &self.inputs[self.inputs_ended];
         let (mut arena, mut entry) = (Arena::new(), Vec::new());
         while !batch.is_empty() {
+            let before = batch;
             let item = encoding.take(&mut batch, &arena);
             let key = key_of.call(&[item], &arena)?;
             key::put(key, &mut entry);
             if !self.consumer.absorb(&entry, key, item, &arena)? {
+                match encoding {
+                    Encoding::Items => {
+                        entry.push(tag(self.inputs_ended));
+                        self.sorter.push((&entry, &before[..before.len() - batch.len()])).map_err(scratch_fault)?;
+                    }
+                    Encoding::Raw => sort(&mut entry, self.inputs_ended, item, &mut self.sorter)?,
+                }
+            } else if self.consumer.is_overfull() {
                 sort_absorbed(&mut self.consumer, self.inputs.len(), &mut self.sorter)?;
-                sort(&mut entry, self.inputs_ended, item, &mut self.sorter)?;
             }
             entry.clear();
             arena.reset();
@@ -83,31 +105,41 @@ impl<C: Consumer> ByKey<C> {
         for _ in 0..STEP_ITEMS_MAX {
             let Some((tagged_key, encoded)) = sorted.peek().filter(|_| batch.len() < room(out)) else { break };
             arena.reset();
-            // Copied, since both are needed after the sorter has moved on.
-            let (key, tag) = arena.alloc_slice_copy(tagged_key).split_at(tagged_key.len() - 1);
-            let item = item::take_view(&mut &*arena.alloc_slice_copy(encoded), &arena);
-            let input = usize::from(!tag[0]);
-            let is_partial = input == self.inputs.len();
-            if is_partial {
-                self.consumer.resume(item.items().field(1));
-            } else if !self.consumer.item(input, item, &arena, &mut batch)? {
+            let (key, input) = (&tagged_key[..tagged_key.len() - 1], usize::from(!tagged_key[tagged_key.len() - 1]));
+            let view = || item::take_view(&mut &*encoded, &arena);
+            let partial = (input == self.inputs.len()).then(|| view().items());
+            if self.key.as_deref() != Some(key) {
+                self.key.iter().for_each(|_| self.consumer.end_key(&mut batch));
+                key.clone_into(self.key.get_or_insert_default());
+                match partial {
+                    Some(partial) => self.consumer.start_key(partial.field(0)),
+                    None if C::GIVES_KEYS => self.consumer.start_key(self.inputs[input].1.call(&[view()], &arena)?),
+                    None => {}
+                }
+            }
+            if let Some(partial) = partial {
+                self.consumer.resume(partial.field(1));
+            } else if !self.consumer.item(input, encoded, &arena, &mut batch)? {
                 continue;
             }
             sorted.advance().map_err(scratch_fault)?;
-            if sorted.peek().is_none_or(|(next, _)| next[..next.len() - 1] != *key) {
-                let key =
-                    if is_partial { item.items().field(0) } else { self.inputs[input].1.call(&[item], &arena)? };
-                self.consumer.end_key(key, &mut batch);
-            }
+        }
+        if sorted.peek().is_none() && self.key.take().is_some() {
+            self.consumer.end_key(&mut batch);
         }
         emit(batch, out);
         Ok(())
     }
 }
 
+/// Follows a key, so that later inputs sort first.
+fn tag(input: usize) -> u8 {
+    !(input as u8)
+}
+
 /// `entry` holds the encoded key.
 fn sort(entry: &mut Vec<u8>, input: usize, item: View<'_>, sorter: &mut Sorter) -> Result<(), Fault> {
-    entry.push(!(input as u8));
+    entry.push(tag(input));
     let key_length = entry.len();
     item::put_view(item, entry);
     sorter.push(entry.split_at(key_length)).map_err(scratch_fault)
