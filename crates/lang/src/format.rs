@@ -4,7 +4,7 @@
 //! choice, so they stay where they are, and so do comments and the insides of strings.
 
 use crate::diagnostics::{Diagnostic, Diagnostics};
-use crate::load::{check_size, normalize};
+use crate::load::{check_line_ends, check_size, normalize};
 use crate::syntax::lexer::{Kind, Token, tokenize};
 use crate::syntax::{KEYWORDS, parse_file};
 use std::collections::HashSet;
@@ -24,7 +24,7 @@ pub fn format(source: &str) -> Result<String, Diagnostics> {
 /// Like [`format`], with `path` in its errors.
 pub fn format_named(path: &str, source: &str) -> Result<String, Diagnostics> {
     let mut diagnostics = Diagnostics::default();
-    if let Err(problem) = check_size(source.len()) {
+    if let Err(problem) = check_size(source.len()).and_then(|()| check_line_ends(source.as_bytes())) {
         diagnostics.report(Diagnostic::unplaced(format!("can't format `{path}`: {problem}")));
         return Err(diagnostics);
     }

@@ -75,10 +75,20 @@ fn decode(bytes: &[u8]) -> Result<String, String> {
     if bytes.starts_with(b"\xff\xfe") || bytes.starts_with(b"\xfe\xff") {
         return Err("it is UTF-16; save it as UTF-8".into());
     }
+    check_line_ends(bytes)?;
     str::from_utf8(bytes).map(normalize).map_err(|error| {
         let line = 1 + bytes[..error.valid_up_to()].iter().filter(|&&byte| byte == b'\n').count();
         format!("line {line} isn't UTF-8; save it as UTF-8")
     })
+}
+
+/// Such a file would read as one line, most of it a comment.
+pub fn check_line_ends(bytes: &[u8]) -> Result<(), String> {
+    let text = bytes.trim_ascii_end();
+    match text.contains(&b'\r') && !text.contains(&b'\n') {
+        true => Err("its lines end in CR alone; save it with LF or CRLF".into()),
+        false => Ok(()),
+    }
 }
 
 /// Drops what an editor adds, so that a script in a raw string means the same however the file was saved.

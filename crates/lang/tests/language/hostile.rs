@@ -71,7 +71,11 @@ fn growth_without_end_is_refused() {
 
 #[test]
 fn other_encodings_are_named() {
-    for (text, reason) in [(&b"\xff\xfet\0"[..], "UTF-16"), (b"\n# caf\xe9\n", "line 2 isn't UTF-8")] {
+    for (text, reason) in [
+        (&b"\xff\xfet\0"[..], "UTF-16"),
+        (b"\n# caf\xe9\n", "line 2 isn't UTF-8"),
+        (b"# a\rtreatment main() {}\r", "CR alone"),
+    ] {
         assert!(build_with(&[("main.flow", text)], &registry()).unwrap_err().to_string().contains(reason));
     }
 }
