@@ -1,6 +1,6 @@
 """The rows, by group."""
 
-from groups import builtins, data, examples, latency, memory, moves, recovery, storms, tools, waits
+from groups import builtins, data, examples, features, latency, memory, moves, recovery, storms, tools, waits
 
 GROUPS = {
     "waits": waits.ROWS,
@@ -8,6 +8,7 @@ GROUPS = {
     "memory": storms.ROWS + memory.ROWS,
     "recovery": recovery.ROWS + moves.ROWS,
     "builtins": builtins.ROWS,
+    "features": features.ROWS,
     "tools": tools.ROWS,
     "examples": examples.ROWS,
 }

@@ -28,10 +28,10 @@ class Case:
     large_mib: int
 
 
-def main_for(path: Path, name: str) -> Path:
-    (path.parent / "builtins.flow").write_bytes(program_path("builtins").read_bytes())
+def main_for(path: Path, name: str, library: str = "builtins") -> Path:
+    (path.parent / "library.flow").write_bytes(program_path(library).read_bytes())
     path.write_text(
-        f'use "builtins.flow"\ntreatment main(source: String, size: Int, out: String) {{ try_{name}(source, size, out) }}\n'
+        f'use "library.flow"\ntreatment main(source: String, size: Int, out: String) {{ try_{name}(source, size, out) }}\n'
     )
     return path
 

@@ -1,4 +1,4 @@
-"""The programs in examples/, on real tools. They need ffmpeg, git, cargo and cargo-nextest."""
+"""The programs in examples/, on real tools. They need ffmpeg, git, cargo, cargo-nextest and jq."""
 
 import json
 import os
@@ -14,9 +14,9 @@ from harness import checks
 from harness.failure import require
 from harness.parallel import parallel
 from harness.rows import Figure, Row, Samples, rate
-from harness.run import start
+from harness.run import start, timed
 from harness.settings import GB, MB, REPOSITORY
-from harness.trial import Trial
+from harness.trial import Trial, temporary_folder
 
 EXAMPLES = REPOSITORY / "examples"
 FRAMES_PER_SECOND = 30
@@ -25,6 +25,22 @@ RENDITIONS = 1080, 720, 360
 LOG_FILES = 40
 ROUTES = 2000
 SHARDS = 8
+PLAIN = "seconds with plain tools"
+# The same commands, as many at once, with nothing to recover from.
+PLAIN_HLS = """
+    cd "$1"
+    ffmpeg -v error -i "$2" -map 0:v:0 -map 0:a:0 -c:v copy -c:a aac -b:a 128k -f hls -hls_time 10 \\
+        -hls_playlist_type vod -hls_segment_filename %05d.ts index.m3u8
+    for piece in *.ts; do printf '%s\\n' "$piece 1080 6000k" "$piece 720 3000k" "$piece 360 800k"; done |
+        xargs -P 24 -L 1 sh -c 'ffmpeg -v error -copyts -i $0 -vf scale=-2:$1 -pix_fmt yuv420p -c:v libx264 \\
+            -preset veryfast -maxrate $2 -bufsize $2 -c:a copy -muxdelay 0 -f mpegts $1-$0'
+"""
+# Less work than the example: only the requests for each route and the failures, and not added up over the files.
+PLAIN_LOGS = """
+    cd "$1"
+    find "$2" -type f | xargs -P 8 -n 1 sh -c 'jq -rc "if .status >= 500 then ., .route else .route end" "$0" |
+        awk "/^{/ { print; next } { n[\\$0]++ } END { for (route in n) print route, n[route] }" > "$(basename "$0")"'
+"""
 
 
 def tool(*command: str | Path, cwd: Path | None = None) -> str:
@@ -32,6 +48,11 @@ def tool(*command: str | Path, cwd: Path | None = None) -> str:
     done = subprocess.run(command, cwd=cwd, capture_output=True, text=True, check=False)
     require(done.returncode == 0 and not done.stderr, f"{command[0]}: {done.stderr[-400:]}")
     return done.stdout
+
+
+def plain_seconds(trial: Trial, script: str, source: Path) -> float:
+    with temporary_folder(trial.disk) as folder:
+        return timed(trial, "sh", "-ec", script, "sh", folder, source)[0]
 
 
 def make_video(path: Path, seconds: int) -> Path:
@@ -59,7 +80,8 @@ def hls(trial: Trial) -> Samples:
             names = re.findall(r"^\d+\.ts$", (folder / "index.m3u8").read_text(), re.MULTILINE)
             require(len(names) == segments, f"{len(names)} segments at {height}p")
             parallel(partial(check_segment, height), [folder / name for name in names])
-    return {"seconds": run.seconds, "times real time": seconds / run.seconds, "CPU seconds": run.cpu_seconds}
+    ours = {"seconds": run.seconds, "times real time": seconds / run.seconds, "CPU seconds": run.cpu_seconds}
+    return ours | {PLAIN: plain_seconds(trial, PLAIN_HLS, source)}
 
 
 def make_small_project(folder: Path) -> Path:
@@ -130,14 +152,15 @@ def logs(trial: Trial) -> Samples:
         require(found == expected, "wrong totals")
         failures = tool("gzip", "-dc", run.out / "failures.jsonl.gz").count('"status":503')
         require(failures == sum(route["value"]["errors"] for route in routes), "wrong failures")
-    return {"seconds": run.seconds, "GB/s": size / GB / run.seconds, "CPU seconds": run.cpu_seconds}
+    ours = {"seconds": run.seconds, "GB/s": size / GB / run.seconds, "CPU seconds": run.cpu_seconds}
+    return ours | {PLAIN: plain_seconds(trial, PLAIN_LOGS, folder)}
 
 
 ROWS = [
     Row("example-hls", "Ten minutes of 1080p in 60 segments and three renditions, on 8 engines", hls,
-        [Figure("seconds"), rate("times real time"), Figure("CPU seconds")]),
+        [Figure("seconds"), rate("times real time"), Figure("CPU seconds"), Figure(PLAIN)]),
     Row("example-build", "This repository's last commit: built from nothing, tested in 8 shards and packaged", build,
         [Figure("seconds"), Figure("seconds of the slowest shard"), Figure("CPU seconds")]),
     Row("example-logs", "5 GB of JSON request logs in 40 files, summed by route on 8 engines", logs,
-        [Figure("seconds"), rate("GB/s"), Figure("CPU seconds")]),
+        [Figure("seconds"), rate("GB/s"), Figure("CPU seconds"), Figure(PLAIN)]),
 ]  # fmt: skip

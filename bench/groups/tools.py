@@ -2,9 +2,13 @@
 
 import json
 import random
+import subprocess
 import time
+from contextlib import closing
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
 
 from harness import checks
 from harness.failure import require
@@ -15,6 +19,7 @@ from harness.trial import Trial
 
 REPEATS = 5
 LINES_PER_TREATMENT = 5
+PAGE_REQUESTS = "status", "graph", "events", "logs"
 
 
 def long_program(path: Path, lines: int) -> Path:
@@ -44,6 +49,56 @@ def long_program(path: Path, lines: int) -> Path:
 def check(trial: Trial, lines: int) -> Samples:
     program = trial.once(long_program, trial.fast / "long.flow", lines)
     return {"ms": [1000 * timed(trial, trial.binary, "check", program)[0] for _ in range(REPEATS)]}
+
+
+def fmt(trial: Trial, lines: int) -> Samples:
+    tidy, program = trial.once(long_program, trial.fast / "long.flow", lines).read_text(), trial.fast / "untidy.flow"
+    times = []
+    for _ in range(REPEATS):
+        program.write_text(tidy.replace("\n    ", "\n").replace(" | ", "|"))
+        times.append(1000 * timed(trial, trial.binary, "fmt", program)[0])
+        require(program.read_text().replace("\n\n", "\n") == tidy, "wrong layout")
+    return {"ms": times}
+
+
+def graph(trial: Trial, lines: int) -> Samples:
+    program = trial.once(long_program, trial.fast / "long.flow", lines)
+    drawn = [timed(trial, trial.binary, "graph", program) for _ in range(REPEATS)]
+    require(all(b"step2" in printed for _, printed in drawn), "the drawing lacks a step")
+    return {"ms": [1000 * seconds for seconds, _ in drawn]}
+
+
+def page(trial: Trial, count: int) -> Samples:
+    """What the page asks for when it opens a run that has ended."""
+    with start(trial, "many_logs", "--quiet", out=False, count=count) as run:
+        run.finish()
+        with subprocess.Popen(trial.pinned(trial.binary, "view", run.state), stdout=subprocess.PIPE, text=True) as view:
+            try:
+                assert view.stdout
+                answers = open_page(view.stdout.readline().strip())
+            finally:
+                view.terminate()
+        require(answers["events"][1] == run.events_path.read_bytes(), "wrong events")
+    logged = "".join(json.loads(line)["text"] for line in answers["logs"][1].splitlines())
+    require(logged.count("\n") == 100 * count, "wrong logs")
+    require(json.loads(answers["status"][1])["status"] == "succeeded", "wrong status")
+    require(json.loads(answers["graph"][1])["parts"], "the graph is empty")
+    return {f"ms for the {name}": 1000 * seconds for name, (seconds, _) in answers.items()}
+
+
+def open_page(address: str) -> dict[str, tuple[float, bytes]]:
+    url = urlsplit(address)
+    headers = {"Authorization": f"Bearer {parse_qs(url.fragment)['token'][0]}"}
+
+    def get(path: str) -> tuple[float, bytes]:
+        began = time.monotonic()
+        with closing(HTTPConnection(url.netloc)) as connection:
+            connection.request("GET", f"/v1/{path}", headers=headers)
+            body = connection.getresponse().read()
+        return time.monotonic() - began, body
+
+    run = json.loads(get("runs")[1])["runs"][0]["id"]
+    return {name: get(f"runs/{run}/{name}") for name in PAGE_REQUESTS}
 
 
 def status(trial: Trial, count: int) -> Samples:
@@ -93,9 +148,16 @@ def resume(trial: Trial, size: int) -> Samples:
 MS = [Figure("ms")]
 LOGS = [Figure("ms"), rate("MB/s of the run that logs")]
 RESUME = [Figure("ms to the first progress"), Figure("ms to the end"), Figure("MB redone")]
+PAGE = [Figure(f"ms for the {name}") for name in PAGE_REQUESTS]
 ROWS = [
     Row("check-small", "`check` on 100 lines", partial(check, lines=100), MS),
     Row("check-large", "`check` on 10,000 lines", partial(check, lines=10_000), MS),
+    Row("fmt-small", "`fmt` on 100 lines", partial(fmt, lines=100), MS),
+    Row("fmt-large", "`fmt` on 10,000 lines", partial(fmt, lines=10_000), MS),
+    Row("graph-small", "`graph` on 100 lines", partial(graph, lines=100), MS),
+    Row("graph-large", "`graph` on 10,000 lines", partial(graph, lines=10_000), MS),
+    Row("page-small", "The page's requests to `view`, for a run of 1 command", partial(page, count=1), PAGE),
+    Row("page-large", "The same for 5,000", partial(page, count=5000), PAGE),
     Row("status-small", "`status` on a live run with 1 engine", partial(status, count=1), MS),
     Row("status-large", "The same with 300", partial(status, count=300), MS),
     Row("logs-small", "`logs` on 100 lines", partial(logs, lines=100), MS),
