@@ -1,5 +1,6 @@
 //! Requests to one namespace of an API server, as a service account.
 
+use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
 use std::io;
@@ -7,6 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub(super) const CALL_TIME_MAX: Duration = Duration::from_secs(30);
+/// For a server that is shedding load.
+const RETRIES_MAX: usize = 10;
+const PAUSE_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct Api {
     client: reqwest::Client,
@@ -35,7 +39,7 @@ impl Api {
     }
 
     pub async fn send(&self, request: RequestBuilder) -> Result<Response, String> {
-        check(request.send().await.map_err(describe)?).await
+        check(send_patiently(request).await?).await
     }
 
     pub async fn call(&self, request: RequestBuilder) -> Result<Value, String> {
@@ -44,12 +48,27 @@ impl Api {
 
     /// It is no error if the object doesn't exist.
     pub async fn call_if_found(&self, request: RequestBuilder) -> Result<(), String> {
-        let response = request.send().await.map_err(describe)?;
+        let response = send_patiently(request).await?;
         if response.status() != StatusCode::NOT_FOUND {
             check(response).await?.bytes().await.map_err(describe)?;
         }
         Ok(())
     }
+}
+
+/// A 429 means that the request wasn't carried out, so even a create may be repeated.
+async fn send_patiently(request: RequestBuilder) -> Result<Response, String> {
+    for copy in std::iter::from_fn(|| request.try_clone()).take(RETRIES_MAX) {
+        let response = copy.send().await.map_err(describe)?;
+        if response.status() != StatusCode::TOO_MANY_REQUESTS {
+            return Ok(response);
+        }
+        let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        // The jitter keeps calls that were turned away together from coming back together.
+        let pause = Duration::from_secs(seconds.unwrap_or(1)).min(PAUSE_MAX).mul_f64(1.0 + fastrand::f64() / 2.0);
+        tokio::time::sleep(pause).await;
+    }
+    request.send().await.map_err(describe)
 }
 
 async fn check(response: Response) -> Result<Response, String> {
@@ -71,4 +90,31 @@ pub(super) fn read_text(path: &Path) -> io::Result<String> {
     let text = std::fs::read_to_string(path);
     let text = text.map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))?;
     Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+    /// The status that a call ends with, if the server turns it away this many times first.
+    async fn status_after(refusals: usize) -> StatusCode {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            for status in std::iter::repeat_n(429, refusals).chain([201]) {
+                let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+                let answer = format!("HTTP/1.1 {status} Scripted\r\nretry-after: 0\r\nconnection: close\r\n\r\n");
+                let _ = lines.get_mut().write_all(answer.as_bytes()).await;
+            }
+        });
+        send_patiently(reqwest::Client::builder().no_proxy().build().unwrap().post(url)).await.unwrap().status()
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_turned_away_is_repeated_up_to_a_limit() {
+        assert_eq!(status_after(RETRIES_MAX).await, StatusCode::CREATED);
+        assert_eq!(status_after(RETRIES_MAX + 1).await, StatusCode::TOO_MANY_REQUESTS);
+    }
 }
