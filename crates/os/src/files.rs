@@ -66,9 +66,12 @@ mod system {
         std::os::unix::fs::symlink(target, link)
     }
 
-    /// Makes the names in a folder durable.
+    /// Makes the names in a folder durable. Some network and shared file systems have no such call, and say so.
     pub fn sync_dir(path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
+        match File::open(path)?.sync_all() {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EINVAL | libc::ENOTSUP)) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// What this user may still write on the disk that holds `path`.

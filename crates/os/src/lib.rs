@@ -1,6 +1,6 @@
-//! Every call that differs between operating systems, behind one portable API.
+//! Calls that differ between operating systems, behind one portable API.
 //!
-//! Linux is built and tested. The macOS and Windows versions follow those systems' manuals and have never been run.
+//! Linux is built and tested. The macOS and Windows versions are type-checked, and have never been linked or run.
 
 mod clock;
 mod files;

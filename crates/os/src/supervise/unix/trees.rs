@@ -24,6 +24,8 @@ pub struct ProcessTrees {
 struct Tree {
     leader: Pid,
     leader_runs: bool,
+    /// Once the group is empty, the system may give its number to a stranger.
+    has_group: bool,
     _tripwire: kernel::Tripwire,
 }
 
@@ -48,7 +50,7 @@ impl ProcessTrees {
         };
         let child = command.spawn()?;
         let leader = Pid::from_child(&child);
-        self.trees.insert(tag, Tree { leader, leader_runs: true, _tripwire: tripwire });
+        self.trees.insert(tag, Tree { leader, leader_runs: true, has_group: true, _tripwire: tripwire });
         self.tags_by_leader.insert(leader, tag);
         Ok(child.id())
     }
@@ -70,6 +72,9 @@ impl ProcessTrees {
 
     /// Finds the processes whose parents have gone. The methods below go by it, so call it after each `reap`.
     pub fn survey(&mut self) {
+        for tree in self.trees.values_mut().filter(|tree| !tree.leader_runs && tree.has_group) {
+            tree.has_group = process::test_kill_process_group(tree.leader).is_ok();
+        }
         let orphans = kernel::children(process::getpid()).into_iter();
         let tag_of = |pid| {
             let by_session = process::getsid(Some(pid)).ok().and_then(|leader| self.tags_by_leader.get(&leader));
@@ -95,12 +100,12 @@ impl ProcessTrees {
     }
 
     pub fn is_gone(&self, tag: u64) -> bool {
-        let runs = |tree: &Tree| tree.leader_runs || process::test_kill_process_group(tree.leader).is_ok();
-        !self.trees.get(&tag).is_some_and(runs) && self.adopted_with(Some(tag)).next().is_none()
+        !self.trees.get(&tag).is_some_and(|tree| tree.has_group) && self.adopted_with(Some(tag)).next().is_none()
     }
 
     pub fn forget(&mut self, tag: u64) {
-        if let Some(tree) = self.trees.remove(&tag) {
+        // A later tree's leader may have the same number by now.
+        if let Some(tree) = self.trees.remove(&tag).filter(|tree| self.tags_by_leader.get(&tree.leader) == Some(&tag)) {
             self.tags_by_leader.remove(&tree.leader);
         }
     }
@@ -116,7 +121,7 @@ impl ProcessTrees {
             with_descendants(self.adopted_with(Some(tag)).chain(tree.leader_runs.then_some(tree.leader)).collect());
         others.retain(|&pid| process::getpgid(Some(pid)).is_ok_and(|group| group != tree.leader));
         // Any of them may have exited by now.
-        let _ = process::kill_process_group(tree.leader, signal);
+        let _ = tree.has_group.then(|| process::kill_process_group(tree.leader, signal));
         for pid in others {
             let _ = process::kill_process(pid, signal);
         }
