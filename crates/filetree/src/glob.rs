@@ -5,6 +5,9 @@ use crate::{Walk, shown, wildcard};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// As for a path. Matching a name takes time that grows with the square of this.
+const PATTERN_BYTES_MAX: usize = 4096;
+
 /// Chooses files by path.
 ///
 /// - Within a name: `*`, `?`, `[a-z]`, `[!a-z]`, and `\` before a literal character. Names that start with `.` match.
@@ -159,10 +162,15 @@ impl<'a> Pattern<'a> {
         if path.is_empty() || path.contains(&0) {
             return Err(format!("the glob {} is empty or has a zero byte", shown(text)));
         }
+        if path.len() > PATTERN_BYTES_MAX {
+            return Err(format!("the glob that starts {} is over {PATTERN_BYTES_MAX} bytes", shown(&text[..60])));
+        }
         let root = (path[0] == b'/').then_some(&b""[..]);
         let below = matches!(path, [.., b'/'] | [.., b'/', b'.']).then_some(&b"**"[..]);
         let names = parts(path).filter(|part| !matches!(*part, b"" | b"."));
-        Ok(Self { text, excluding, parts: root.into_iter().chain(names).chain(below).collect() })
+        let mut parts: Vec<_> = root.into_iter().chain(names).chain(below).collect();
+        parts.dedup_by(|next, last| *next == b"**" && *last == b"**");
+        Ok(Self { text, excluding, parts })
     }
 
     fn fixed_folders(&self) -> &[&'a [u8]] {

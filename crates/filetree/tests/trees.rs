@@ -143,3 +143,9 @@ fn a_walk_with_little_memory_resumes_anywhere() {
         assert!(walk.map(|found| found.unwrap().0.path).eq(paths[done..].iter().copied()), "after {done}");
     }
 }
+
+#[test]
+fn a_glob_may_be_as_long_as_a_path() {
+    assert!(Glob::confined(["**/".repeat(1365) + "a"]).unwrap().matches(("b/".repeat(2000) + "a").as_bytes()));
+    assert!(Glob::confined(["**/".repeat(1366)]).unwrap_err().contains("over 4096 bytes"));
+}

@@ -2,6 +2,9 @@
 //!
 //! The first byte is a tag. Below [`SHORT_STRING_LIMIT`] it is the length of a `String` that follows. Lengths and
 //! numbers are little-endian.
+//!
+//! Items are written only by the run's own engines, and read by their type with no check, since that is the hot path.
+//! So the readers here panic on a malformed item, but never allocate more than its length warrants.
 
 use crate::{Arena, Items, Value, View};
 use bytes::{Buf, BufMut, Bytes};
@@ -93,10 +96,17 @@ pub fn take(batch: &mut Bytes) -> Value {
         INT => Value::Int(batch.get_i64_le()),
         FLOAT => Value::Float(batch.get_f64_le()),
         DURATION => Value::Duration(Duration::new(batch.get_u64_le(), batch.get_u32_le())),
-        LIST => Value::List((0..batch.get_u64_le()).map(|_| take(batch)).collect()),
-        RECORD => Value::Record((0..batch.get_u64_le()).map(|_| take(batch)).collect()),
+        LIST => Value::List((0..take_count(batch)).map(|_| take(batch)).collect()),
+        RECORD => Value::Record((0..take_count(batch)).map(|_| take(batch)).collect()),
         length => Value::String(batch.split_to(length.into())),
     }
+}
+
+#[inline(always)]
+fn take_count(batch: &mut impl Buf) -> usize {
+    let count = batch.get_u64_le();
+    assert!(count <= batch.remaining() as u64, "a list or record is longer than its batch");
+    count as usize
 }
 
 /// Like [`take`], but borrows from `batch`, and keeps lists and records in `arena`.
@@ -116,7 +126,7 @@ pub fn take_view<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> 
 }
 
 fn take_views<'a, 'batch: 'a>(batch: &mut &'batch [u8], arena: &'a Arena) -> &'a [View<'a>] {
-    let views = arena.alloc_slice_fill_copy(batch.get_u64_le() as usize, View::Bool(false));
+    let views = arena.alloc_slice_fill_copy(take_count(batch), View::Bool(false));
     for view in views.iter_mut() {
         *view = take_view(batch, arena);
     }
