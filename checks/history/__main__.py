@@ -7,17 +7,24 @@ from pathlib import Path
 
 from campaign import HERE, Campaign
 from claims import CLAIMS
+from deployment import commands
+from deployment.check_machines import MACHINE_CLAIMS
 from plan import FAULTS
 from selftest import self_test
 from workloads import WORKLOADS
 
+BINARY = HERE.parents[1] / "target/release/offshoot"
+_DEPLOYMENTS = "To check a deployment, see `lab --help`, `machine --help` and `verify --help`."
+
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 checks/history", description=__doc__)
+    if sys.argv[1:] and sys.argv[1] in commands.NAMES:
+        return 0 if commands.main(BINARY) else 1
+    parser = argparse.ArgumentParser(prog="python3 checks/history", description=__doc__, epilog=_DEPLOYMENTS)
     parser.add_argument("--runs", type=int, default=200, help="how many runs (default: 200)")
     parser.add_argument("--seed", type=int, default=1, help="the first run's seed; the others count up from it")
     parser.add_argument("--jobs", type=int, default=4, help="runs at once (default: 4)")
-    parser.add_argument("--binary", type=Path, default=HERE.parents[1] / "target/release/offshoot")
+    parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--only", nargs="+", default=[], choices=WORKLOADS, metavar="PROGRAM", help="only these")
     parser.add_argument("--faults", nargs="+", default=[], choices=FAULTS, metavar="KIND", help="only these")
     parser.add_argument("--claims", action="store_true", help="list the claims")
@@ -25,7 +32,7 @@ def main() -> int:
     arguments = parser.parse_args()
 
     if arguments.claims:
-        for claim in CLAIMS:
+        for claim in (*CLAIMS, *MACHINE_CLAIMS):
             print(f"{claim.__name__}: {claim.__doc__}")
         return 0
     if arguments.self_test:

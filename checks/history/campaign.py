@@ -40,7 +40,7 @@ class Campaign:
                 self._announce(verdicts[-1])
         finally:
             pool.shutdown(cancel_futures=True)
-        _summarise(verdicts, time.monotonic() - began)
+        summarise(verdicts, time.monotonic() - began)
         return not any(verdict["violations"] for verdict in verdicts)
 
     def _try(self, seed: int, isolated: bool) -> Json:
@@ -72,7 +72,7 @@ class Campaign:
         print(f"  replay: python3 checks/history --runs 1 --seed {seed}", *self.selection, flush=True)
 
 
-def _summarise(verdicts: list[Json], seconds: float) -> None:
+def summarise(verdicts: list[Json], seconds: float) -> None:
     faults = Counter(kind for verdict in verdicts for kind in verdict["faults"])
     faulty = sum(bool(verdict["faults"]) for verdict in verdicts)
     print(f"{len(verdicts)} runs in {seconds:.0f} s. {faults.total()} faults landed, in {faulty} of them.")

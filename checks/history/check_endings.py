@@ -2,8 +2,9 @@
 
 import signal
 from collections.abc import Iterator
+from itertools import pairwise
 
-from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS
+from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS
 from record import Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
@@ -12,6 +13,7 @@ FIELDS = {
     "engine_started": {"engine", "parent", "depth", "pid", "subgraph", "attempt"},
     "engine_lost": {"engine", "reason"},
     "engine_finished": {"engine"},
+    "subgraph_moved": {"subgraph", "engine", "reason"},
     "output_progress": {"path", "bytes"},
     "output_acknowledged": {"path", "bytes", "complete"},
     "run_finished": {"status", "message", "engine_seconds", "bytes_redone"},
@@ -22,6 +24,9 @@ WORK = "work/sh"
 ENDING_SLACK_SECONDS = 3.0
 # Time for the root to store a `once` command's output after its exit.
 STORING_SLACK_SECONDS = 1.0
+# In a deployment these keep the root or the service from acting, until this long after they are over.
+_HALTS = SERVICE_FAULTS | {"freeze_root", "root_paused", "root_paused_briefly", "root_power_loss"}
+_BOOT_SECONDS = 2.0
 
 
 def no_hang(history: History) -> Iterator[str]:
@@ -34,15 +39,16 @@ def no_hang(history: History) -> Iterator[str]:
 def survives(history: History) -> Iterator[str]:
     """Faults cost time only: a run ends without success only for a cause that the contract names."""
     for index, root in enumerate(history.roots):
-        if not root.hung and root.exit_code not in _allowed_exits(history, index):
-            yield f"root {index} exited with {root.exit_code}: {_finish(root).get('message')}"
+        # A `submit --wait` that never reached the service has no exit code of the run's.
+        if not root.hung and root.exit_code is not None and root.exit_code not in _allowed_exits(history, index):
+            yield f"root {index} exited with {root.exit_code}: {_finish(history, root).get('message')}"
 
 
 def deadline_kept(history: History) -> Iterator[str]:
     """With no engine to be had, the run ends at the deadline as `no_engine`, and names the subgraph."""
     for root in history.roots:
         if root.starved_deadline is not None and root.exit_code == 3:
-            finish = _finish(root)
+            finish = _finish(history, root)
             took = finish.get("time", root.ended) - root.started
             if not root.starved_deadline <= took <= root.starved_deadline + ENDING_SLACK_SECONDS:
                 yield f"no_engine came after {took:.2f} s, with a deadline of {root.starved_deadline} s"
@@ -67,9 +73,9 @@ def events_are_well_formed(history: History) -> Iterator[str]:
                 yield f"malformed event {event}"
         # A root with nothing to do, or one that can't read its options, has nowhere to write.
         silent = index > 0 and not root.events and root.exit_code in (0, 2)
-        if root.exit_code in STATUSES and not silent:
+        if root.exit_code in STATUSES and not silent and not history.served:
             finishes = [event for event in root.events if event.get("event") == "run_finished"]
-            if finishes != root.events[-1:] or _finish(root).get("status") != STATUSES[root.exit_code]:
+            if finishes != root.events[-1:] or _finish(history, root).get("status") != STATUSES[root.exit_code]:
                 yield f"root {index} exited with {root.exit_code}, and its events end with {root.events[-1:]}"
 
 
@@ -83,9 +89,22 @@ def one_root(history: History) -> Iterator[str]:
 def cancel_is_prompt(history: History) -> Iterator[str]:
     """A cancelled run ends within a lease, even when some engine doesn't answer."""
     for fault in history.faults_of(CANCELS):
-        took = history.roots[fault.root].ended - fault.time
-        if took > history.settings.lease + ENDING_SLACK_SECONDS:
-            yield f"{fault.kind} took {took:.1f} s"
+        ended = history.roots[fault.root].ended
+        if fault.landed and _is_late(history, fault.time, ended):
+            yield f"{fault.kind} took {ended - fault.time:.1f} s"
+
+
+def success_is_prompt(history: History) -> Iterator[str]:
+    """Once the last output is acknowledged and the last engine is gone, the run ends within a lease."""
+    for root in history.roots:
+        for before, finish in pairwise(root.events):
+            is_all_done = before.get("event") == "engine_finished" or before.get("complete")
+            if (
+                is_all_done
+                and finish.get("status") == "succeeded"
+                and _is_late(history, before["time"], finish["time"])
+            ):
+                yield f"run_finished came {finish['time'] - before['time']:.1f} s after {before['event']}"
 
 
 def nothing_left(history: History) -> Iterator[str]:
@@ -100,7 +119,15 @@ def nothing_left(history: History) -> Iterator[str]:
             yield f"the log lost {remains.lost_log_lines[:3]}"
 
 
-def _finish(root: Root) -> Json:
+def _is_late(history: History, began: float, ended: float) -> bool:
+    halts = (fault for fault in history.faults_of(_HALTS) if fault.machine)
+    is_held_up = any(halt.time < ended and began < halt.until + _BOOT_SECONDS for halt in halts)
+    return not is_held_up and ended - began > history.settings.lease + ENDING_SLACK_SECONDS
+
+
+def _finish(history: History, root: Root) -> Json:
+    if history.served:
+        return [{}, *history.events("run_finished")][-1]
     return next((event for event in root.events if event.get("event") == "run_finished"), {})
 
 
@@ -114,7 +141,7 @@ def _allowed_exits(history: History, index: int) -> set[int]:
         (root.starved_deadline, {3}),
         (before & REWINDS, {1, 2, 4}),
         ("changed_source" in before, {1}),
-        ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _blames_work(root), {4}),
+        ("liar" in history.traits and (during | before) & (HARMFUL | MOVES) and _blames_work(history, root), {4}),
         ("once" in history.traits and _once_was_lost(history, root), {1}),
     ]
     plain = {1} if "poison" in history.traits or root.has_failing_step else {0}
@@ -126,18 +153,22 @@ def _once_was_lost(history: History, root: Root) -> bool:
     ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
     stored = min(ends, default=root.ended) + STORING_SLACK_SECONDS
     was_shown = any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
-    hosts = {event["engine"] for event in history.events("engine_started") if event["subgraph"] == WORK}
+    starts = [event for event in history.events("engine_started") if event["subgraph"] == WORK]
+    hosts = {event["engine"] for event in starts}
+    # A fault may take a lease to be felt, but no longer.
+    exposed = min((event["time"] for event in starts), default=0) - history.settings.lease - STORING_SLACK_SECONDS
     struck = any(
-        fault.time < stored and (fault.kind not in ENGINE_LOSSES or _reaches(fault, hosts))
+        exposed < fault.until and fault.time < stored and (fault.kind not in ENGINE_LOSSES or _reaches(fault, hosts))
         for fault in history.faults_of(HARMFUL)
     )
-    return struck and not was_shown and _blames_work(root) and "once" in _finish(root)["message"]
+    return struck and not was_shown and _blames_work(history, root) and "once" in _finish(history, root)["message"]
 
 
 def _reaches(fault: Fault, engines: set[int]) -> bool:
-    # A partition also keeps every other engine from opening connections.
-    return fault.kind == "partition" or not engines.isdisjoint(fault.engines)
+    # A partition also keeps every other engine from opening connections, and of a machine's engines only
+    # those that a look caught are known.
+    return fault.kind == "partition" or fault.kind.startswith("host_") or not engines.isdisjoint(fault.engines)
 
 
-def _blames_work(root: Root) -> bool:
-    return _finish(root).get("subgraph") == WORK
+def _blames_work(history: History, root: Root) -> bool:
+    return _finish(history, root).get("subgraph") == WORK

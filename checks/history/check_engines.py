@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from check_outputs import first_rewind
-from kinds import ENGINE_LOSSES, HARMFUL, MOVES, ROOT_KILLS
+from kinds import ENGINE_LOSSES, HARMFUL, MOVES, ROOT_ABSENCES, ROOT_KILLS
 from record import Fault, History, Json
 
 # Time for a guard to be scheduled and kill its commands on a loaded machine.
@@ -12,7 +12,7 @@ KILL_SLACK_SECONDS = 0.25
 # An engine that has stopped working may take this much longer to exit.
 EXIT_SLACK_SECONDS = 2.0
 REDONE_BYTES_MAX = 256_000_000
-_CUTS = ENGINE_LOSSES | ROOT_KILLS | {"freeze_root"}
+_CUTS = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES
 
 
 def memory_bounded(history: History) -> Iterator[str]:
@@ -119,7 +119,7 @@ def restarted(history: History) -> list[str]:
 
 def _pids_below(history: History, fault: Fault) -> set[int]:
     """The victims and their descendants at the time of the fault. A frozen root itself carries on."""
-    events = history.roots[fault.root].events
+    events = history.roots[0 if history.served else fault.root].events
     starts: dict[int, Json] = {event["engine"]: event for event in events if event.get("event") == "engine_started"}
     earlier = {engine: start for engine, start in starts.items() if start["time"] < fault.time}
     if fault.kind not in ENGINE_LOSSES:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check_endings import WORK
 from check_engines import restarted
-from kinds import GENTLE, MOVES
+from kinds import BYSTANDERS, GENTLE, MOVES
 from record import History, Json
 
 # How long an essential subgraph waits before it takes an engine that doesn't wait for a child.
@@ -16,9 +16,9 @@ _INDEX = re.compile(r"\[(\d+)\]")
 
 
 def no_false_death(history: History) -> Iterator[str]:
-    """Resets, short pauses, short partitions and moves lose no engine. Without moves, no command restarts."""
+    """Resets, short pauses, moves and faults on daemons lose no engine. Without moves, no command restarts."""
     kinds = {fault.kind for fault in history.faults}
-    if not kinds <= GENTLE | MOVES or "poison" in history.traits:
+    if not kinds <= GENTLE | MOVES | BYSTANDERS or "poison" in history.traits:
         return
     may_restart = {"work[1]"} if "keep_going" in history.traits else set()
     for root in history.roots:
@@ -76,11 +76,13 @@ def _objection(history: History, before: _Engines, loss: Json) -> str | None:
     victim = before.working.get(loss["engine"])
     if "given back" not in loss["reason"] or not victim:
         return "it wasn't given back"
+    if "once" in history.traits and victim["subgraph"] == WORK and any(t.name == "deploy" for t in history.traces):
+        return "it had started a `once` command"
+    if "shares_capacity" in history.traits:
+        return None
     capacity = history.settings.capacity
     if capacity is None or not before.waiting or len(before.working) + len(before.waiting) <= capacity:
         return "capacity wasn't short"
-    if "once" in history.traits and victim["subgraph"] == WORK and any(t.name == "deploy" for t in history.traces):
-        return "it had started a `once` command"
     if not _is_later_item(before, victim) and not _is_further_pool_engine(before, victim):
         return f"{victim['subgraph']} is neither a later item nor on a further engine of a pool"
     below = before.subtree(loss["engine"])

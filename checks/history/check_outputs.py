@@ -33,6 +33,8 @@ def finished_attempts(history: History) -> Iterator[str]:
 
 def right_stdout(history: History) -> Iterator[str]:
     """Each root prints the right bytes from the offset that it names, and together they leave no gap."""
+    if history.served:
+        return
     wanted, printed = history.expected.files.get(STDOUT, b""), 0
     for index, root in enumerate(history.roots):
         end = root.stdout_offset + len(root.stdout)

@@ -1,22 +1,31 @@
 """Every claim that is checked. A checker's name is the claim's, and its docstring states it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
 
 import check_endings
 import check_engines
 import check_failures
 import check_losses
 import check_outputs
+import check_service
 from record import History
 
-CLAIMS: list[Callable[[History], Iterator[str]]] = [
+Subject = TypeVar("Subject")
+
+# These compare with the right outputs, so in a deployment the client checks them as its run ends.
+NEED_BYTES: list[Callable[[History], Iterator[str]]] = [
     check_outputs.right_outputs,
-    check_outputs.finished_attempts,
     check_outputs.right_stdout,
     check_outputs.shown_bytes_are_final,
-    check_outputs.nothing_retracted,
     check_outputs.staged_bytes_are_saved,
     check_outputs.acknowledgements_are_true,
+    check_service.served_stdout_is_whole,
+]
+CLAIMS: list[Callable[[History], Iterator[str]]] = [
+    *NEED_BYTES,
+    check_outputs.finished_attempts,
+    check_outputs.nothing_retracted,
     check_outputs.acknowledgements_stand,
     check_outputs.status_is_exact,
     check_engines.memory_bounded,
@@ -35,14 +44,20 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_endings.events_are_well_formed,
     check_endings.one_root,
     check_endings.cancel_is_prompt,
+    check_endings.success_is_prompt,
     check_endings.nothing_left,
     check_failures.others_keep_going,
     check_failures.finally_runs,
     check_failures.secrets_stay_hidden,
+    check_service.one_run_for_a_key,
+    check_service.accepted_runs_stay,
+    check_service.endings_stand,
+    check_service.requests_stand,
+    check_service.waiting_gives_the_ending,
 ]
 
 
-def violations(history: History) -> dict[str, str]:
-    """The first violation of each claim that the history breaks."""
-    firsts = {claim.__name__: next(claim(history), None) for claim in CLAIMS}
+def violations(subject: Subject, claims: Sequence[Callable[[Subject], Iterator[str]]]) -> dict[str, str]:
+    """The first violation of each claim that a history or a machine's log breaks."""
+    firsts = {claim.__name__: next(claim(subject), None) for claim in claims}
     return {name: first for name, first in firsts.items() if first}

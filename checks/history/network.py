@@ -11,7 +11,7 @@ ISOLATE = ["unshare", "--net"]
 
 
 def why_unavailable() -> str | None:
-    missing = [tool for tool in ("unshare", "ip", "nft", "ss") if not shutil.which(tool)]
+    missing = [name for name in ("unshare", "nsenter", "ip", "nft", "ss") if not shutil.which(name)]
     if os.geteuid() != 0:
         return "they need root"
     if missing:
@@ -20,13 +20,17 @@ def why_unavailable() -> str | None:
     return probe.stderr.strip() if probe.returncode else None
 
 
+def require_own_namespace() -> None:
+    if os.readlink("/proc/self/ns/net") == os.readlink(f"/proc/{os.getppid()}/ns/net"):
+        raise RuntimeError("network faults need a network namespace of their own")
+
+
 class Network:
     """Exists only in a private namespace, so that no fault can reach another program's sockets."""
 
     def __init__(self) -> None:
-        if os.readlink("/proc/self/ns/net") == os.readlink(f"/proc/{os.getppid()}/ns/net"):
-            raise RuntimeError("network faults need a network namespace of their own")
-        _tool("ip", "link", "set", "lo", "up")
+        require_own_namespace()
+        tool("ip", "link", "set", "lo", "up")
 
     def reset(self, pid: int | None) -> bool:
         """Resets one process's connections, or all of them. Says whether there were any."""
@@ -34,7 +38,7 @@ class Network:
         if pid and not pairs:
             return False
         chosen = " or ".join(f"( sport = :{near} and dport = :{far} )" for near, far in pairs)
-        return bool(_tool("ss", "--kill", "--tcp", "--no-header", "state", "established", *chosen.split()).strip())
+        return bool(tool("ss", "--kill", "--tcp", "--no-header", "state", "established", *chosen.split()).strip())
 
     def cut_off(self, pid: int) -> None:
         """Silently drops a process's packets, both ways.
@@ -42,19 +46,19 @@ class Network:
         On loopback nothing tells its next connection from another process's, so no new ones open until `heal`.
         """
         chain = "chain wire { type filter hook input priority 0; tcp flags & (syn | ack) == syn counter drop; }"
-        _tool("nft", f"table inet cut {{ {chain}; }}")
+        tool("nft", f"table inet cut {{ {chain}; }}")
         pairs = ", ".join(f"{near} . {far}, {far} . {near}" for near, far in _connections(pid))
         if pairs:
-            _tool("nft", f"add rule inet cut wire tcp sport . tcp dport {{ {pairs} }} counter drop")
+            tool("nft", f"add rule inet cut wire tcp sport . tcp dport {{ {pairs} }} counter drop")
 
     def heal(self) -> bool:
         """Ends the partition, and says whether it dropped anything."""
-        counters = _tool("nft", "list table inet cut")
-        _tool("nft", "delete table inet cut")
+        counters = tool("nft", "list table inet cut")
+        tool("nft", "delete table inet cut")
         return re.search(r"packets [1-9]", counters) is not None
 
 
-def _tool(*command: str) -> str:
+def tool(*command: str) -> str:
     return subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
 

@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 
 import processes
@@ -28,9 +29,12 @@ class Observer:
         self.staged: dict[str, bytes] = {}
         # Held while the state folder is asked about or tampered with.
         self.state_lock = threading.RLock()
+        # A client of the service asks that instead.
+        self.fetch_status: Callable[[], Json | None] = self._read_status
         self._lock = threading.RLock()
         self._events_read = 0
-        self._versions: dict[str, tuple[int, int, int]] = {}
+        # A history that is carried on already names files, which must be missed if they are gone.
+        self._versions = {sample.path: (0, 0, 0) for sample in history.samples if sample.promised is None}
 
     def client(self, *arguments: str) -> tuple[int | None, str]:
         """Runs a subcommand, and gives its exit code, or None if it hung, and its output."""
@@ -107,15 +111,13 @@ class Observer:
         history.expected = oracle([*history.found.values(), *self.staged.values(), *printed])
         history.note_first_showings()
 
-    def fetch_status(self) -> Json | None:
-        return parse(self.client("status", STATE, "--json")[1].encode())
-
     def ask_status(self, at_rest: bool = False) -> Json | None:
         with self.state_lock:
             asked, root = time.time(), len(self.history.roots) - 1
             answer = self.fetch_status()
             visible = {sink: _visible(sink) for sink in self.history.sinks if sink != STDOUT} if at_rest else None
-            self.history.statuses.append(Status(asked, root, answer, visible))
+            kept = answer and {field: answer[field] for field in ("status", "outputs")}
+            self.history.statuses.append(Status(asked, root, answer if self.history.roots[-1].hung else kept, visible))
             for output in self.staging_files(answer):
                 self._sample_staging(output, at_rest)
             return answer
@@ -123,6 +125,9 @@ class Observer:
     def staging_files(self, status: Json | None) -> list[Json]:
         outputs = status["outputs"] if status else []
         return [out for out in outputs if out["staging"] and self.history.sinks.get(out["path"]) == "write"]
+
+    def _read_status(self) -> Json | None:
+        return parse(self.client("status", STATE, "--json")[1].encode())
 
     def _note_leak(self, place: str, data: bytes) -> None:
         if place not in self.history.leaks and any(line in data for line in self._secret_lines):

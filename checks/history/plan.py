@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from random import Random
 
-from kinds import GENTLE, MOVES, NETWORK, REWINDS
+from kinds import ENGINE_MOVES, GENTLE, NETWORK, REWINDS
 from record import Settings
 from workloads import MIB, WORKLOADS, Workload
 
@@ -16,10 +16,10 @@ _CUES = [None] * 7 + ["output_acknowledged", "output_progress", "engine_started"
 # Runs with one family of faults can be held to stricter claims than mixed ones.
 _THEMES = {
     "gentle": (sorted(GENTLE), 2),
-    "moves": (sorted(MOVES), 2),
+    "moves": (sorted(ENGINE_MOVES), 2),
     "engines": (_ENGINE_FAULTS, 5),
     "root": (_ROOT_FAULTS, 4),
-    "mixed": (sorted(GENTLE | MOVES) + _ENGINE_FAULTS + _ROOT_FAULTS, 6),
+    "mixed": (sorted(GENTLE | ENGINE_MOVES) + _ENGINE_FAULTS + _ROOT_FAULTS, 6),
 }
 FAULTS = sorted(set(_THEMES["mixed"][0]))
 
@@ -52,7 +52,7 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
     theme = random.choices(list(_THEMES), [weight for _, weight in _THEMES.values()])[0]
     kinds = [kind for kind in faults or _THEMES[theme][0] if _applies(kind, workload, has_network)]
     settings = Settings(
-        lease=2.0 if set(kinds) <= GENTLE | MOVES else random.choice([1.0, 1.0, 1.5]),
+        lease=2.0 if set(kinds) <= GENTLE | ENGINE_MOVES else random.choice([1.0, 1.0, 1.5]),
         memory=random.choice([64, 64, 256]) * MIB,
         attempts=3 if name == "poison" else 50,
         small_spool=random.random() < 0.25,

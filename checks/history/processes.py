@@ -5,6 +5,7 @@ import ctypes
 import os
 import re
 import signal
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,7 @@ _PR_SET_CHILD_SUBREAPER = 36
 _ANCESTRY_TRIES_MAX = 10
 _PEAK_RSS = re.compile(r"VmHWM:\s+(\d+) kB")
 _ROLES = {"run": "root", "resume": "root", "engine": "engine", "guard": "guard"}
+_ROLES |= {"host": "host", "orchestrator": "orchestrator", "serve": "service"}
 
 
 @dataclass
@@ -29,10 +31,10 @@ def adopt_orphans() -> None:
         raise OSError(ctypes.get_errno(), "can't adopt orphans")
 
 
-def descendants(binary: str) -> list[Live]:
+def descendants(binary: str, top: int | None = None) -> list[Live]:
     """Parents come before their children. Zombies are left out."""
     found: list[Live] = []
-    parents = [os.getpid()]
+    parents = [top or os.getpid()]
     while parents:
         parent = parents.pop()
         for pid in _children(parent):
@@ -62,6 +64,33 @@ def send(pid: int, number: signal.Signals) -> bool:
     finally:
         os.close(descriptor)
     return True
+
+
+def stop_tree(top: int) -> list[int]:
+    """Stops a descendant and all below it, and gives those that weren't stopped already."""
+    seen: set[int] = set()
+    stopped = []
+    while fresh := [pid for pid in (top, *(process.pid for process in descendants("", top))) if pid not in seen]:
+        seen.update(fresh)
+        for pid in fresh:
+            with contextlib.suppress(OSError):
+                if _state_and_parent(pid)[0] != "T" and send(pid, signal.SIGSTOP):
+                    stopped.append(pid)
+    return stopped
+
+
+def kill_all() -> None:
+    while live := descendants(""):
+        for process in live:
+            send(process.pid, signal.SIGKILL)
+        time.sleep(0.005)
+
+
+def reap(awaited: set[int]) -> None:
+    """Collects adopted orphans that have ended, and leaves the children that someone waits for."""
+    for pid in set(_children(os.getpid())) - awaited:
+        with contextlib.suppress(ChildProcessError):
+            os.waitpid(pid, os.WNOHANG)
 
 
 def _is_ours(pid: int) -> bool:

@@ -51,6 +51,9 @@ class Fault:
     until: float = 0.0
     engines: list[int] = field(default_factory=list)
     exit_code: int | None = None
+    # In a deployment, a fault near the run isn't known to have reached it. It may excuse, but isn't counted.
+    landed: bool = True
+    machine: str = ""
 
 
 @dataclass
@@ -122,6 +125,29 @@ class Remains:
 
 
 @dataclass
+class Request:
+    """A cancel or a resume that was sent to the service."""
+
+    kind: str
+    asked: float
+    confirmed: float = 0.0
+
+
+@dataclass
+class Served:
+    """What the service said of a run. Each `Root` is then one `submit --wait`, which may outlast several roots."""
+
+    # The answer to each submission with the run's key.
+    ids: list[str] = field(default_factory=list)
+    # Each change of its status, which may also be `cancelling` or `missing`. A confirmed request counts as a change.
+    states: list[tuple[float, str]] = field(default_factory=list)
+    requests: list[Request] = field(default_factory=list)
+    # Each exit code of `submit --wait`, and the status just after.
+    endings: list[tuple[int, str]] = field(default_factory=list)
+    stdout_offsets: list[int] = field(default_factory=list)
+
+
+@dataclass
 class Expected:
     """The one right result, given the attempts whose stamps the outputs show."""
 
@@ -139,6 +165,7 @@ class History:
     # Each sink's path, and its built-in: write, write_files, append or stdout.
     sinks: dict[str, str]
     # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
+    # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
     roots: list[Root] = field(default_factory=list)
@@ -153,6 +180,7 @@ class History:
     leaks: list[str] = field(default_factory=list)
     # When each named command's stamp first showed under a final name.
     shown: dict[str, float] = field(default_factory=dict)
+    served: Served | None = None
     found: dict[str, bytes] = field(default_factory=dict)
     expected: Expected = field(default_factory=lambda: Expected({}))
 

@@ -5,9 +5,26 @@ from collections.abc import Callable
 from random import Random
 
 import workloads
+from check_endings import WORK
 from claims import CLAIMS, violations
+from deployment import selftest as deployment
+from deployment.check_machines import MACHINE_CLAIMS
 from oracle import emitted
-from record import Acknowledgement, Fault, History, Json, Process, Remains, Root, Sample, Settings, Status, Trace
+from record import (
+    Acknowledgement,
+    Fault,
+    History,
+    Json,
+    Process,
+    Remains,
+    Request,
+    Root,
+    Sample,
+    Served,
+    Settings,
+    Status,
+    Trace,
+)
 
 SAVED, OTHER = "a" * 16, "b" * 16
 ARTIFACT = "out/artifact"
@@ -117,11 +134,34 @@ def _clean_up(history: History, status: str) -> None:
     history.traces.append(Trace(COMMAND_PID, 8.5, "finally", OTHER, status))
 
 
+def _serve(history: History, *changes: str, **fields: object) -> None:
+    """Makes it a run of the service, whose status changes once a second. A request is confirmed at once."""
+    states = [(float(time), state) for time, state in enumerate(changes or ["running", "succeeded"], 1)]
+    requests = [Request(state, time - 0.1, time) for time, state in states if state in ("cancel", "resume")]
+    history.served = Served(["a", "a"], states, requests, [(0, "succeeded")])
+    vars(history.served).update(fields)
+
+
+def _print(history: History, *stretches: slice) -> None:
+    history.roots[0].stdout = b"".join(history.roots[0].stdout[stretch] for stretch in stretches)
+
+
+def _lose_once(history: History, time: float) -> None:
+    """The run blames its `once` command, whose engine started at 5 s, and the root was frozen at `time`."""
+    history.traits.append("once")
+    history.roots[0].events.insert(4, _started(3, 0, 1, WORK) | {"time": 5})
+    history.faults.append(Fault("freeze_root", time, 0, time + 1))
+    _end(history, 1, status="failed", message="a once command was lost", subgraph=WORK)
+
+
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
+    [lambda h: _lose_once(h, 5.5)],
+    [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
+    [lambda h: _serve(h, stdout_offsets=[20]), lambda h: _print(h, slice(30), slice(20, None))],
 ]
 # Each doctoring is a list of edits, after the claim that it must break.
 _DOCTORINGS: list[tuple[str, Edits]] = [
@@ -154,6 +194,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("redone_through_parent", [lambda h: h.roots[0].events.pop(2)]),
     ("no_false_death", [lambda h: _strike(h, "reset"), lambda h: _lose(h, 2, 4)]),
     ("no_false_death", [lambda h: _strike(h, "pause"), lambda h: _restart(h, "build")]),
+    ("no_false_death", [lambda h: _strike(h, "kill_orchestrator"), lambda h: _lose(h, 2, 4)]),
     ("no_false_death", [lambda h: _give_back(h, capacity=4)]),
     ("no_false_death", [lambda h: _give_back(h, victim="build/sh")]),
     ("no_false_death", [lambda h: _give_back(h, victim="work[0]/other")]),
@@ -174,6 +215,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("no_hang", [lambda h: setattr(h.roots[0], "hung", True)]),
     ("survives", [lambda h: _strike(h, "kill"), lambda h: _end(h, 1, status="failed")]),
     ("survives", [lambda h: h.traits.append("once"), lambda h: _end(h, 1, message="a once command was lost")]),
+    ("survives", [lambda h: _lose_once(h, 0.5)]),
     ("survives", [lambda h: h.traits.append("poison")]),
     ("deadline_kept", [lambda h: _starve(h, 1, "work")]),
     ("deadline_kept", [lambda h: _starve(h, 20, "work")]),
@@ -184,6 +226,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("events_are_well_formed", [lambda h: _lose(h, 2, 5)]),
     ("one_root", [lambda h: h.faults.append(Fault("second_root", 0.5, 0, exit_code=0))]),
     ("cancel_is_prompt", [lambda h: _strike(h, "cancel")]),
+    ("success_is_prompt", [lambda h: h.roots[0].events.insert(4, _event("engine_finished", 1, engine=1))]),
     ("nothing_left", [lambda h: h.remains[0].processes.append("102 offshoot engine")]),
     ("nothing_left", [lambda h: h.remains[0].scratch.append("state/scratch/spool")]),
     ("nothing_left", [lambda h: h.remains[0].lost_log_lines.append("build began")]),
@@ -191,6 +234,18 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("finally_runs", [lambda h: _clean_up(h, "failed")]),
     ("finally_runs", [lambda h: _clean_up(h, "succeeded"), lambda h: h.samples.clear()]),
     ("secrets_stay_hidden", [lambda h: h.leaks.append("state/commands.log")]),
+    ("one_run_for_a_key", [lambda h: _serve(h, ids=["a", "b"])]),
+    ("accepted_runs_stay", [lambda h: _serve(h, "queued", "missing")]),
+    ("endings_stand", [lambda h: _serve(h, "cancelled", "running")]),
+    ("endings_stand", [lambda h: _serve(h, "succeeded", "resume", "queued")]),
+    ("requests_stand", [lambda h: _serve(h, "running", "cancel", "running")]),
+    ("requests_stand", [lambda h: _serve(h, "cancelled", "resume", "cancelled")]),
+    ("waiting_gives_the_ending", [lambda h: _serve(h, endings=[(1, "running")])]),
+    ("served_stdout_is_whole", [_serve, lambda h: _print(h, slice(30), slice(20, None))]),
+    (
+        "served_stdout_is_whole",
+        [lambda h: _serve(h, stdout_offsets=[20]), lambda h: _print(h, slice(9), slice(20, None))],
+    ),
 ]
 
 
@@ -205,12 +260,14 @@ def self_test() -> bool:
     problems = [
         f"sound history {index} breaks {claim}: {why}"
         for index, edits in enumerate(_NEAR_MISSES)
-        for claim, why in violations(_edited(edits)).items()
+        for claim, why in violations(_edited(edits), CLAIMS).items()
     ]
     for index, (claim, edits) in enumerate(_DOCTORINGS):
-        if claim not in violations(_edited(edits)):
+        if claim not in violations(_edited(edits), CLAIMS):
             problems.append(f"{claim} missed doctoring {index}")
     untested = {claim.__name__ for claim in CLAIMS} - {claim for claim, _ in _DOCTORINGS}
     problems += [f"no doctoring for {claim}" for claim in sorted(untested)]
-    print("\n".join(problems) or f"All {len(CLAIMS)} checkers caught their {len(_DOCTORINGS)} doctored histories.")
+    problems += deployment.problems()
+    checkers, doctored = len(CLAIMS) + len(MACHINE_CLAIMS), len(_DOCTORINGS) + deployment.DOCTORED_LOGS
+    print("\n".join(problems) or f"All {checkers} checkers caught their {doctored} doctored records.")
     return not problems

@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 
 import processes
-from claims import violations
+from claims import CLAIMS, violations
 from faults import Injector
 from network import Network
 from plan import make_plan
@@ -41,7 +41,7 @@ def main() -> None:
     history = session.conclude()
     if crashes:
         raise RuntimeError("".join(crashes))
-    broken = violations(history)
+    broken = violations(history, CLAIMS)
     history.save(Path("history.json"))
     verdict = {
         "workload": history.workload,

@@ -1,0 +1,97 @@
+"""The subcommands that check a deployment."""
+
+import argparse
+import pickle
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import network
+from deployment import site
+from deployment.client import SITE
+from deployment.direct_client import DirectClient
+from deployment.lab import OUTAGES, Lab
+from deployment.machine import Machine
+from deployment.service_client import ServiceClient
+from deployment.strikes import STRIKES
+from deployment.verify import verify
+
+NAMES = ("lab", "machine", "verify", "client")
+
+
+def main(default_binary: Path) -> bool:
+    shared = argparse.ArgumentParser(add_help=False)
+    shared.add_argument("--binary", type=_absolute, default=default_binary)
+    shared.add_argument("--seed", type=int, default=1, help="fixes the programs, their inputs and their options")
+    shared.add_argument("--jobs", type=int, default=4, help="runs at once on each machine that has roots")
+    shared.add_argument("--capacity", type=int, help="the orchestrator's")
+    shared.add_argument("--strikes", nargs="*", default=list(STRIKES), choices=STRIKES, metavar="KIND")
+    shared.add_argument("--strike-every", type=float, default=2.0, metavar="SECONDS", help="on each machine")
+    parser = argparse.ArgumentParser(prog="python3 checks/history")
+    commands = parser.add_subparsers(required=True)
+
+    lab = commands.add_parser("lab", parents=[shared], help="check a deployment of network namespaces")
+    lab.add_argument("--seconds", type=float, default=60, help="how long runs start and faults hit")
+    lab.add_argument("--outages", nargs="*", default=list(OUTAGES), choices=OUTAGES, metavar="KIND")
+    lab.add_argument("--outage-every", type=float, default=6.0, metavar="SECONDS")
+    lab.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
+    lab.set_defaults(act=_lab)
+
+    machine = commands.add_parser("machine", parents=[shared], help="be one machine of a deployment")
+    machine.add_argument("--role", required=True, choices=site.ROLES)
+    machine.add_argument("--name", required=True, help="the name or address at which the others reach this machine")
+    machine.add_argument("--peers", required=True, nargs="+", help="every machine's, in the same order on each")
+    machine.add_argument("--orchestrator", required=True, help="the one among them that has this role")
+    machine.add_argument("--token-file", required=True, type=_absolute)
+    machine.add_argument("--disk", required=True, type=_absolute, help="the product's folder")
+    machine.add_argument("--record", required=True, type=_absolute, help="the check's folder, which faults must spare")
+    machine.add_argument("--until", required=True, type=float, help="the Unix time after which nothing starts")
+    machine.set_defaults(act=_machine)
+
+    check = commands.add_parser("verify", help="check the records of all machines")
+    check.add_argument("records", nargs="+", type=_absolute)
+    check.set_defaults(act=lambda arguments: verify(arguments.records))
+
+    client = commands.add_parser("client")
+    client.add_argument("record", type=Path)
+    client.add_argument("seed", type=int)
+    client.set_defaults(act=_client)
+
+    arguments = parser.parse_args()
+    if "binary" in arguments and not arguments.binary.is_file():
+        parser.error(f"{arguments.binary} doesn't exist")
+    return bool(arguments.act(arguments))
+
+
+def _absolute(path: str) -> Path:
+    return Path(path).resolve()
+
+
+def _lab(arguments: argparse.Namespace) -> bool:
+    if not arguments.is_isolated:
+        if obstacle := network.why_unavailable():
+            sys.exit(f"The lab's machines can't be made: {obstacle}.")
+        return subprocess.call([*network.ISOLATE, sys.executable, *sys.argv, "--is-isolated"]) == 0
+    folder = Path(tempfile.mkdtemp(prefix="offshoot-history-")).resolve()
+    options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
+    options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
+    lab = Lab(folder, arguments.seed, arguments.seconds, arguments.outages, arguments.outage_every, options)
+    if not verify(lab.run()):
+        print(f"The records are in {folder}")
+        return False
+    shutil.rmtree(folder)
+    return True
+
+
+def _machine(arguments: argparse.Namespace) -> bool:
+    Machine(site.Site(**{name: value for name, value in vars(arguments).items() if name != "act"})).run()
+    return True
+
+
+def _client(arguments: argparse.Namespace) -> bool:
+    own: site.Site = pickle.loads((arguments.record / SITE).read_bytes())
+    client = ServiceClient if own.role == site.SERVICE else DirectClient
+    client(own, arguments.seed).run()
+    return True
