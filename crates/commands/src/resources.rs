@@ -11,9 +11,9 @@ const REMOVALS_MAX: usize = 2;
 
 /// A pipe that has carried this much is worth growing.
 const BUSY_PIPE_BYTES: usize = 1 << 20;
-const GROWN_PIPE_BYTES: usize = 512 << 10;
+const GROWN_PIPE_BYTES: usize = 1 << 20;
 /// Linux allows a user 64 MiB of pipes by default, and gives tiny ones beyond that.
-const GROWN_PIPES_MAX: usize = 16;
+const GROWN_PIPES_MAX: usize = 8;
 
 pub struct Resources {
     /// Holds every attempt's folder, and nothing else.

@@ -89,6 +89,11 @@ pub fn grow_pipe(end: &OwnedFd, bytes: usize) -> bool {
     rustix::pipe::fcntl_setpipe_size(end, bytes).is_ok()
 }
 
+/// Moves up to `bytes_max` from one pipe to another, without copying or waiting.
+pub fn move_pages(from: &OwnedFd, to: &OwnedFd, bytes_max: usize) -> io::Result<usize> {
+    Ok(rustix::pipe::splice(from, None, to, None, bytes_max, rustix::pipe::SpliceFlags::NONBLOCK)?)
+}
+
 /// The fields of `stat` from the state on. The name before them may hold any bytes.
 fn statistics(pid: Pid) -> Option<String> {
     Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).ok()?).rsplit_once(") ")?.1.to_owned())

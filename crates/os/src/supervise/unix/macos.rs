@@ -57,3 +57,8 @@ pub fn cpu_time(pid: Pid) -> Option<Duration> {
 pub fn grow_pipe(_end: &OwnedFd, _bytes: usize) -> bool {
     false
 }
+
+/// Only grown pipes need it.
+pub fn move_pages(_from: &OwnedFd, _to: &OwnedFd, _bytes_max: usize) -> io::Result<usize> {
+    Err(io::ErrorKind::Unsupported.into())
+}

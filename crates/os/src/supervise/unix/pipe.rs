@@ -1,20 +1,29 @@
 //! Pipes whose engine end never blocks. They must be made within a tokio runtime.
 
+use super::kernel;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use tokio::io::{Interest, unix::AsyncFd};
 
 /// An end that can be sent to the guard.
 pub struct PipeEnd(pub(super) OwnedFd);
 
 /// The engine's end of a command's input.
-pub struct PipeWriter(AsyncFd<OwnedFd>);
+pub struct PipeWriter(OwnEnd);
 
 /// The engine's end of a command's output.
-pub struct PipeReader(AsyncFd<OwnedFd>);
+pub struct PipeReader(OwnEnd);
+
+struct OwnEnd {
+    pipe: AsyncFd<OwnedFd>,
+    /// The reading and the writing end of a private pipe, which a busy pipe's bytes pass through. The kernel locks a
+    /// pipe while it copies, so a copy to or from the shared one would stop the command. Moving pages takes no time.
+    porch: OnceLock<(OwnedFd, OwnedFd)>,
+}
 
 /// A pipe with a name in a folder. While this lives, the pipe keeps its bytes even if nobody else has it open.
 pub struct NamedPipe {
@@ -43,26 +52,36 @@ impl PipeWriter {
     /// Also gives the command's end.
     pub fn new() -> io::Result<(Self, PipeEnd)> {
         let (reader, writer) = io::pipe()?;
-        Ok((Self(register(writer.into(), Interest::WRITABLE)?), PipeEnd(reader.into())))
+        Ok((Self(OwnEnd::new(writer.into(), Interest::WRITABLE)?), PipeEnd(reader.into())))
     }
 
     /// The command sees the end of its input only once this copy is closed too.
     pub fn duplicate(&self) -> io::Result<PipeEnd> {
-        self.0.get_ref().try_clone().map(PipeEnd)
+        self.0.pipe.get_ref().try_clone().map(PipeEnd)
     }
 
-    /// Writes at least one byte. Fails with `BrokenPipe` once the command has closed its end.
+    /// Writes at least one byte. Fails with `BrokenPipe` once the command has closed its end. If it is
+    /// cancelled, nothing more may be written.
     pub async fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.0.async_io(Interest::WRITABLE, |pipe| Ok(rustix::io::writev(pipe, slices)?)).await
+        let OwnEnd { pipe, porch } = &self.0;
+        let Some((exit, entrance)) = porch.get() else {
+            return pipe.async_io(Interest::WRITABLE, |pipe| Ok(rustix::io::writev(pipe, slices)?)).await;
+        };
+        let written = rustix::io::writev(entrance, slices)?;
+        let mut left = written;
+        while left > 0 {
+            left -= pipe.async_io(Interest::WRITABLE, |pipe| kernel::move_pages(exit, pipe, left)).await?;
+        }
+        Ok(written)
     }
 
     pub fn is_empty(&self) -> bool {
-        queued_bytes(self.0.get_ref()) == 0
+        self.0.queued_bytes() == 0
     }
 
     /// Gives whether the system allowed it.
     pub fn grow(&self, bytes: usize) -> bool {
-        super::kernel::grow_pipe(self.0.get_ref(), bytes)
+        self.0.grow(bytes)
     }
 }
 
@@ -70,13 +89,13 @@ impl PipeReader {
     /// Also gives the command's end.
     pub fn new() -> io::Result<(Self, PipeEnd)> {
         let (reader, writer) = io::pipe()?;
-        Ok((Self(register(reader.into(), Interest::READABLE)?), PipeEnd(writer.into())))
+        Ok((Self(OwnEnd::new(reader.into(), Interest::READABLE)?), PipeEnd(writer.into())))
     }
 
     /// Waits for bytes, and gives false if none can come any more.
     pub async fn readable(&self) -> io::Result<bool> {
         loop {
-            let mut readiness = self.0.readable().await?;
+            let mut readiness = self.0.pipe.readable().await?;
             if self.queued_bytes() > 0 {
                 return Ok(true);
             } else if readiness.ready().is_read_closed() {
@@ -87,21 +106,26 @@ impl PipeReader {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        queued_bytes(self.0.get_ref())
+        self.0.queued_bytes()
     }
 
     /// Takes what is there now, up to `bytes_max`, and allocates only that much.
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));
         if bytes.capacity() > 0 {
-            rustix::io::read(self.0.get_ref(), rustix::buffer::spare_capacity(&mut bytes))?;
+            let mut source = self.0.pipe.get_ref();
+            if let Some((exit, entrance)) = self.0.porch.get() {
+                kernel::move_pages(source, entrance, bytes.capacity())?;
+                source = exit;
+            }
+            rustix::io::read(source, rustix::buffer::spare_capacity(&mut bytes))?;
         }
         Ok(bytes)
     }
 
     /// Gives whether the system allowed it.
     pub fn grow(&self, bytes: usize) -> bool {
-        super::kernel::grow_pipe(self.0.get_ref(), bytes)
+        self.0.grow(bytes)
     }
 }
 
@@ -113,7 +137,7 @@ impl NamedPipe {
             return Err(io::Error::last_os_error());
         }
         let pipe = Self { path: path.to_owned(), _reader: open(path, OFlags::RDONLY)? };
-        Ok((pipe, PipeWriter(register(open(path, OFlags::WRONLY)?, Interest::WRITABLE)?)))
+        Ok((pipe, PipeWriter(OwnEnd::new(open(path, OFlags::WRONLY)?, Interest::WRITABLE)?)))
     }
 
     /// Opening a named pipe waits for a writer. After the last has gone, this lets in whoever is waiting now.
@@ -127,12 +151,25 @@ fn open(path: &Path, access: OFlags) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, access | OFlags::NONBLOCK | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::empty())?)
 }
 
-fn register(end: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
-    rustix::io::ioctl_fionbio(&end, true)?;
-    // SAFETY: an `OwnedFd` keeps its descriptor open and the same, and it is never replaced.
-    Ok(unsafe { AsyncFd::register_with_interest(end, interest) }?)
-}
+impl OwnEnd {
+    fn new(end: OwnedFd, interest: Interest) -> io::Result<Self> {
+        rustix::io::ioctl_fionbio(&end, true)?;
+        // SAFETY: an `OwnedFd` keeps its descriptor open and the same, and it is never replaced.
+        let pipe = unsafe { AsyncFd::register_with_interest(end, interest) }?;
+        Ok(Self { pipe, porch: OnceLock::new() })
+    }
 
-fn queued_bytes(end: &OwnedFd) -> usize {
-    rustix::io::ioctl_fionread(end).unwrap_or(0) as usize
+    fn queued_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.pipe).unwrap_or(0) as usize
+    }
+
+    /// The pipe and its porch get half each.
+    fn grow(&self, bytes: usize) -> bool {
+        let Ok((reader, writer)) = io::pipe() else { return false };
+        let (reader, writer) = (OwnedFd::from(reader), OwnedFd::from(writer));
+        kernel::grow_pipe(&writer, bytes / 2)
+            && kernel::grow_pipe(self.pipe.get_ref(), bytes / 2)
+            && rustix::io::ioctl_fionbio(&writer, true).is_ok()
+            && self.porch.set((reader, writer)).is_ok()
+    }
 }
