@@ -30,9 +30,18 @@ it once more. Unrepeatable data that has to be made again twice is now retained.
 A `fail` first ended its outputs as a failed command does, which left a red test's reports staged whenever the program
 also read the `fail`'s result. It now has an end of its own, which can be acknowledged.
 
-**Left out.** Errors of built-ins aren't caught. How much a built-in emits before its error depends on how its input
-was cut, so a replay could differ. Treating every built-in in a `try` as unrepeatable would mend that, but each one
-upstream of a `once` command would then have to be stored.
+**Errors of built-ins.** These were first left out, because how much a built-in emitted before its error depended on how
+its input was cut. Treating every built-in in a `try` as unrepeatable would mend that, but each one upstream of a `once`
+command would then have to be stored. Instead the few that reject input now emit all that precedes the fault, and stay
+repeatable. Three things stood in the way:
+
+- Zstandard doesn't say what a failing call wrote, so each call now either reads or writes.
+- Whether a step got to its error before its readers stopped is down to timing. So it reads to its end, which would hang
+  an endless stream before `filter | first`. The compiler therefore leaves out lambdas that can't fail.
+- A missing file may be there on the next attempt. A step of its own looks first and journals the answer. Had `read`
+  itself reported, `ok` would have waited for the whole file, and `if t.ok { t.value }` would have spooled it.
+
+The keyed built-ins are still left out: where `fold_by` meets an error depends on the memory limit.
 
 **A wrong output.** One seed in a million ended as a success with a short output. A `repeatable` command that kept going
 failed, its engine was lost, and the next attempt passed. The first attempt's failed end had reached a reader, and nothing

@@ -18,12 +18,17 @@ pub use reference::reference_page;
 use std::sync::Arc;
 use support::Started;
 
+/// Those that fail only on their input, after emitting all that came before the fault.
+const CATCHABLE: &[&str] = &["filter", "first", "fold", "gunzip", "map", "parse_json", "to_json", "untar", "unzstd"];
+
 /// Adds every pure built-in.
 pub fn register(registry: &mut Registry) {
     for &Entry { signature, doc, cost, start } in
         [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL, failures::ALL].into_iter().flatten()
     {
-        registry.add(Builtin { signature, doc, role: Role::Pure, cost, start: Arc::new(move |given| start(&given)) });
+        let start = Arc::new(move |given: Start<'_>| start(&given));
+        let builtin = Builtin { signature, doc, role: Role::Pure, cost, catchable: false, start };
+        registry.add(Builtin { catchable: CATCHABLE.contains(&builtin.name()), ..builtin });
     }
 }
 

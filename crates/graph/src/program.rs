@@ -74,7 +74,8 @@ pub enum Op {
     /// Gives `args[0]` as a block.
     Value,
     /// A registered treatment. `args` are its value parameters in order, and then whatever its lambdas capture.
-    /// A lambda is over all of `args` followed by its own parameters.
+    /// A lambda is over all of `args` followed by its own parameters. If a `try` catches its failure, that is
+    /// described on a second output.
     Builtin { name: String, lambdas: Vec<Expr> },
     /// Its inputs are `stdin` and `files` where given, and then the pipes. Its outputs are those of
     /// [`crate::CommandOutput`], in order. Only a caught command has the last.

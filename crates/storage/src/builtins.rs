@@ -28,6 +28,8 @@ const SOURCES: &[(&str, Starter, &str)] = &[
         "The run's standard input. It is saved in the state folder before it is used, within the spool's quota.",
     ),
     ("_stored<T>(key: String) -> Stream<T>", sources::stored::start, "Replays what `_store` has kept under `key`."),
+    ("_missing_read<T>(path: String) -> Stream<T>", sources::missing::file, "A failure, if `read` would find nothing."),
+    ("_missing_read_files<T>(glob: String) -> Stream<T>", sources::missing::files, "The same for `read_files`."),
 ];
 
 const SINKS: &[(&str, Kind, &str)] = &[
@@ -59,13 +61,13 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
     for &(signature, starter, doc) in SOURCES {
         let store = store.clone();
         let start = Arc::new(move |start: Start| starter(&store, start));
-        registry.add(Builtin { signature, doc, role: Role::Source, cost: Cost::Blocking, start });
+        registry.add(Builtin { signature, doc, role: Role::Source, cost: Cost::Blocking, catchable: false, start });
     }
     for &(signature, kind, doc) in SINKS {
         let store = store.clone();
         let role = Role::Sink { live: matches!(kind, Kind::Append | Kind::Stdout) };
         let start = Arc::new(move |start: Start| write(&store, kind, start));
-        registry.add(Builtin { signature, doc, role, cost: Cost::Blocking, start });
+        registry.add(Builtin { signature, doc, role, cost: Cost::Blocking, catchable: false, start });
     }
 }
 

@@ -4,9 +4,11 @@
 //! that. It can't see a clock or which input is ready, and how its input is cut into pieces must not change what its
 //! output adds up to. An engine may drop it at any step, and start it again from any state that it saved.
 
+mod catching;
 mod registry;
 
 use bytes::Bytes;
+pub use catching::catching;
 use offshoot_graph::{EvalError, Expr, Piece, Shape, Value};
 pub use registry::{Builtin, Cost, Registry, Role};
 use std::path::Path;
@@ -45,6 +47,8 @@ pub enum Failing {
     Caught { level: u16 },
     /// The run will end as `failed`, with this message.
     Uncaught(String),
+    /// It is the first to fail inside a `try`, which is told this message. Only [`catching`] gives it.
+    Own(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,6 +16,9 @@ pub struct Builtin {
     pub doc: &'static str,
     pub role: Role,
     pub cost: Cost,
+    /// Whether a `try` may catch a step's [`Fault::Failed`]. The message, and all that is emitted up to and in that step,
+    /// must then depend only on the input.
+    pub catchable: bool,
     pub start: Arc<Starter>,
 }
 

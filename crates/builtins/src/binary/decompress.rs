@@ -1,7 +1,7 @@
 //! Decompression, no faster than there is room. A decoder's state can be saved only between frames.
 
 use crate::Entry;
-use crate::support::{Limit, Stage, Started, drive, emit, room};
+use crate::support::{Limit, Stage, Started, drive, emit, emit_and_fail, room};
 use bytes::{Buf, Bytes};
 use flate2::{Decompress, FlushDecompress, Status};
 use offshoot_treatment::{Cost, Fault, Output, Start};
@@ -49,22 +49,35 @@ impl Zstd {
             .map_err(|code| Self::damaged(get_error_name(code)))?;
         Ok(Self { context, limit })
     }
-}
 
-impl Decoder for Zstd {
-    const FORMAT: &str = "Zstandard";
-
-    fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
+    fn call(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
         const WINDOW_TOO_LARGE: usize =
             (ZSTD_ErrorCode::ZSTD_error_frameParameter_windowTooLarge as usize).wrapping_neg();
-        let mut source = InBuffer::around(input);
-        let result = self.context.decompress_stream(&mut OutBuffer::around(output), &mut source);
+        let (mut source, written) = (InBuffer::around(input), output.len());
+        let result = self.context.decompress_stream(&mut OutBuffer::around_pos(output, written), &mut source);
         input.advance(source.pos());
         match result {
             Ok(bytes_wanted) => Ok(bytes_wanted == 0),
             Err(WINDOW_TOO_LARGE) => Err(self.limit.passed_by("the Zstandard frame's window")),
             Err(code) => Err(Self::damaged(get_error_name(code))),
         }
+    }
+}
+
+impl Decoder for Zstd {
+    const FORMAT: &str = "Zstandard";
+
+    /// A call that fails doesn't say what it wrote. So each call either writes or reads, and no output is lost.
+    fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
+        while !self.call(&mut Bytes::new(), output)? {
+            if output.len() == output.capacity() || input.is_empty() {
+                return Ok(false);
+            }
+            if self.call(input, &mut Vec::new())? {
+                break;
+            }
+        }
+        Ok(true)
     }
 }
 
@@ -109,11 +122,12 @@ impl<D: Decoder> Stage for Decompressor<D> {
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let mut output = Vec::with_capacity(room(out));
-        self.place = match self.decoder.decode(data, &mut output)? {
-            true => Place::AfterFrame,
+        self.place = match self.decoder.decode(data, &mut output) {
+            Err(fault) => return emit_and_fail(output, out, fault),
+            Ok(true) => Place::AfterFrame,
             // Unread input brings another step anyway.
-            false if output.len() == output.capacity() && data.is_empty() => Place::InFrameWithOutput,
-            false => Place::InFrame,
+            Ok(false) if output.len() == output.capacity() && data.is_empty() => Place::InFrameWithOutput,
+            Ok(false) => Place::InFrame,
         };
         emit(output, out);
         Ok(())

@@ -45,6 +45,13 @@ pub fn emit(mut batch: Vec<u8>, out: &mut Output) {
     out.data(batch);
 }
 
+/// Emits what came before a fault, so that where a caught stream ends doesn't depend on how its input was cut.
+#[cold]
+pub fn emit_and_fail(batch: Vec<u8>, out: &mut Output, fault: Fault) -> Result<(), Fault> {
+    emit(batch, out);
+    Err(fault)
+}
+
 pub fn lambda(start: &Start<'_>, index: usize) -> Lambda {
     Lambda::new(&start.lambdas[index], start.args, start.value_bytes_max)
 }

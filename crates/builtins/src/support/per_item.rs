@@ -1,6 +1,6 @@
 //! The loop of every treatment that turns each item into output, and remembers only how many it has seen.
 
-use super::{Stage, Started, batch_for, drive, emit, over_headers};
+use super::{Stage, Started, batch_for, drive, emit, emit_and_fail, over_headers};
 use bytes::{Buf, Bytes};
 use offshoot_graph::Arena;
 use offshoot_treatment::{Fault, Output, Start};
@@ -28,7 +28,9 @@ where
         let (mut batch, enough) = batch_for(data, out);
         let (mut rest, mut arena) = (&data[..], Arena::new());
         while !rest.is_empty() && batch.len() < enough {
-            (self.convert)(&mut rest, self.index, &arena, &mut batch)?;
+            if let Err(fault) = (self.convert)(&mut rest, self.index, &arena, &mut batch) {
+                return emit_and_fail(batch, out, fault);
+            }
             self.index += 1;
             arena.reset();
         }

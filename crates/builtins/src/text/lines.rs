@@ -1,7 +1,7 @@
 //! Bytes to lines and back.
 
 use crate::Entry;
-use crate::support::{Limit, Stage, Started, batch_for, drive, emit, per_item, state};
+use crate::support::{Limit, Stage, Started, batch_for, drive, emit, emit_and_fail, per_item, state};
 use bytes::{Buf, Bytes};
 use offshoot_graph::item;
 use offshoot_treatment::{Cost, Fault, Output, Start};
@@ -81,7 +81,9 @@ impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'sta
                 taken = data.len();
                 break;
             };
-            self.end_line(&data[taken..end], &mut batch)?;
+            if let Err(fault) = self.end_line(&data[taken..end], &mut batch) {
+                return emit_and_fail(batch, out, fault);
+            }
             taken = end + 1;
         }
         data.advance(taken);

@@ -15,8 +15,11 @@ pub const TO_JSON: Entry = Entry {
     start: |start| {
         let (from, ty) = (Encoding::of(&start.inputs[0]), item_type(&start.inputs[0]).clone());
         per_item(start, move |batch, index, arena, out| {
-            serde_json::to_writer(&mut *out, &Typed(&ty, from.take(batch, arena)))
-                .map_err(|error| Fault::Failed(format!("can't write line {} of JSON: {error}", index + 1)))?;
+            let line_start = out.len();
+            if let Err(error) = serde_json::to_writer(&mut *out, &Typed(&ty, from.take(batch, arena))) {
+                out.truncate(line_start);
+                return Err(Fault::Failed(format!("can't write line {} of JSON: {error}", index + 1)));
+            }
             out.push(b'\n');
             Ok(())
         })

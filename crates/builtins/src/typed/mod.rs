@@ -17,8 +17,9 @@ use std::sync::Arc;
 
 /// A treatment from one stream to another. Its signature is made from its types.
 ///
-/// What it emits must depend only on its parameters and its input. Whatever it remembers between items belongs in
-/// [`Self::State`], which the engine saves now and then, and restores on another engine after a loss or a move.
+/// What it emits, and where it fails, must depend only on its parameters and its input. Whatever it remembers between
+/// items belongs in [`Self::State`], which the engine saves now and then, and restores on another engine after a loss
+/// or a move.
 pub trait Transform: Sized + Send + 'static {
     /// A [`record!`](crate::record) whose fields are the parameters after the input, or `()`.
     type Parameters: Parameters;
@@ -71,6 +72,7 @@ pub fn transform<T: Transform>(name: &str) -> Builtin {
         role: Role::Pure,
         // Nothing is known of its speed, so it must never hold up the engine's leases.
         cost: Cost::Blocking,
+        catchable: true,
         start: Arc::new(|given| start::<T>(&given)),
     }
 }
@@ -98,22 +100,23 @@ impl<T: Transform> Stage for Running<T> {
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let (mut rest, mut arena, enough) = (&data[..], Arena::new(), room(out));
-        while !rest.is_empty() && self.emitter.batch.len() < enough {
+        let mut result = Ok(());
+        while result.is_ok() && !rest.is_empty() && self.emitter.batch.len() < enough {
             self.emitter.item_start = self.emitter.batch.len();
-            let item = T::Input::from_view(self.input.take(&mut rest, &arena))?;
-            self.transform.item(&mut self.state, item, &mut self.emitter)?;
+            let item = T::Input::from_view(self.input.take(&mut rest, &arena));
+            result = item.and_then(|item| self.transform.item(&mut self.state, item, &mut self.emitter));
             arena.reset();
         }
         data.advance(data.len() - rest.len());
         emit(std::mem::take(&mut self.emitter.batch), out);
-        Ok(())
+        result
     }
 
     fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
         self.emitter.item_start = 0;
-        self.transform.end(&mut self.state, &mut self.emitter)?;
+        let result = self.transform.end(&mut self.state, &mut self.emitter);
         emit(std::mem::take(&mut self.emitter.batch), out);
-        Ok(())
+        result
     }
 
     fn save(&self) -> Option<T::State> {

@@ -4,7 +4,7 @@ use crate::values::{BYTES, FILES, Stream};
 use bytes::Bytes;
 use fastrand::Rng;
 use offshoot_graph::{Expr, Piece, Shape, Value, item};
-use offshoot_treatment::{Fault, Input, Output, Registry, Start, Treatment, Want};
+use offshoot_treatment::{Failing, Fault, Input, Output, Registry, Start, Treatment, Want, catching};
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -25,11 +25,21 @@ pub struct Call {
     args: Vec<Value>,
     lambdas: Vec<Expr>,
     value_bytes_max: usize,
+    caught: bool,
 }
 
 pub fn builtin<const N: usize>(name: &'static str, inputs: [&Stream; N], output: Shape) -> Call {
     let inputs = inputs.map(Stream::clone).into();
-    Call { name, registry: &REGISTRY, inputs, output, args: Vec::new(), lambdas: Vec::new(), value_bytes_max: 16 << 20 }
+    Call {
+        name,
+        registry: &REGISTRY,
+        inputs,
+        output,
+        args: Vec::new(),
+        lambdas: Vec::new(),
+        value_bytes_max: 16 << 20,
+        caught: false,
+    }
 }
 
 /// What a run did, besides its output.
@@ -38,6 +48,7 @@ pub struct Trace {
     /// Starts from a saved state.
     pub restores: usize,
     pub step_bytes_max: usize,
+    pub failing: Option<Failing>,
 }
 
 /// A saved state, with how many pieces had been read from each input and written.
@@ -63,9 +74,14 @@ impl Call {
         Self { value_bytes_max, ..self }
     }
 
+    /// As inside a `try`.
+    pub fn caught(self) -> Self {
+        Self { caught: true, ..self }
+    }
+
     pub fn start(&self, state: Option<&[u8]>, scratch: &Path) -> Result<Box<dyn Treatment>, Fault> {
         let inputs: Vec<_> = self.inputs.iter().map(|input| input.shape.clone()).collect();
-        (self.registry.get(self.name).expect("a registered name").start)(Start {
+        let started = (self.registry.get(self.name).expect("a registered name").start)(Start {
             name: self.name,
             path: &[],
             args: &self.args,
@@ -76,7 +92,8 @@ impl Call {
             generation: 0,
             value_bytes_max: self.value_bytes_max,
             scratch,
-        })
+        });
+        if self.caught { started.map(catching) } else { started }
     }
 
     /// With uncut inputs, the same room at every step and no restart.
@@ -135,7 +152,12 @@ impl Call {
         let steps_per_restart = 2 + random.usize(..2 + inputs.iter().map(Vec::len).sum::<usize>() / 20);
         loop {
             let input = match treatment.wants() {
-                Want::Nothing => return Ok((Stream::new(self.output.clone(), written), trace)),
+                Want::Nothing => {
+                    return Ok((
+                        Stream::new(self.output.clone(), written),
+                        Trace { failing: treatment.failing(), ..trace },
+                    ));
+                }
                 Want::Room => Input::Room,
                 Want::Input(index) => {
                     assert!(read[index] <= inputs[index].len(), "{} reads past an end", self.name);

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use offshoot_graph::BinaryOp::{Add, Less, Remainder};
 use offshoot_graph::Expr::{self, Const, Var};
 use offshoot_graph::{FileHeader, FileKind, Function, Shape, Type, Value};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const SEEDS: u64 = 40;
 const UNSAVED: [&str; 6] = ["_fail", "_failure", "fold_by", "group_by", "join_by", "sort_by"];
@@ -124,6 +124,51 @@ fn cuts_room_and_restarts_change_nothing() {
     for name in REGISTRY.iter().map(|builtin| builtin.name()) {
         assert_eq!(restores.get(name).map(|count| *count > 0), Some(!UNSAVED.contains(&name)), "{name}");
     }
+}
+
+/// With one byte changed, or cut short.
+fn damaged(whole: &Stream, random: &mut Rng) -> Stream {
+    let mut bytes = whole.bytes().to_vec();
+    let place = random.usize(..bytes.len());
+    match random.u8(..4) {
+        0 => bytes.truncate(place),
+        _ => bytes[place] ^= random.u8(1..),
+    }
+    Stream::of_bytes(bytes)
+}
+
+fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
+    let ints = Stream::of_items(INTS, (0..random.u32(1..90_000)).map(|_| int(random.i64(0..30_000))));
+    let json = builtin("to_json", [&ints], BYTES).run();
+    let strings = Stream::of_items(STRINGS, (0..200).map(|_| text([b'a', random.u8(..130)])));
+    let packed = |name| builtin(name, [&json], BYTES).arg(int(1)).run();
+    let share = |variable| binary(Const(int(7)), Remainder, Var(variable));
+    vec![
+        builtin("gunzip", [&damaged(&packed("gzip"), random)], BYTES),
+        builtin("unzstd", [&damaged(&packed("zstd"), random)], BYTES),
+        builtin("untar", [&damaged(&builtin("tar", [&some_files(random)], BYTES).run(), random)], FILES),
+        builtin("parse_json", [&damaged(&json, random)], INTS),
+        builtin("to_json", [&strings], BYTES),
+        builtin("first", [&Stream::of_items(INTS, [])], Shape::Block(Type::Int)),
+        builtin("map", [&ints], INTS).lambda(share(0)),
+        builtin("filter", [&ints], INTS).lambda(binary(share(0), Less, Var(0))),
+        builtin("fold", [&ints], Shape::Block(Type::Int)).arg(int(0)).lambda(share(2)),
+    ]
+}
+
+#[test]
+fn a_caught_failure_comes_at_one_place_with_one_message() {
+    let mut failed = BTreeSet::new();
+    for seed in 0..SEEDS {
+        let mut random = Rng::with_seed(seed);
+        for call in calls_that_may_fail(&mut random).into_iter().map(Call::caught) {
+            let [plain, rough] = [call.run_with_room(1 << 20), call.run_roughly(&mut random)]
+                .map(|result| result.map(|(output, trace)| (output, trace.failing)));
+            assert!(rough == plain, "{} differs with seed {seed}", call.name);
+            failed.extend(plain.is_ok_and(|(_, failing)| failing.is_some()).then_some(call.name));
+        }
+    }
+    assert_eq!(failed, REGISTRY.iter().filter(|builtin| builtin.catchable).map(|builtin| builtin.name()).collect());
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod contract {
     mod paths;
     mod programs;
     mod refusals;
+    mod rejections;
     mod secrets;
     mod steps;
     mod streams;

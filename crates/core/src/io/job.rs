@@ -5,7 +5,7 @@ use crate::plan::Plan;
 use crate::run::NodeId;
 use bytes::Bytes;
 use offshoot_graph::{Op, Piece, Shape, Value};
-use offshoot_treatment::{Builtin, Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Builtin, Fault, Input, Output, Start, Treatment, Want, catching};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -85,7 +85,7 @@ impl Unstarted {
         let Op::Builtin { lambdas, .. } = &node.op else { unreachable!("only built-ins have jobs") };
         let shape = |&wire: &u32| &self.plan.wires[wire as usize].shape;
         let inputs: Vec<Shape> = node.inputs.iter().map(shape).cloned().collect();
-        (self.start.start)(Start {
+        let treatment = (self.start.start)(Start {
             name: &self.name,
             path: &self.path,
             args: &self.args,
@@ -96,7 +96,8 @@ impl Unstarted {
             generation: self.generation,
             value_bytes_max: self.value_bytes_max,
             scratch: &self.scratch,
-        })
+        })?;
+        Ok(if node.outputs.len() > 1 { catching(treatment) } else { treatment })
     }
 }
 

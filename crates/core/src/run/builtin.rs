@@ -6,7 +6,7 @@ use crate::flow::{Next, ReaderId, size};
 use crate::io::{Stepped, Unstarted, Work};
 use crate::marks::{self, Cut, End, Mark, Pos};
 use crate::{Action, Engine, Job, JobDone, Time, Wait};
-use offshoot_graph::{Failure, Value};
+use offshoot_graph::{Failure, Piece, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Input, Output, Role, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,7 +103,8 @@ impl Engine {
             self.finish_builtin(id);
             return Ok(false);
         }
-        if started && !is_sink && self.is_unwanted(out) {
+        // While a `try` waits to hear from it, it goes on: how far it got before its readers stopped is down to timing.
+        if started && !is_sink && self.nodes[id].outs.iter().all(|&out| self.is_unwanted(out)) {
             self.finish(id, End::Short, Default::default(), Cut::new());
             return Ok(false);
         }
@@ -164,6 +165,11 @@ impl Engine {
             }
             Some(Failing::Caught { level }) => self.skip(id, End::Caught(level)),
             Some(Failing::Uncaught(why)) => self.fail_step(id, Failure::new(&self.node_name(id), &why, None), false),
+            Some(Failing::Own(why)) => {
+                let failure = Failure::new(&self.node_name(id), &why, None).to_value();
+                self.produce(self.nodes[id].outs[1], [Piece::Data(item::to_bytes(&failure))]);
+                self.finish_ports(id, |port| [End::Caught(0), End::Full][port], Default::default(), Cut::new());
+            }
         }
     }
 

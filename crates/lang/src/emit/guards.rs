@@ -1,10 +1,11 @@
 //! Copies the graphs that a program can reach, once for each way of treating a failure that they are reached with.
 //!
 //! `try` is made of ordinary connections, so recovery needs to know nothing about it. Inside one, each graph that holds
-//! a command, a `fail` or a sink gains a last output: the stream of its failures, which ends when those have all ended.
+//! a step that can fail, or a sink, gains a last output: the stream of its failures, which ends when those have all ended.
 
+use super::fallible::{can_reject, lookout};
 use super::{Owner, walk};
-use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, OnFailure, Op, Shape, Value, WireId};
+use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, OnFailure, Op, Shape, Type, Value, WireId};
 use offshoot_treatment::{Registry, Role};
 use std::collections::BTreeMap;
 
@@ -80,7 +81,8 @@ impl Copier<'_> {
         for (id, (graph, _)) in self.originals.iter().enumerate() {
             for op in graph.nodes.iter().map(|node| &node.op) {
                 bodies(op).into_iter().for_each(|body| users[body as usize].push(id));
-                found.extend((matches!(op, Op::Command(_)) || is_fail(op) || is_sink(op, self.registry)).then_some(id));
+                let reports = self.can_fail(op) || lookout(op, self.registry).is_some() || is_sink(op, self.registry);
+                found.extend(reports.then_some(id));
             }
         }
         self.reports = vec![false; self.originals.len()];
@@ -89,6 +91,10 @@ impl Copier<'_> {
                 found.extend(&users[id]);
             }
         }
+    }
+
+    fn can_fail(&self, op: &Op) -> bool {
+        matches!(op, Op::Command(_)) || is_fail(op) || can_reject(op, self.registry)
     }
 
     fn id(&mut self, original: GraphId, mode: OnFailure, reports: bool) -> GraphId {
@@ -125,10 +131,10 @@ impl Copier<'_> {
                     enter(&mut graph, &mut node);
                 }
                 op if is_sink(op, self.registry) => awaited.push(node.outputs[0]),
-                op if inner_reports || is_fail(op) || matches!(op, Op::Command(_)) => {
+                op if inner_reports || self.can_fail(op) => {
                     failures.push(add_failures(&mut graph, &mut node, &mut after));
                 }
-                _ => {}
+                op => failures.extend(lookout(op, self.registry).map(|name| look_first(&mut graph, &mut node, name))),
             }
             graph.nodes.push(node);
             graph.nodes.append(&mut after);
@@ -156,6 +162,20 @@ fn leave(graph: &mut Graph, mut wire: WireId, after: &mut Vec<Node>) -> WireId {
     let (inside, outside) = replace_wire(graph, &mut wire);
     after.push(helper("_recover", vec![inside], outside));
     outside
+}
+
+/// Makes a source wait for `lookout`, and fail if that does. Gives the lookout's stream of failures.
+fn look_first(graph: &mut Graph, source: &mut Node, lookout: &str) -> WireId {
+    let failures = add_wire(graph, Shape::Stream(Failure::ty()));
+    let [ready, found] = [(); 2].map(|()| add_wire(graph, Shape::Block(Type::Bool)));
+    let (label, blocks, args) = (source.label.clone(), source.blocks.clone(), source.args[..1].into());
+    graph.nodes.extend([
+        Node { label, blocks, args, ..helper(lookout, Vec::new(), failures) },
+        Node { op: Op::Value, args: vec![Expr::Const(Value::Bool(true))], ..helper("", Vec::new(), ready) },
+        helper("_unless", vec![ready, failures], found),
+    ]);
+    source.blocks.push(found);
+    failures
 }
 
 /// Gives the node a stream of its failures. If they are its own, they also cut its other outputs short.

@@ -4,6 +4,7 @@
 //! program. A draft may therefore use anything from the drafts around it. Closing it turns what it used into its
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
+mod fallible;
 mod finish;
 mod guards;
 pub mod walk;

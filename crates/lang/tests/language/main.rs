@@ -30,7 +30,7 @@ fn registry() -> Registry {
     let mut registry = Registry::default();
     for signature in SIGNATURES.lines() {
         let start = Arc::new(|_: offshoot_treatment::Start| Err(Fault::Failed("only for checking".into())));
-        registry.add(Builtin { signature, doc: "", role: Role::Pure, cost: Cost::Light, start });
+        registry.add(Builtin { signature, doc: "", role: Role::Pure, cost: Cost::Light, catchable: false, start });
     }
     registry
 }

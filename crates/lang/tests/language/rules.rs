@@ -67,7 +67,8 @@ fn assert_node(program: &Program, graph: &Graph, node: &Node) -> Vec<(u32, usize
             Vec::new()
         }
         Op::Value | Op::Builtin { .. } => {
-            assert_eq!(outputs.len(), 1);
+            let is_caught = matches!((&node.op, &outputs[..]), (Op::Builtin { .. }, [_, "items"]));
+            assert!(outputs.len() == 1 || is_caught);
             Vec::new()
         }
     };

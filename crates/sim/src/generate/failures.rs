@@ -21,6 +21,21 @@ impl Generator {
         self.bind(scope, Kind::Bytes, size + BLOCK_BYTES, &choice);
     }
 
+    /// A `try` around a built-in that may fail part of the way through. What it gave until then is read.
+    pub(super) fn rejection(&mut self, scope: &mut Scope) {
+        let mut inner = Scope { on_failure: OnFailure::Catch, ..scope.inner() };
+        let (data, place) = (self.read(&mut inner, Kind::Bytes), self.place(&inner));
+        let (number, rest) = (self.dice.range(0..=data.size), self.dice.one_of(["", " | take(40)"]));
+        let pipeline = match self.dice.percent(50) {
+            true => format!("gzip(1) | take({number}) | gunzip(){place}"),
+            false => format!("lines() | map(x => \"{{99 / (len(x) - {})}}\"){place} | unlines()", number % 30),
+        };
+        scope.absorb(&inner);
+        let name = self.write_let(scope, &format!("try {}", inner.block(&format!("{} | {pipeline}{rest}", data.name))));
+        scope.vars.push(Var::new(format!("{name}.value"), Kind::Bytes, data.size));
+        scope.vars.push(Var::new(format!("len({name}.failures)"), Kind::Int, BLOCK_BYTES));
+    }
+
     /// A `fail` that nothing catches. It costs the run its success and one output.
     pub(super) fn refusal(&mut self, scope: &mut Scope) {
         if self.real_commands {

@@ -13,7 +13,7 @@ impl Generator {
     pub(super) fn step(&mut self, scope: &mut Scope) {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
-        let steps: [(bool, usize, Step); 18] = [
+        let steps: [(bool, usize, Step); 19] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
@@ -31,6 +31,7 @@ impl Generator {
             (nest && self.has(Feature::Each), 4, Self::each),
             (nest && self.has(Feature::Try), 3, Self::attempt),
             (self.has(Feature::Try) && self.has(Feature::Commands), 2, Self::salvage),
+            (self.has(Feature::Try), 2, Self::rejection),
             (io && scope.allows_sinks() && self.has(Feature::Try) && !self.has(Feature::KeepGoing), 1, Self::refusal),
         ];
         let allowed = steps.into_iter().filter(|(allowed, ..)| *allowed);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use offshoot_graph::{
     Command, Expr, Failure, FileHeader, Graph, GraphId, Node, OnFailure, Op, Piece, Shape, Type, Value, item,
 };
-use offshoot_treatment::{Failing, Input, Output, Start, Want};
+use offshoot_treatment::{Failing, Input, Output, Start, Want, catching};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -112,7 +112,14 @@ impl Interpreter<'_> {
         let args = node.args.iter().map(|arg| eval(arg, variables)).collect::<Result<Vec<_>, _>>()?;
         match &node.op {
             Op::Value => Ok(vec![block(&args[0])]),
-            Op::Builtin { name, lambdas } => Ok(vec![self.builtin(graph, node, name, lambdas, &args, &inputs)?]),
+            Op::Builtin { name, lambdas } => {
+                let mut own = None;
+                let output = self.builtin(graph, node, (name, lambdas), &args, &inputs, &mut own)?;
+                let failures = own.map_or(Stream { caught: output.caught, ..Stream::default() }, |why| {
+                    block(&Failure::new(name, &why, None).to_value())
+                });
+                Ok(vec![output, failures])
+            }
             Op::Command(command) => self.command(command, variables, &inputs, certain),
             Op::Scope { body, .. } => self.graph(*body, args, inputs, certain),
             Op::If { condition, then, otherwise } => {
@@ -143,10 +150,10 @@ impl Interpreter<'_> {
         &mut self,
         graph: &Graph,
         node: &Node,
-        name: &str,
-        lambdas: &[Expr],
+        (name, lambdas): (&str, &[Expr]),
         args: &[Value],
         inputs: &[Stream],
+        own_failure: &mut Option<String>,
     ) -> Result<Stream, String> {
         if name == "read" {
             return Ok(bytes(self.scenario.inputs[&args[0].to_text()].clone()));
@@ -174,7 +181,8 @@ impl Interpreter<'_> {
         };
         let failed = |fault| format!("{name}: {fault:?}");
         let builtin = BUILTINS.get(name).ok_or_else(|| format!("no built-in is called {name}"))?;
-        let mut treatment = (builtin.start)(start).map_err(failed)?;
+        let treatment = (builtin.start)(start).map_err(failed)?;
+        let mut treatment = if node.outputs.len() > 1 { catching(treatment) } else { treatment };
         let mut readers: Vec<_> = inputs.iter().map(|stream| stream.iter().cloned()).collect();
         let mut out = Output::new(1 << 16);
         loop {
@@ -189,6 +197,10 @@ impl Interpreter<'_> {
                 Want::Nothing => match treatment.failing() {
                     None => return Ok(out.pieces.into()),
                     Some(Failing::Caught { level }) => return Ok(Stream { caught: Some(level), ..out.pieces.into() }),
+                    Some(Failing::Own(why)) => {
+                        *own_failure = Some(why);
+                        return Ok(Stream { caught: Some(0), ..out.pieces.into() });
+                    }
                     Some(Failing::Uncaught(_)) => {
                         self.reference.refused = true;
                         return Ok(Stream::failed(UNCAUGHT));

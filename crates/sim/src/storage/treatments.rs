@@ -27,7 +27,7 @@ pub fn registry(storage: Option<&Storage>) -> Registry {
             Some(storage) => starter(storage, start),
             None => Err(Fault::Failed("a source or sink was started away from the root".into())),
         });
-        registry.add(Builtin { signature, doc: "", role, cost: Cost::Blocking, start });
+        registry.add(Builtin { signature, doc: "", role, cost: Cost::Blocking, catchable: false, start });
     }
     registry
 }

@@ -30,14 +30,19 @@ impl Identities {
         self.listings.get(&glob)?.get(index as usize).copied()
     }
 
-    /// Whether the source is as it was. The journal has it before any record that depends on what is read.
+    /// Whether the source is as it was.
     pub fn is_unchanged(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<bool> {
+        Ok(self.first_seen(journal, key, identity)? == identity)
+    }
+
+    /// The first identity that was given for `key`. The journal has it before any record that depends on what is read.
+    pub fn first_seen(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<u64> {
         if let Some(known) = self.files.get(key) {
-            return Ok(known == identity);
+            return Ok(known);
         }
         journal.append(&Entry::Source { key, identity })?;
         self.files.insert(key, identity);
-        Ok(true)
+        Ok(identity)
     }
 }
 

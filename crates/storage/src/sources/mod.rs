@@ -4,6 +4,7 @@ pub mod file;
 pub mod files;
 mod identities;
 mod intake;
+pub mod missing;
 pub mod pattern;
 pub mod stdin;
 pub mod stored;
