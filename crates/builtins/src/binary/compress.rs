@@ -6,6 +6,7 @@
 use crate::Entry;
 use crate::support::{Stage, Started, drive, int_within, room, state};
 use bytes::Bytes;
+use libdeflater::{CompressionLvl, Compressor};
 use offshoot_treatment::{Cost, Fault, Output, Start};
 use std::io;
 
@@ -31,8 +32,9 @@ pub const GZIP: Entry = Entry {
           every run.",
     cost: Cost::Blocking,
     start: |start| {
-        let level = int_within(&start.args[0], "the level", 0..=9)? as u8;
-        framed(start, GZIP_FRAME_BYTES, move |frame| Ok(gzip_member(frame, level)))
+        let level = int_within(&start.args[0], "the level", 0..=9)? as i32;
+        let mut compressor = Compressor::new(CompressionLvl::new(level).expect("the library has these levels"));
+        framed(start, GZIP_FRAME_BYTES, move |frame| Ok(gzip_member(&mut compressor, frame)))
     },
 };
 
@@ -40,14 +42,12 @@ fn fault(error: io::Error) -> Fault {
     Fault::Failed(format!("can't compress: {error}"))
 }
 
-/// Names its encoder, since the one behind `flate2` is chosen by features that any other dependency can turn on.
-fn gzip_member(data: &[u8], level: u8) -> Vec<u8> {
-    /// Deflate, with no name, no time and an unknown system.
-    const HEADER: [u8; 10] = [0x1F, 0x8B, 8, 0, 0, 0, 0, 0, 0, 0xFF];
-    let mut crc = flate2::Crc::new();
-    crc.update(data);
-    let deflated = miniz_oxide::deflate::compress_to_vec(data, level);
-    [&HEADER[..], &deflated, &crc.sum().to_le_bytes(), &crc.amount().to_le_bytes()].concat()
+/// The encoder behind `flate2` is slower, and is chosen by features that any other dependency can turn on.
+fn gzip_member(compressor: &mut Compressor, data: &[u8]) -> Vec<u8> {
+    let mut member = vec![0; compressor.gzip_compress_bound(data.len())];
+    let length = compressor.gzip_compress(data, &mut member).expect("the bound is enough");
+    member.truncate(length);
+    member
 }
 
 fn framed<Compress>(start: &Start<'_>, frame_bytes: usize, compress: Compress) -> Started

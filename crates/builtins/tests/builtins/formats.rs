@@ -66,7 +66,7 @@ fn compressed_bytes_are_pinned() {
         |name, level| blake3::hash(&builtin(name, [&numbers], BYTES).arg(int(level)).run().bytes()).to_string();
     assert_eq!(
         [&digest("zstd", 3)[..16], &digest("gzip", 1)[..16], &digest("gzip", 6)[..16]],
-        ["f44ed67533c76845", "0ea3cfcb9fcdfeb2", "c733ef4619c209bb"]
+        ["f44ed67533c76845", "50d28a1b297ada82", "893c427e7f412659"]
     );
 }
 
