@@ -6,7 +6,7 @@ mod settings;
 
 pub use job::{Job, JobDone};
 pub(crate) use job::{Stepped, Unstarted, Work};
-pub use report::{EngineReport, Event, Outcome, Part, Reply, Request, Status, Wait};
+pub use report::{EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
 pub use settings::{Limits, Settings};
 
 use crate::Message;

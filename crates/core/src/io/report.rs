@@ -11,6 +11,19 @@ pub enum Event {
     EngineStarted { engine: EngineId, parent: EngineId, depth: u32, pid: u32, subgraph: String, attempt: u32 },
     EngineLost { engine: EngineId, reason: String },
     EngineFinished { engine: EngineId },
+    SubgraphMoved { subgraph: String, engine: EngineId, reason: MoveReason },
+}
+
+/// Why a running subgraph left an engine that is sound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MoveReason {
+    /// The user named it.
+    HandOff,
+    /// Everything is being moved off the engine.
+    Drain,
+    /// An earlier item needed its slot in a pool.
+    GaveWay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 mod encoding;
 mod shallow;
 
-use crate::io::{Outcome, Part, Peer, Time};
+use crate::io::{MoveReason, Outcome, Part, Peer, Time};
 use crate::marks::{Cut, Ending, Mark, Path, Pos, Update};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
@@ -216,6 +216,8 @@ pub(crate) enum ToRoot {
     /// It is about to be started again elsewhere, through no fault.
     Moved {
         subgraph: String,
+        from: EngineId,
+        reason: MoveReason,
     },
     /// These children have made progress.
     Working(Vec<EngineId>),

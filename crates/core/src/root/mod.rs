@@ -11,7 +11,7 @@ mod roster;
 
 use crate::message::{Body, FromRoot, ToRoot};
 use crate::run::FrameId;
-use crate::{Action, Engine, Peer, Run, Secrets, Time};
+use crate::{Action, Engine, Event, Peer, Run, Secrets, Time};
 use bytes::Bytes;
 use claims::Claims;
 use ending::{Ending, Stage};
@@ -127,7 +127,11 @@ impl Engine {
             }
             ToRoot::Release { engine } => self.release_engine(engine),
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
-            ToRoot::Moved { subgraph } => self.as_root().attempts.entry(subgraph).or_default().restarts += 1,
+            ToRoot::Moved { subgraph, from: engine, reason } => {
+                // Leaving its parent, it has yet to make its first attempt on an engine of its own.
+                self.as_root().attempts.entry(subgraph.clone()).or_default().restarts += u32::from(engine != from.id);
+                self.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
+            }
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.as_root().broker.progress(now, id)),
             ToRoot::Claim { id, path, name } => self.on_claim(from, id, path, &name),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),

@@ -6,7 +6,7 @@ use crate::flow::{Mode, PipeId, Producer};
 use crate::marks::Mark;
 use crate::plan::{PlanId, is_remote_path};
 use crate::tree::{Move, PoolId};
-use crate::{Engine, Peer};
+use crate::{Engine, MoveReason, Peer};
 use offshoot_graph::{Expr, Needs, NeedsExpr, Place, Value};
 use offshoot_treatment::Fault;
 
@@ -42,11 +42,21 @@ pub(crate) struct Scope {
     /// Its own request for an engine.
     pub want: Option<u64>,
     pub moving: Option<Move>,
+    /// For its next move.
+    pub move_reason: MoveReason,
 }
 
 impl Scope {
     pub(super) fn new(body: PlanId, args: Vec<Value>) -> Self {
-        Self { body, args, home: Home::Here, site: Site::Nowhere, want: None, moving: None }
+        Self {
+            body,
+            args,
+            home: Home::Here,
+            site: Site::Nowhere,
+            want: None,
+            moving: None,
+            move_reason: MoveReason::Drain,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use super::Purpose;
 use crate::message::{Body, Lease, ToRoot};
 use crate::plan::Contents;
 use crate::run::{Home, NodeId, Site, State};
-use crate::{Engine, EngineId, Peer};
+use crate::{Engine, EngineId, MoveReason, Peer};
 use offshoot_graph::{Needs, Op, Place};
 
 /// A move whose engine has arrived.
@@ -27,7 +27,10 @@ impl Engine {
             placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
         });
         let movable: Vec<NodeId> = movable.map(|(id, _)| id).collect();
-        movable.iter().for_each(|&id| self.ask_to_move(id));
+        for &id in &movable {
+            self.scope(id).move_reason = MoveReason::HandOff;
+            self.ask_to_move(id);
+        }
         !movable.is_empty()
     }
 
@@ -81,15 +84,22 @@ impl Engine {
             return self.abandon_move(moving);
         }
         self.flush_marks();
+        self.report_move(id);
         let scope = self.scope(id);
         if let Home::Here = scope.home {
             scope.home = Home::Engine(Needs::default());
-        } else {
-            self.tell_root(ToRoot::Moved { subgraph: self.node_name(id) });
         }
         self.unplace(id);
         self.thaw(moving);
         self.start_job(id, moving.engine);
+    }
+
+    /// Comes before the scope leaves its place.
+    pub(super) fn report_move(&mut self, id: NodeId) {
+        let (me, scope) = (self.me.id, self.scope(id));
+        let from = if let Site::On { host, .. } = scope.site { host.id } else { me };
+        let reason = std::mem::replace(&mut scope.move_reason, MoveReason::Drain);
+        self.tell_root(ToRoot::Moved { subgraph: self.node_name(id), from, reason });
     }
 
     /// The engine that a scope was moving to is lost.

@@ -2,10 +2,9 @@
 
 use super::Purpose;
 use crate::agenda::Errand;
-use crate::message::ToRoot;
 use crate::plan::{Contents, PlanId};
 use crate::run::{NodeId, Parent};
-use crate::{Engine, EngineId, Time};
+use crate::{Engine, EngineId, MoveReason, Time};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -232,7 +231,7 @@ impl Engine {
     }
 
     fn requeue(&mut self, scope: NodeId) {
-        self.tell_root(ToRoot::Moved { subgraph: self.node_name(scope) });
+        self.report_move(scope);
         self.find_host(scope);
     }
 
@@ -295,6 +294,7 @@ impl Engine {
             if running.iter().all(|(items, _)| items > urgent)
                 && let Some(&(_, latest)) = running.iter().filter(|&&(_, scope)| self.may_restart(scope)).max()
             {
+                self.scope(latest).move_reason = MoveReason::GaveWay;
                 self.requeue(latest);
             }
         }

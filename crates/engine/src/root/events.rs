@@ -1,7 +1,7 @@
 //! The run's events as JSON Lines: one copy in the state folder, and one where the user asked.
 
 use super::progress::Progress;
-use offshoot_core::{EngineId, Event, Outcome, Status};
+use offshoot_core::{EngineId, Event, MoveReason, Outcome, Status};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use std::fs::{File, TryLockError};
@@ -42,6 +42,11 @@ pub enum Line {
     EngineFinished {
         engine: EngineId,
     },
+    SubgraphMoved {
+        subgraph: String,
+        engine: EngineId,
+        reason: MoveReason,
+    },
     OutputProgress {
         path: String,
         bytes: u64,
@@ -72,6 +77,7 @@ impl From<Event> for Line {
             }
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
+            Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
         }
     }
 }

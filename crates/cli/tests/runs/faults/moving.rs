@@ -12,7 +12,11 @@ fn a_running_subgraph_moves_from_the_root_and_then_from_its_new_engine() {
         folder.ask(&format!("hand-off {} work", run.state));
         run.until("it moved", |events| events.distinct_engines() == moves + 1);
     }
-    assert_eq!(run.succeeds().events.lost(), [0; 0]);
+    let events = run.succeeds().events;
+    assert_eq!(events.lost(), [0; 0]);
+    let moved = events.of("subgraph_moved").into_iter().map(|event| format!("{} {}", event["engine"], event["reason"]));
+    let places = [0, events.started()[0].engine, events.started()[1].engine];
+    assert_eq!(moved.collect::<Vec<_>>(), places.map(|engine| format!("{engine} \"hand_off\"")));
     assert_eq!(folder.text("out"), sha256(&xor(input, 15)));
 }
 
