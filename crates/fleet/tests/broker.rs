@@ -151,3 +151,19 @@ fn waiting_for_an_earlier_item_is_not_counted() {
     story.queue(Want { subgraph: "part[1]/build".into(), ..item(2, ROOT, 1) });
     assert_eq!(story.wait(1000), []);
 }
+
+#[test]
+fn engines_that_vanish_on_their_way_are_asked_for_again_at_a_steady_pace() {
+    let mut story = Story::new();
+    let mut engine = story.want(step(1));
+    for _ in 0..5 {
+        assert_eq!(story.notice(Notice::Accepted { engine }), []);
+        let next = story.wait(45).into_iter().rev().find_map(|decision| match decision {
+            Decision::Order(Order::Start { engine, .. }) => Some(engine),
+            _ => None,
+        });
+        engine = next.expect("nothing was asked for in 45 s");
+    }
+    assert!(story.broker.arrived(story.now, engine));
+    assert_eq!(story.decisions()[0], Decision::Assign { want: 1, engine });
+}

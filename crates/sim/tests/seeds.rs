@@ -33,6 +33,21 @@ fn every_promise_holds_while_faults_hit() {
     }
 }
 
+/// Each of these once failed, with programs of about five steps.
+#[test]
+fn rare_seeds_still_pass() {
+    let mut options = Options::default();
+    options.recipe.steps_max = 5;
+    let seeds = [
+        (279_538, "an idle engine of a pool holds the place that a moved step needs"),
+        (804_136, "the first two engines vanish on their way"),
+        (867_159, "the same after a resume"),
+    ];
+    for (seed, story) in seeds {
+        assert_eq!(simulate(seed, &options, None).failure, None, "{story}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {

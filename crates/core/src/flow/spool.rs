@@ -222,7 +222,7 @@ impl Engine {
         }
         // Producers that wait for memory may go on.
         for at in 0..self.blocked.len() {
-            if self.pipes.get(self.blocked[at]).is_some_and(|pipe| pipe.eager || pipe.stall.draining) {
+            if self.pipes.get(self.blocked[at]).is_some_and(|pipe| pipe.eager || pipe.retained || pipe.stall.draining) {
                 self.touch(self.blocked[at]);
             }
         }

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// How long a reader stands still before others stop waiting for it.
 pub(super) const STALL_TICK: Duration = Duration::from_millis(20);
+/// Added for each pipe that is blocked, so that looking at them takes a small share of the time however many they are.
+const STALL_TICK_A_PIPE: Duration = Duration::from_micros(50);
 /// How long a stuck reader may hold a full spool, in case the input that it waits for is merely late.
 const OVERFLOW_PATIENCE: Duration = Duration::from_secs(2);
 /// After this long, a reader whose data can be made again counts as stuck whatever it waits for. An engine, for one,
@@ -54,6 +56,13 @@ impl Engine {
         (pipe.eager || pipe.stall.draining) && fits && self.usage.unread < allowed
     }
 
+    /// Whether the pipe must wait for a slow disk. What it retains piles up however fast its readers are.
+    pub(super) fn waits_for_spool(&self, id: PipeId) -> bool {
+        let (pipe, limits) = (&self.pipes[id], &self.settings.limits);
+        let piling_up = pipe.retained && pipe.buffer.unsaved_bytes() > limits.window_bytes_min + self.lag(id);
+        piling_up && self.usage.memory >= limits.buffer_bytes && !self.spool.is_idle()
+    }
+
     /// Whether the spool can take no more of this pipe.
     fn is_spool_full(&self, id: PipeId) -> bool {
         let write_failed = self.pipes[id].buffer.pages.back().is_some_and(|page| !page.saved);
@@ -63,21 +72,25 @@ impl Engine {
 
     pub(crate) fn review_stalls(&mut self) {
         for id in std::mem::take(&mut self.blocked) {
-            if self.pipes.contains_key(id) {
-                self.review_stall(id);
+            // In a storm thousands of pipes stand still for minutes, and waking them all would take the engine's time.
+            if self.pipes.contains_key(id) && self.review_stall(id) {
                 self.touch(id);
             }
+        }
+        if let Some(due) = &mut self.timers.stalls {
+            *due += STALL_TICK_A_PIPE * self.blocked.len() as u32;
         }
         self.spool.fruitless_at = None;
     }
 
-    fn review_stall(&mut self, id: PipeId) {
+    /// Says whether the pipe or its producer may now have something to do.
+    fn review_stall(&mut self, id: PipeId) -> bool {
         let (lag, window) = (self.lag(id), self.window(id));
         let hindmost = self.hindmost(id).filter(|_| lag >= window && !self.pipes[id].head.ended());
         let Some((slow, reader)) = hindmost else {
             let stall = &mut self.pipes[id].stall;
             *stall = Stall { overflows: stall.overflows, ..Stall::default() };
-            return;
+            return true;
         };
         let (pin, unheard_of) = (reader.needs_from(), reader.mode == Mode::Unsought && reader.slot.is_some());
 
@@ -96,20 +109,26 @@ impl Engine {
         // A command needn't wait for a reader that is waiting for something else.
         let wanted = starving || (pipe.costly && stuck && !unheard_of);
         let draining = wanted && (still || pipe.stall.draining || lag > 4 * window.max(pipe.window));
+        let changed = stuck != pipe.stall.stuck;
         pipe.stall = Stall { listed: false, draining, starving, stuck, ..pipe.stall };
         self.note_blocked(id);
         let full = still && stuck && starving && !self.may_run_ahead(id) && self.is_spool_full(id);
         let stall = &mut self.pipes[id].stall;
         stall.full_since = full.then(|| stall.full_since.unwrap_or(self.now));
         let patience = if stall.overflows == 0 { OVERFLOW_PATIENCE } else { Duration::ZERO };
-        if stall.full_since.take_if(|since| self.now >= *since + patience).is_some() {
+        let overflowed = stall.full_since.take_if(|since| self.now >= *since + patience).is_some();
+        if overflowed {
             stall.overflows += 1;
             self.readers[slow].abandoned = true;
         }
+        changed || overflowed || !unsought || self.may_run_ahead(id)
     }
 
     /// What holds the pipe's producer back, if anything does.
     pub(crate) fn held_by(&self, id: PipeId) -> Option<Wait> {
+        if self.waits_for_spool(id) {
+            return Some(Wait::Disk);
+        }
         let (_, reader) = self.hindmost(id).filter(|_| self.lag(id) >= self.window(id) && !self.may_run_ahead(id))?;
         let spooling = (self.pipes[id].eager || self.pipes[id].stall.draining) && !self.spool.is_idle();
         Some(match reader.slot {

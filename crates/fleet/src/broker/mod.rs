@@ -175,10 +175,13 @@ impl Broker {
         self.stock.engine_time(now).as_secs_f64()
     }
 
-    /// Whether a want that the run can't do without has been waiting for capacity.
+    /// Whether a want that isn't optional has been waiting for capacity. A later item's counts too, since the earlier
+    /// claim that it stands behind may be an idle engine of a pool.
     pub fn is_blocked(&self) -> bool {
-        let mut essential = self.claims.queued_kinds().filter(|needs| !self.claims.queue(needs).essential.is_empty());
-        essential.any(|needs| self.shortage(needs).is_some())
+        self.claims.queued_kinds().any(|needs| {
+            let queue = self.claims.queue(needs);
+            !(queue.essential.is_empty() && queue.required.is_empty()) && self.shortage(needs).is_some()
+        })
     }
 
     /// Each want that has no engine yet, and why.

@@ -11,7 +11,7 @@ const SLOW_START: Duration = Duration::from_secs(1);
 
 /// An engine may die on its way with nobody to say so. Another is asked for after this long, and each time that
 /// proves too soon, because starts do take minutes, after twice as long.
-const OVERDUE_FIRST: Duration = Duration::from_secs(45);
+pub(super) const OVERDUE_FIRST: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
@@ -139,6 +139,12 @@ impl Stock {
 
     pub fn starts_are_slow(&self) -> bool {
         self.slow_starts > self.quick_starts
+    }
+
+    /// When the oldest overdue engine of a kind was asked for, if no engine of the run has ever arrived.
+    pub fn silent_since(&self, needs: &Needs) -> Option<Duration> {
+        let oldest = self.kinds.get(needs)?.at(Stage::Overdue).first().filter(|_| !self.any_arrived)?;
+        Some(self.engines[oldest].since)
     }
 
     pub fn ask(&mut self, now: Duration, needs: &Needs, priority: Priority) {

@@ -1,7 +1,7 @@
 //! Keeps the right number of engines of each kind idle or on their way.
 
 use super::Broker;
-use super::stock::Stage;
+use super::stock::{OVERDUE_FIRST, Stage};
 use crate::Priority;
 use offshoot_graph::Needs;
 use std::time::Duration;
@@ -18,6 +18,9 @@ const UNDER_WAY: [Stage; 3] = [Stage::Queued, Stage::Asked, Stage::Starting];
 /// hold the run up. Each batch counts as up to this many larger. A single engine gets no extra.
 const SMALL_BATCH_BONUS: usize = 4;
 
+/// Enough to go on probing until the default deadline.
+const PROBES_MAX: u32 = 8;
+
 fn extras(batch: usize, share: f64) -> usize {
     ((batch + batch.saturating_sub(1).min(SMALL_BATCH_BONUS)) as f64 * share).round() as usize
 }
@@ -26,7 +29,7 @@ impl Broker {
     pub(super) fn supply(&mut self, needs: &Needs) {
         self.expire_foresight(needs);
         let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs);
-        let waiting = self.claims.queue(needs).order.len();
+        let (waiting, probes) = (self.claims.queue(needs).order.len(), self.probes(needs));
         let kind = self.stock.kind(needs);
 
         let needed = kind.count(&[Stage::Working]) + waiting + kind.foreseen;
@@ -36,7 +39,7 @@ impl Broker {
         let missing = goal.saturating_sub(kind.count(&[Stage::Idle]));
         kind.missing_peak = if missing == 0 { 0 } else { kind.missing_peak.max(missing) };
         let extra = if hedging { extras(kind.missing_peak, self.policy.extra) } else { 0 };
-        let mut under_way = missing.saturating_add(extra);
+        let mut under_way = missing.saturating_add(extra).saturating_add(if missing > 0 { probes } else { 0 });
         if kind.behind.is_some() || kind.hopeless {
             under_way = under_way.min(kind.count(&[Stage::Starting]));
         }
@@ -45,6 +48,17 @@ impl Broker {
         self.trim(needs, &[Stage::Overdue], missing);
         self.trim(needs, &UNDER_WAY, under_way);
         self.top_up(needs, under_way);
+    }
+
+    /// Until an engine has arrived, slow starts look just like lost ones. A whole batch is asked for again ever more
+    /// seldom, in case they are slow. Single engines are added at a steady pace, in case they are lost.
+    fn probes(&mut self, needs: &Needs) -> usize {
+        let Some(since) = self.stock.silent_since(needs) else { return 0 };
+        let periods = (self.now - since).div_duration_f64(OVERDUE_FIRST) as u32;
+        if periods <= PROBES_MAX {
+            self.wake(since + OVERDUE_FIRST * (periods + 1));
+        }
+        periods.saturating_sub(1).min(PROBES_MAX) as usize
     }
 
     fn expire_foresight(&mut self, needs: &Needs) {
