@@ -90,17 +90,9 @@ fn expect_success(finished: &Finished) {
 fn command(argv: &[&'static str], stdin: bool) -> CommandSpec {
     CommandSpec {
         argv: argv.iter().copied().map(Bytes::from).collect(),
-        env: Vec::new(),
         stdin,
-        files: false,
-        pipes: Vec::new(),
-        keep: Vec::new(),
         accepted: Some(vec![0]),
-        timeout: None,
         read: [true, false, false],
-        salvage: false,
-        later_steps: Vec::new(),
-        secrets: Vec::new(),
-        log_stdout: false,
+        ..CommandSpec::default()
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use std::time::Duration;
 
 /// One attempt at a command. Its inputs are numbered: `stdin` and `files` where given, and then the pipes.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct CommandSpec {
     pub argv: Vec<Bytes>,
     /// Further programs to run in the same folder, each once the one before is accepted. Only the first is fed.

@@ -29,18 +29,9 @@ pub fn this_binary(test: &str) -> Vec<std::ffi::OsString> {
 pub fn exec(argv: &[&str]) -> CommandSpec {
     CommandSpec {
         argv: argv.iter().map(|argument| Bytes::from(argument.to_string())).collect(),
-        env: Vec::new(),
-        stdin: false,
-        files: false,
-        pipes: Vec::new(),
-        keep: Vec::new(),
         accepted: Some(vec![0]),
-        timeout: None,
         read: [true, false, false],
-        salvage: false,
-        later_steps: Vec::new(),
-        secrets: Vec::new(),
-        log_stdout: false,
+        ..CommandSpec::default()
     }
 }
 

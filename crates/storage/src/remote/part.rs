@@ -56,9 +56,10 @@ fn capacity(index: usize, memory_bytes_max: u64) -> u64 {
 }
 
 impl Part {
-    pub fn new(index: usize, memory_bytes_max: u64, scratch: &Path) -> Result<Self> {
-        let capacity = capacity(index, memory_bytes_max);
-        let content = if capacity <= memory_bytes_max.max(PART_BYTES_MIN) {
+    /// `buffer_bytes_max` is shared with the parts that are being sent.
+    pub fn new(index: usize, buffer_bytes_max: u64, scratch: &Path) -> Result<Self> {
+        let capacity = capacity(index, buffer_bytes_max / 3);
+        let content = if capacity <= buffer_bytes_max && index < FIRST_LATE_PART {
             Content::Memory(PutPayloadMut::new())
         } else {
             Content::File(tempfile::tempfile_in(scratch).cant("write in", scratch)?, Prefix::default())
@@ -189,7 +190,7 @@ mod tests {
     #[test]
     fn a_late_part_waits_in_a_file_whose_damage_is_noticed() {
         let (scratch, data) = (tempfile::tempdir().unwrap(), Bytes::from_iter((0..1_300_000).map(|at| at as u8)));
-        let mut part = Part::new(FIRST_LATE_PART, 5 << 20, scratch.path()).unwrap();
+        let mut part = Part::new(FIRST_LATE_PART, 16 << 20, scratch.path()).unwrap();
         part.fill(&mut data.clone(), scratch.path()).unwrap();
         let Content::File(file, written) = part.content else { panic!("it is in memory") };
         let file = Arc::new(file);

@@ -109,7 +109,7 @@ impl Uploader {
     fn take_part(&mut self) -> Result<Part> {
         match self.filling.take() {
             Some(part) => Ok(part),
-            None if self.parts < PARTS_MAX => Part::new(self.parts, self.buffer_bytes_max / 3, &self.scratch),
+            None if self.parts < PARTS_MAX => Part::new(self.parts, self.buffer_bytes_max, &self.scratch),
             None => Err(Fault::OverLimit(format!("an object in `{}` is over 5 TiB", self.target))),
         }
     }

@@ -16,6 +16,7 @@ static GENERATION: AtomicU64 = AtomicU64::new(1);
 pub struct Engine {
     pub store: Arc<Store>,
     registry: Registry,
+    pub value_bytes_max: usize,
     pub events: Arc<Mutex<Vec<OutputEvent>>>,
 }
 
@@ -52,7 +53,7 @@ impl Engine {
     fn with(store: Arc<Store>, events: Arc<Mutex<Vec<OutputEvent>>>) -> Self {
         let mut registry = Registry::default();
         register(&mut registry, store.clone());
-        Self { store, registry, events }
+        Self { store, registry, value_bytes_max: 32 << 20, events }
     }
 
     /// `place` stands for its place in the graph. Every argument but the first is a list.
@@ -70,8 +71,8 @@ impl Engine {
             output: &Shape::Stream(Type::Byte),
             state,
             generation: GENERATION.fetch_add(1, Relaxed),
-            value_bytes_max: 32 << 20,
-            scratch: Path::new(""),
+            value_bytes_max: self.value_bytes_max,
+            scratch: &std::env::temp_dir(),
         };
         (self.registry.get(name).unwrap().start)(start).map(Running)
     }

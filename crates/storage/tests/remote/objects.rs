@@ -147,3 +147,18 @@ fn an_aborted_upload_fails_its_commit_before_the_journal_has_it() {
         assert!(Engine::resume(base.path()).1.records.is_empty());
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn parts_that_memory_cannot_hold_are_sent_from_files() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let mut root = Engine::create(base.path());
+        root.value_bytes_max = 4 << 20;
+        for (place, length) in [(1, 0), (2, 10 << 20), (3, 33_333_333)] {
+            let (key, content) = (format!("files/é +{place}"), random(place, length));
+            root.save("write", place, &format!("s3://test/{key}"), &data(&content)).unwrap();
+            assert!(get(&key).unwrap() == content);
+        }
+    });
+}

@@ -77,7 +77,16 @@ fn a_server_that_ignores_conditions_cannot_hold_a_run() {
 }
 
 #[test]
-fn an_upload_outlasts_each_of_amazons_passing_errors() {
+fn a_part_in_memory_outlasts_passing_errors() {
+    upload_through_errors(32 << 20);
+}
+
+#[test]
+fn a_part_in_a_file_outlasts_passing_errors() {
+    upload_through_errors(4 << 20);
+}
+
+fn upload_through_errors(value_bytes_max: usize) {
     let error = |status, code| Some((status, format!("<Error><Code>{code}</Code></Error>").into_bytes()));
     let ok = |xml: &str| Some((200, xml.into()));
     let mut script = [
@@ -99,7 +108,9 @@ fn an_upload_outlasts_each_of_amazons_passing_errors() {
     };
     with_script(answer, || {
         let base = tempfile::tempdir().unwrap();
+        let mut engine = Engine::create(base.path());
+        engine.value_bytes_max = value_bytes_max;
         // The last error is a lasting one behind a status of 200, and must not pass for a success.
-        assert_fails(Engine::create(base.path()).save("write", 1, "s3://test/a", &data(b"a")), "InvalidPart");
+        assert_fails(engine.save("write", 1, "s3://test/a", &data(b"a")), "InvalidPart");
     });
 }
