@@ -336,6 +336,13 @@ def _one_command(name: str, sink: str, batches: int, lines: int, engines: int) -
     return workload
 
 
+def ticker(random: Random) -> Workload:
+    ticks = random.choice([40, 100])
+    workload = _one_command("ticker", "write", ticks, 1, 3)
+    workload.arguments.append(f"ticks={ticks}")
+    return workload
+
+
 # Each with its weight in the draw. The slow and the heavy ones come up less often.
 WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "relay": (relay, 4),
@@ -366,6 +373,6 @@ WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "generated": (generated, 30),
     "flaky": (lambda _: _one_command("flaky", "append", 6, 2000, 2), 3),
     "liar": (lambda _: _one_command("liar", "append", 14, 2000, 2), 3),
-    "ticker": (lambda _: _one_command("ticker", "write", 40, 1, 3), 5),
+    "ticker": (ticker, 8),
     "poison": (lambda _: _one_command("poison", "write", 1, 1, 1), 0.5),
 }

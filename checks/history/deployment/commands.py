@@ -73,7 +73,7 @@ def _lab(arguments: argparse.Namespace) -> bool:
     if not arguments.is_isolated:
         if obstacle := network.why_unavailable():
             sys.exit(f"The lab's machines can't be made: {obstacle}.")
-        return subprocess.call([*network.ISOLATE, sys.executable, *sys.argv, "--is-isolated"]) == 0
+        return subprocess.call([*network.ISOLATE, "--mount", sys.executable, *sys.argv, "--is-isolated"]) == 0
     folder = Path(tempfile.mkdtemp(prefix="offshoot-history-")).resolve()
     options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
     options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)

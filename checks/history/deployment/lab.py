@@ -1,8 +1,7 @@
-"""A whole deployment on this machine. Each of its machines is a network namespace with a folder for a disk."""
+"""A whole deployment on this machine. Each of its machines is a network namespace with a disk of its own."""
 
 import os
 import secrets
-import shutil
 import signal
 import subprocess
 import sys
@@ -15,6 +14,7 @@ from random import Random
 import processes
 from deployment import site
 from deployment.client import SILENCE_SECONDS_MAX
+from deployment.disk import Disk
 from deployment.machine import DONE
 from network import require_own_namespace, tool
 
@@ -31,7 +31,7 @@ class _Box:
 
     def __init__(self, index: int, role: str, folder: Path) -> None:
         self.name, self.role, self._port = f"10.0.0.{index + 1}", role, f"port{index}"
-        self.record, self._disk = folder / self.name / "record", folder / self.name / "disk"
+        self.record, self._disk = folder / self.name / "record", Disk(folder / self.name / "disk")
         self.options: list[str] = []
         self.process: subprocess.Popen[bytes]
         # The namespace lasts while this process waits for input, which is through every power loss.
@@ -45,7 +45,7 @@ class _Box:
         self._plug(True)
 
     def boot(self) -> None:
-        own = [f"--name={self.name}", f"--role={self.role}", f"--disk={self._disk}", f"--record={self.record}"]
+        own = [f"--name={self.name}", f"--role={self.role}", f"--disk={self._disk.path}", f"--record={self.record}"]
         self.process = subprocess.Popen([*self._enter, sys.executable, str(_CHECK), "machine", *own, *self.options])
 
     def cut_off(self, seconds: float) -> None:
@@ -60,15 +60,18 @@ class _Box:
             processes.send(pid, signal.SIGCONT)
 
     def power_loss(self, seconds: float, loses_disk: bool = False) -> None:
-        """Nobody hears of it until the machine is back. Unsynced writes survive, unlike in a real one."""
+        """Nobody hears of it until the machine is back."""
         self._plug(False)
         processes.stop_tree(self.process.pid)
+        self._disk.lose_unsynced_writes()
         for pid in [*(process.pid for process in processes.descendants("", self.process.pid)), self.process.pid]:
             processes.send(pid, signal.SIGKILL)
         self.process.wait()
         time.sleep(seconds / 2)
         if loses_disk:
-            shutil.rmtree(self._disk)
+            self._disk.replace()
+        else:
+            self._disk.recover()
         self._plug(True)
         self.boot()
         time.sleep(1)
@@ -94,6 +97,8 @@ class Lab:
         """Gives the machines' records."""
         require_own_namespace()
         processes.adopt_orphans()
+        crashes: list[BaseException | None] = []
+        threading.excepthook = lambda failure: crashes.append(failure.exc_value)
         tool("ip", "link", "add", "name", "switch", "up", "type", "bridge")
         token, until = self.folder / "token", time.time() + self.seconds
         token.write_text(secrets.token_hex(24))
@@ -104,6 +109,8 @@ class Lab:
                 box.options += [f"--orchestrator={boxes[-1].name}", "--peers", *(box.name for box in boxes)]
                 box.boot()
             self._deal_outages(boxes, until)
+            if crashes:
+                raise RuntimeError(crashes)
             _shut_down(boxes)
         finally:
             processes.kill_all()

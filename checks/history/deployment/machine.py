@@ -69,7 +69,7 @@ class Machine:
         is_new = not (site.disk / "runs").exists()
         for folder in (site.disk / "runs", site.scratch, site.record / "runs", site.record / "bin"):
             folder.mkdir(parents=True, exist_ok=True)
-        sites.sync(site.disk, site.disk.parent)
+        sites.sync(site.disk)
         traces = shlex.quote(str(site.record / "traces"))
         loader = f'here={traces}/$run; mkdir -p "$here"; . {shlex.quote(str(KIT))}\n'
         (site.record / "bin" / sites.KIT_LOADER).write_text(loader)
