@@ -20,9 +20,13 @@ const SMALL_BATCH_BONUS: usize = 4;
 
 /// Enough to go on probing until the default deadline.
 const PROBES_MAX: u32 = 8;
+/// A large batch usually works for a few engines of other kinds, and idles until they come. So each batch counts as
+/// the run's largest, up to this many times its own size.
+const SMALL_BATCH_FACTOR_MAX: usize = 12;
 
-fn extras(batch: usize, share: f64) -> usize {
-    ((batch + batch.saturating_sub(1).min(SMALL_BATCH_BONUS)) as f64 * share).round() as usize
+fn extras(batch: usize, largest_batch: usize, share: f64) -> usize {
+    let counted = largest_batch.min(batch * SMALL_BATCH_FACTOR_MAX).max(batch);
+    ((counted + batch.saturating_sub(1).min(SMALL_BATCH_BONUS)) as f64 * share).round() as usize
 }
 
 impl Broker {
@@ -30,6 +34,7 @@ impl Broker {
         self.expire_foresight(needs);
         let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs);
         let (waiting, probes) = (self.claims.queue(needs).order.len(), self.probes(needs));
+        let largest_batch = self.stock.kinds.values().map(|kind| kind.missing_peak).max().unwrap_or(0);
         let kind = self.stock.kind(needs);
 
         let needed = kind.count(&[Stage::Working]) + waiting + kind.foreseen;
@@ -38,7 +43,7 @@ impl Broker {
         let goal = waiting + kind.foreseen + if hedging { spares } else { 0 };
         let missing = goal.saturating_sub(kind.count(&[Stage::Idle]));
         kind.missing_peak = if missing == 0 { 0 } else { kind.missing_peak.max(missing) };
-        let extra = if hedging { extras(kind.missing_peak, self.policy.extra) } else { 0 };
+        let extra = if hedging { extras(kind.missing_peak, largest_batch, self.policy.extra) } else { 0 };
         let mut under_way = missing.saturating_add(extra).saturating_add(if missing > 0 { probes } else { 0 });
         if kind.behind.is_some() || kind.hopeless {
             under_way = under_way.min(kind.count(&[Stage::Starting]));

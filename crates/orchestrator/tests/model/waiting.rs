@@ -1,7 +1,7 @@
 //! What waiting for engines costs a run, and what is paid to shorten it.
 
 use crate::programs::{cloudy, each, nested, pooled_tree, rigid_tree};
-use crate::run::Each;
+use crate::run::{Each, Run};
 use crate::world::{World, seconds};
 use offshoot_fleet::Policy;
 use offshoot_orchestrator::LocalOptions;
@@ -61,6 +61,18 @@ fn the_wait_is_paid_once() {
         let ends = sample(30, |seed| world(seed, &program, &Policy::default()).succeed().as_secs_f64());
         assert!(ends[29] <= 15.0 + 21.0, "{ends:?}");
     }
+}
+
+#[test]
+fn a_large_batch_does_not_idle_for_the_few_engines_above_it() {
+    let top_is_there = |seed| {
+        let mut world = world(seed, &long_tree(), &Policy::default());
+        let at_depth_2 = |run: &Run| run.parents.keys().filter(|&&engine| run.depth(engine) == 2).count();
+        world.run_until(|world| world.runs.first().is_some_and(|run| at_depth_2(run) == 4));
+        world.now().as_secs_f64()
+    };
+    let times = sample(30, top_is_there);
+    assert!(times[15] <= 8.0, "{times:?}");
 }
 
 #[test]
