@@ -16,14 +16,14 @@ const TAIL_LINES_MAX: usize = 20;
 const TAIL_BYTES_MAX: usize = 8 << 10;
 
 /// A checked program, with its options.
-pub struct Plan {
+pub struct Prepared {
     pub record: Record,
     pub program: Program,
     pub arguments: Vec<Value>,
     pub options: Options,
 }
 
-impl Plan {
+impl Prepared {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>, resumed: bool) -> Result<Outcome> {
         let Self { record, mut program, arguments, options } = self;

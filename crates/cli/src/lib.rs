@@ -15,6 +15,7 @@ mod options;
 mod program;
 mod progress;
 mod record;
+mod relative_names;
 mod secrets;
 mod state;
 mod token;

@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use clap::parser::ValueSource;
-use clap::{ArgAction, ArgMatches, Command, CommandFactory, Parser, ValueHint};
+use clap::{Arg, ArgAction, ArgMatches, Command, CommandFactory, Parser, ValueHint};
 use offshoot_core::{Limits, Settings};
 use offshoot_fleet::Policy;
 use offshoot_lang::{parse_duration, parse_size};
@@ -23,19 +23,16 @@ const EXTRA_MAX: f64 = 4.0;
 #[command(no_binary_name = true, about = None, long_about = None)]
 pub struct Options {
     /// Run everything on one engine: ignore every `on`
-    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    #[arg(long, switch())]
     pub single: bool,
     /// When a command fails, finish everything that doesn't depend on it. `resume` can't change this
-    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    #[arg(long, switch())]
     pub keep_going: bool,
     /// Write a JSON Lines copy of the run's events
     #[arg(long, value_name = "FILE")]
     pub events: Option<PathBuf>,
     /// Show neither progress nor what commands print, unless the run fails
-    #[arg(long, short, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
+    #[arg(long, short, switch())]
     pub quiet: bool,
 
     /// The most memory for each engine, without its commands. At least 64MiB
@@ -74,9 +71,7 @@ pub struct Options {
     #[arg(long, value_name = "IP", default_value = "127.0.0.1", value_parser = parse_listen, help_heading = "Engines")]
     pub listen: IpAddr,
     /// Ask for an engine only when a subgraph waits for it
-    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
-    #[arg(help_heading = "Engines")]
+    #[arg(long, switch(), help_heading = "Engines")]
     pub no_ask_ahead: bool,
     /// When engines are slow to start, ask for this share more and release the last to come
     #[arg(long, value_name = "SHARE", default_value_t = Policy::default().extra, help_heading = "Engines")]
@@ -86,13 +81,23 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = Policy::default().spares, help_heading = "Engines")]
     pub spares: u32,
     /// Send data along the tree of engines, instead of straight from producer to consumer
-    #[arg(long, action = ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    #[arg(value_name = "BOOL", default_value_t, hide_default_value = true, hide_possible_values = true)]
-    #[arg(help_heading = "Engines")]
+    #[arg(long, switch(), help_heading = "Engines")]
     pub relay: bool,
 
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
+}
+
+trait Switch {
+    /// A flag that `resume` can turn off again, with `=false`.
+    fn switch(self) -> Self;
+}
+
+impl Switch for Arg {
+    fn switch(self) -> Self {
+        let flag = self.action(ArgAction::Set).num_args(0..=1).require_equals(true).default_missing_value("true");
+        flag.value_name("BOOL").default_value("false").hide_default_value(true).hide_possible_values(true)
+    }
 }
 
 impl Options {

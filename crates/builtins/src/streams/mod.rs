@@ -1,9 +1,9 @@
 //! Built-ins over the items of any stream.
 
 mod concat;
-mod per_item;
+mod listing;
+mod mapping;
 mod reduce;
-mod sources;
 mod window;
 mod zip;
 
@@ -12,18 +12,18 @@ pub(crate) use reduce::ListBuilder;
 pub(crate) const ALL: &[crate::Entry] = &[
     concat::CONCAT,
     concat::COPY,
-    per_item::ENUMERATE,
-    per_item::FILTER,
-    per_item::FLATTEN,
-    per_item::MAP,
-    per_item::NARROW,
-    per_item::WIDEN,
+    mapping::ENUMERATE,
+    mapping::FILTER,
+    mapping::FLATTEN,
+    mapping::MAP,
+    mapping::NARROW,
+    mapping::WIDEN,
     reduce::COLLECT,
     reduce::COUNT,
     reduce::FIRST,
     reduce::FOLD,
-    sources::ITEMS,
-    sources::RANGE,
+    listing::ITEMS,
+    listing::RANGE,
     window::SKIP,
     window::TAKE,
     zip::ZIP,

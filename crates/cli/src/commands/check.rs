@@ -1,17 +1,19 @@
-//! `offshoot check`: compiles a program without running it.
+//! `offshoot check`: compiles programs without running them.
 
 use crate::Treatments;
 use crate::error::Result;
 use crate::program::Sources;
 
-/// Check a program's syntax and types. It prints nothing if they are right
+/// Check programs' syntax and types. It prints nothing if they are right
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  offshoot check build.flow")]
+#[command(after_help = "Example:\n  offshoot check *.flow")]
 pub struct Args {
-    /// A .flow file
-    program: String,
+    /// The .flow files
+    #[arg(required = true)]
+    programs: Vec<String>,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
-    Sources::read(&args.program, &treatments.detached()).map(drop)
+    let registry = treatments.detached();
+    args.programs.iter().try_for_each(|program| Sources::read(program, &registry).map(drop))
 }

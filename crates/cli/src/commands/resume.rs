@@ -2,7 +2,7 @@
 
 use crate::Treatments;
 use crate::error::{Error, Result};
-use crate::launch::{Plan, conclude, reject};
+use crate::launch::{Prepared, conclude, reject};
 use crate::options::GivenOptions;
 use crate::record::Record;
 use crate::state::StateArg;
@@ -52,5 +52,6 @@ fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Resu
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
-    Plan { arguments: record.bind_arguments(&program)?, record, program, options }.run(root, state, treatments, true)
+    Prepared { arguments: record.bind_arguments(&program)?, record, program, options }
+        .run(root, state, treatments, true)
 }

@@ -1,7 +1,7 @@
 //! `offshoot run`: this process becomes the root engine of a new run.
 
 use crate::error::{Error, Result};
-use crate::launch::{Plan, conclude, reject};
+use crate::launch::{Prepared, conclude, reject};
 use crate::options::{GivenOptions, Options};
 use crate::program::Sources;
 use crate::record::Record;
@@ -40,7 +40,8 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (events, is_temporary) = (options.events.clone(), args.state.is_none());
     let id = format!("{:012x}", fastrand::u64(..1 << 48));
     let state = args.state.clone().unwrap_or_else(|| Path::new(RUNS_FOLDER).join(&id));
-    let outcome = plan(args, options, id, treatments).and_then(|plan| start(plan, &state, is_temporary, treatments));
+    let outcome =
+        prepare(args, options, id, treatments).and_then(|prepared| start(prepared, &state, is_temporary, treatments));
     let outcome = outcome.map_err(|error| reject(events.as_deref(), false, error))?;
     if is_temporary && outcome.status == Status::Succeeded {
         offshoot_engine::remove_run(&state);
@@ -49,16 +50,16 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     conclude(outcome, &state)
 }
 
-fn plan(args: Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Plan> {
+fn prepare(args: Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {
     let (sources, program) = Sources::read(&args.program, &treatments.detached())?;
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let record = Record { id, sources, arguments: args.arguments, options: args.options, working_directory };
-    Ok(Plan { arguments: record.bind_arguments(&program)?, record, program, options })
+    Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options })
 }
 
 /// After an error the state folder is as it was.
-fn start(plan: Plan, state: &Path, is_temporary: bool, treatments: Treatments<'_>) -> Result<Outcome> {
+fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treatments<'_>) -> Result<Outcome> {
     if let Some(name) = offshoot_engine::taken_name(state) {
         return Err(Error::invalid(format!(
             "`{}` already holds `{name}`, and a run needs that name. Choose another state folder, or carry on a run \
@@ -68,14 +69,15 @@ fn start(plan: Plan, state: &Path, is_temporary: bool, treatments: Treatments<'_
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let root = Root::create(state, &plan.record.encode()?, &plan.record.working_directory).map_err(Error::invalid)?;
+    let root =
+        Root::create(state, &prepared.record.encode()?, &prepared.record.working_directory).map_err(Error::invalid)?;
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(RUNS_FOLDER).join(".gitignore"));
     _ = ignore_file.as_ref().map(|path| fs::write(path, "*\n"));
-    if is_temporary && !plan.options.quiet {
+    if is_temporary && !prepared.options.quiet {
         say!("this run's state is in {}", state.display());
     }
-    plan.run(root, state, treatments, false).inspect_err(|_| {
+    prepared.run(root, state, treatments, false).inspect_err(|_| {
         offshoot_engine::remove_run(state);
         _ = ignore_file.map(fs::remove_file);
         state.ancestors().take(new_folders).for_each(|folder| _ = fs::remove_dir(folder));

@@ -4,6 +4,7 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::options::Options;
 use crate::program::Sources;
+use crate::relative_names::relative_names;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command, CommandFactory};
 use offshoot_core::Status;
@@ -11,7 +12,7 @@ use offshoot_service::model::{RUN_OPTIONS, Run, Submission};
 use offshoot_service::{Client, DATA_FOLDER, Destination, LOCAL_URL, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "It prints the run's id. With --wait it prints what `offshoot run` would, and ends with the \
 run's exit code.
@@ -125,27 +126,6 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         directory,
         name: args.name.clone(),
     })
-}
-
-/// Names files from the deepest folder that none of their paths leaves, so that each `use` still finds its file.
-fn relative_names<'a>(here: &Path, names: impl Iterator<Item = &'a String>) -> impl Fn(&String) -> String {
-    let resolve = move |name: &String| {
-        let (mut parts, mut turns) = (Vec::new(), Vec::new());
-        for part in here.join(name).components() {
-            match part {
-                Component::Normal(part) => parts.push(part.to_string_lossy().into_owned()),
-                Component::ParentDir => turns.push((parts.pop(), parts.clone()).1),
-                _ => {}
-            }
-        }
-        turns.push(parts[..parts.len().saturating_sub(1)].to_vec());
-        (parts, turns)
-    };
-    let shared = |one: Vec<String>, other: Vec<String>| {
-        one.into_iter().zip(other).map_while(|(one, other)| (one == other).then_some(one)).collect()
-    };
-    let depth = names.flat_map(|name| resolve(name).1).reduce(shared).map_or(0, |folder| folder.len());
-    move |name| resolve(name).0[depth..].join("/")
 }
 
 impl From<offshoot_service::Error> for Error {

@@ -135,7 +135,9 @@ impl Checker<'_> {
                 return self.fail(error.help("take a path, and `read` it"));
             }
             if parameter.ty != Ty::Secret && parameter.ty.contains(|part| *part == Ty::Secret) {
-                return self.fail(Diagnostic::at(parameter.name.span, "each secret needs a parameter of its own"));
+                let error = Diagnostic::at(parameter.name.span, "each secret needs a parameter of its own");
+                return self
+                    .fail(error.help("its type must be `Secret`: one can't be optional, or in a list or a record"));
             }
             let mut default = default.map_or(Some(None), |default| default.map(Some))?;
             let places = numbered(&variables);
