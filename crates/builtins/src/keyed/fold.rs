@@ -3,6 +3,7 @@
 use super::by_key::{Consumer, Partial};
 use offshoot_graph::{Arena, Lambda, Value, View, item};
 use offshoot_treatment::Fault;
+use smallvec::SmallVec;
 use std::collections::HashMap;
 
 /// What a key costs in the table besides its data, with the table's spare places.
@@ -14,8 +15,8 @@ pub struct Fold {
     /// The current key, encoded as an item.
     key: Vec<u8>,
     so_far: Value,
-    /// Each key and its value so far, by the key's encoding.
-    table: HashMap<Vec<u8>, [Value; 2]>,
+    /// Each key and its value so far, by the key's encoding. A short one lies in the table, which saves a cache miss.
+    table: HashMap<SmallVec<[u8; 24]>, [Value; 2]>,
     table_bytes: usize,
     table_bytes_max: usize,
     takes_new_keys: bool,
@@ -56,7 +57,7 @@ impl Consumer for Fold {
 
     fn take_absorbed(&mut self) -> impl Iterator<Item = Partial> {
         std::mem::take(&mut self.table).into_iter().map(|(encoded_key, [key, value])| Partial {
-            encoded_key,
+            encoded_key: encoded_key.into_vec(),
             key,
             value,
         })
