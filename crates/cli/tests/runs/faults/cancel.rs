@@ -12,13 +12,15 @@ fn ctrl_c_sigterm_or_cancel_ends_everything_and_the_run_can_be_resumed() {
         let folder = Folder::new();
         let mut run = folder.start_body(body, "");
         run.until_held("go", 1);
+        let is_logged = |state: &str| folder.ask(&format!("logs {state}")).contains("started");
+        wait_until("the line was logged", || is_logged(&run.state));
         match signal {
             Some(signal) => folder.signal(run.pid(), signal),
             None => _ = folder.ask(&format!("cancel {}", run.state)),
         }
         let state = run.ends("cancelled").state;
         assert!(!folder.has("out") && folder.status(&state)["status"] == "cancelled");
-        assert!(folder.ask(&format!("logs {state}")).contains("started"));
+        assert!(is_logged(&state));
         folder.release("go");
         folder.resume(&state, "").succeeds();
         assert_eq!(folder.text("out"), "done\n");
