@@ -62,6 +62,22 @@ def deaths(trial: Trial, program: str, victims: Sequence[int] = range(4)) -> Sam
     }
 
 
+def uneven(trial: Trial, flags: tuple[str, ...] = ()) -> Samples:
+    """Once the smaller streams have ended, kills the lowest engine of the largest, and later its middle one."""
+    large = trial.scaled(4096 * MIB, 1024 * MIB)
+    sizes = {"small": large // 64, "medium": large // 8, "large": large}
+    sources = {name: trial.random_file(size) for name, size in sizes.items()}
+    with start(trial, "uneven", *flags, parameters=sources) as run:
+        for share, depth in (0.4, 3), (0.7, 2):
+            run.wait_for_bytes(share * sum(sizes.values()))
+            victims = [engine for engine in run.engines(depth) if engine["subgraph"].startswith("descend#3/")]
+            run.signal_engine(victims[-1], signal.SIGKILL)
+        end = run.finish(losses=2)
+        for name, source in sources.items():
+            checks.check_xor(source, run.out / name, 7)
+        return {"s": run.seconds, "CPU-s": run.cpu_seconds, "MB redone": end["bytes_redone"] / MB}
+
+
 def orphans(trial: Trial, fault: signal.Signals) -> Samples:
     with temporary_folder(trial.fast) as folder:
         trace = folder / "trace"
@@ -82,6 +98,7 @@ def figures(redone: Figure) -> list[Figure]:
 
 
 LITTLE_REDONE = figures(limit("MB redone", 256))
+UNEVEN = [Figure("s"), Figure("CPU-s"), Figure("MB redone")]
 STOPPED = [limit("s to the last write", LEASE_SECONDS)]
 # In relay_command.flow the names sort as: after, before, command, last.
 COMMAND, BUILT_INS = [2], [0, 1, 3]
@@ -93,6 +110,8 @@ ROWS = [
         partial(deaths, program="relay_command", victims=BUILT_INS), LITTLE_REDONE),
     Row("kill-command", "The same for the command, which must start again",
         partial(deaths, program="relay_command", victims=COMMAND), figures(Figure("MB redone"))),
+    Row("kill-uneven", "Streams of 64 MiB, 512 MiB and 4 GiB down 3 levels, with two deaths", uneven, UNEVEN),
+    Row("kill-uneven-relayed", "The same with --relay", partial(uneven, flags=("--relay",)), UNEVEN),
     Row("orphans-killed", "orphans.flow, --lease 2s, level 2 killed", partial(orphans, fault=signal.SIGKILL), STOPPED),
     Row("orphans-frozen", "The same with level 2 frozen", partial(orphans, fault=signal.SIGSTOP), STOPPED),
 ]  # fmt: skip
