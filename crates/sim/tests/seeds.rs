@@ -40,6 +40,7 @@ fn rare_seeds_still_pass() {
     options.recipe.steps_max = 5;
     let seeds = [
         (279_538, "an idle engine of a pool holds the place that a moved step needs"),
+        (314_350, "a command retains its output faster than the disk takes it"),
         (804_136, "the first two engines vanish on their way"),
         (867_159, "the same after a resume"),
     ];

@@ -117,6 +117,10 @@ impl Engine {
         if self.pipes[id].block {
             return self.chunk(self.shared_window(id));
         }
+        if self.waits_for_spool(id) {
+            self.note_blocked(id);
+            return 0;
+        }
         let window = self.window(id);
         if self.lag(id) < window {
             return self.chunk(window);
@@ -132,6 +136,10 @@ impl Engine {
             return (u64::MAX, self.shared_window(id));
         }
         let (window, lag) = (self.window(id), self.lag(id));
+        if self.waits_for_spool(id) {
+            self.note_blocked(id);
+            return (head, window);
+        }
         if lag >= window {
             self.note_blocked(id);
         }
