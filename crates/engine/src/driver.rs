@@ -137,7 +137,8 @@ impl Driver {
         let driver = self.clone();
         Task::new(move || {
             let inputs = work(&driver.0.spool);
-            let mut tasks = driver.advance(&mut driver.0.state.wait().lock(), inputs).into_iter();
+            let hand_in = || driver.advance(&mut driver.0.state.wait().lock(), inputs);
+            let mut tasks = driver.0.workers.finishing(hand_in).into_iter();
             let next = tasks.next();
             driver.submit(tasks);
             next

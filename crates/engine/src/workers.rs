@@ -6,6 +6,7 @@
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 /// Far more than the blocking treatments that fit in an engine's memory.
@@ -31,6 +32,7 @@ struct Shared {
     state: Mutex<State>,
     wake: Condvar,
     eager_threads_max: usize,
+    finishing: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -58,7 +60,15 @@ impl State {
 
 impl Workers {
     pub fn new(eager_threads_max: usize) -> Self {
-        Self(Arc::new(Shared { state: Mutex::default(), wake: Condvar::new(), eager_threads_max }))
+        Self(Arc::new(Shared { state: Mutex::default(), wake: Condvar::new(), eager_threads_max, finishing: 0.into() }))
+    }
+
+    /// Runs the end of a task, which may wait but never for another task. More threads wouldn't help meanwhile.
+    pub fn finishing<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.0.finishing.fetch_add(1, Ordering::Relaxed);
+        let result = work();
+        self.0.finishing.fetch_sub(1, Ordering::Relaxed);
+        result
     }
 
     pub fn submit(&self, task: Task) {
@@ -120,7 +130,7 @@ impl Workers {
         while state.is_backed_up() {
             let taken = state.taken;
             MutexGuard::unlocked(&mut state, || std::thread::sleep(STALL_MAX));
-            let stalled = state.taken == taken && state.free == 0;
+            let stalled = state.taken == taken && state.free == 0 && self.0.finishing.load(Ordering::Relaxed) == 0;
             if stalled && state.threads < THREADS_MAX {
                 self.add_worker(&mut state);
             }

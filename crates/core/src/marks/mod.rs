@@ -82,6 +82,9 @@ pub(crate) struct Ending {
 /// The newest marks are all kept: at the default spacing they cover more than what is ever in flight.
 const DENSE_MARKS: usize = 32;
 const MARKS_MAX: usize = 80;
+/// An engine with more steps than this keeps fewer marks of each.
+pub(crate) const CROWD_STEPS: usize = 256;
+const CROWD_MARKS_MAX: usize = 8;
 
 /// Adds a mark to a step's list, in place of any that aren't before it. Old marks are thinned out, so that going
 /// back costs at most a fixed share more than the distance.
@@ -92,6 +95,22 @@ pub(crate) fn push(marks: &mut Vec<Arc<Mark>>, mark: Arc<Mark>) {
     if marks.len() > MARKS_MAX {
         let (mut places, old) = (0.., marks.len() - DENSE_MARKS);
         marks.retain(|_| places.next().is_some_and(|place| place >= old || place % 2 == 1));
+    }
+}
+
+/// Cuts a list down to a few marks if it is one of many, so that together they stay small. The gaps that are left grow
+/// with the distance from the newest. Sealed marks stay, since cuts are made of them.
+pub(crate) fn thin_in_a_crowd(marks: &mut Vec<Arc<Mark>>, steps: usize) {
+    while steps > CROWD_STEPS && marks.len() > CROWD_MARKS_MAX {
+        let progress = |at: usize| marks[at].progress() as f64;
+        let newest = progress(marks.len() - 1);
+        let loss = |&at: &usize| {
+            let (before, after) = (at.checked_sub(1).map_or(0.0, progress), progress(at + 1));
+            (after - before) / (newest - progress(at))
+        };
+        let loose = (0..marks.len() - 1).filter(|&at| !marks[at].sealed);
+        let Some(at) = loose.min_by(|a, b| loss(a).total_cmp(&loss(b))) else { return };
+        marks.remove(at);
     }
 }
 

@@ -41,9 +41,11 @@ impl MarkStore {
         match update {
             Update::Marks { path, marks, .. } if marks.is_empty() && !self.0.contains_key(&path) => {}
             Update::Marks { path, keep, marks } => {
+                let steps = self.0.len();
                 let list = &mut self.0.entry(path).or_default().marks;
                 list.retain(|mark| mark.progress() <= keep);
                 marks.into_iter().for_each(|mark| super::push(list, mark));
+                super::thin_in_a_crowd(list, steps);
             }
             Update::Floor { path, mark } => {
                 let entry = self.0.entry(path).or_default();

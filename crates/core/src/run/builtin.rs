@@ -242,9 +242,11 @@ impl Engine {
         self.produce(self.nodes[id].outs[0], pieces);
         self.working = true;
         let (now, every) = (self.now, self.settings.limits.mark_every_bytes);
+        // Steps that share an engine with thousands are all slow, and would mark at every turn.
+        let interval = MARK_INTERVAL * (1 + self.nodes.len() / marks::CROWD_STEPS) as u32;
         let run = self.builtin(id);
         run.moved += moved;
-        let due = run.moved - run.marked >= every || now >= run.marked_at + MARK_INTERVAL;
+        let due = run.moved - run.marked >= every || now >= run.marked_at + interval;
         if due || run.role == (Role::Sink { live: true }) {
             self.mark_builtin(id, false);
         }

@@ -320,6 +320,7 @@ impl Engine {
     }
 
     pub(super) fn add_mark(&mut self, id: NodeId, mut mark: Mark) {
+        let steps = self.nodes.len();
         let node = &mut self.nodes[id];
         // To start from the middle it would need its blocks again, and a tainted one might then differ.
         mark.sealed &= mark.done || !node.step().tainted_blocks;
@@ -327,6 +328,7 @@ impl Engine {
         marks::push(&mut node.marks, Arc::new(mark));
         let before = node.marks.len().checked_sub(2).map_or(0, |at| node.marks[at].progress());
         node.flushed = node.flushed.min(before);
+        marks::thin_in_a_crowd(&mut node.marks, steps);
         self.note_dirty(id);
         if sealed {
             self.note_seal(id);
