@@ -19,6 +19,8 @@ pub struct Want {
     /// A pool's second or later engine, or a move. The run can finish without it, so it never ends the run as
     /// `no_engine`, and is given back first.
     pub optional: bool,
+    /// Whether it is for a move. Its subgraph can't go back, so once it has an engine it is no longer optional.
+    pub moves: bool,
     /// Whether its subgraph has hand-offs of its own.
     pub nests: bool,
 }

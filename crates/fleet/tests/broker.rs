@@ -153,6 +153,15 @@ fn waiting_for_an_earlier_item_is_not_counted() {
 }
 
 #[test]
+fn a_step_that_has_moved_is_needed_like_any_other() {
+    let mut story = Story::new();
+    let moved = story.place(Want { optional: true, moves: true, nests: true, ..step(1) });
+    let (early, late) = (story.place(item(2, moved, 0)), story.place(item(3, moved, 1)));
+    story.queue(item(4, early, 0));
+    assert_eq!(story.wait(10), [Decision::Evict { engine: late }]);
+}
+
+#[test]
 fn engines_that_vanish_on_their_way_are_asked_for_again_at_a_steady_pace() {
     let mut story = Story::new();
     let mut engine = story.want(step(1));

@@ -40,7 +40,8 @@ impl Engine {
         let body = self.scope(scope).body;
         let nests = self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF));
         let (subgraph, items) = (self.node_name(scope), self.item_numbers(scope));
-        self.tell_root(ToRoot::Want(Want { id, parent: self.me.id, subgraph, items, needs, optional, nests }));
+        let moves = optional && purpose == Purpose::Scope(scope);
+        self.tell_root(ToRoot::Want(Want { id, parent: self.me.id, subgraph, items, needs, optional, moves, nests }));
         id
     }
 

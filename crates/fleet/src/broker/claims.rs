@@ -98,12 +98,7 @@ impl Claims {
     pub fn add(&mut self, now: Duration, want: Want) {
         let id = self.next;
         self.next += 1;
-        let mut overtaken = None;
-        if !want.optional {
-            let line = self.places.entry(place(&want)).or_default();
-            overtaken = line.first().map(|(_, first)| *first);
-            line.insert((want.items.clone(), id));
-        }
+        let overtaken = if want.optional { None } else { self.line_up(&want, id) };
         self.by_want.insert(want.id, id);
         self.by_parent.insert((want.parent, id));
         let mut claim = Claim { want, standing: Standing::Optional, since: now, engine: None, pinned: false };
@@ -111,6 +106,14 @@ impl Claims {
         self.all.insert(id, claim);
         self.list(id);
         self.review(now, overtaken);
+    }
+
+    /// Gives the claim that was first at its place until now.
+    fn line_up(&mut self, want: &Want, id: ClaimId) -> Option<ClaimId> {
+        let line = self.places.entry(place(want)).or_default();
+        let first = line.first().map(|(_, first)| *first);
+        line.insert((want.items.clone(), id));
+        first
     }
 
     pub fn remove(&mut self, now: Duration, id: ClaimId) -> Option<Claim> {
@@ -133,13 +136,19 @@ impl Claims {
     }
 
     /// Gives the engine to the most urgent claim of its kind, and names that want.
-    pub fn bind(&mut self, needs: &Needs, engine: EngineId) -> Option<u64> {
+    pub fn bind(&mut self, now: Duration, needs: &Needs, engine: EngineId) -> Option<u64> {
         let id = self.queues.get(needs)?.order.first()?.claim;
         self.edit(id, |claim| claim.engine = Some(engine));
         self.by_engine.insert(engine, id);
-        let want = self[id].want.id;
-        self.by_want.remove(&want);
-        Some(want)
+        let want = self[id].want.clone();
+        self.by_want.remove(&want.id);
+        if want.moves {
+            self.edit(id, |claim| claim.want.optional = false);
+            let overtaken = self.line_up(&want, id);
+            self.review(now, Some(id));
+            self.review(now, overtaken);
+        }
+        Some(want.id)
     }
 
     pub fn pin(&mut self, now: Duration, engine: EngineId) {

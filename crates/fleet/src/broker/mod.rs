@@ -212,7 +212,7 @@ impl Broker {
     fn bind_one(&mut self) -> bool {
         let idle = |needs: &Needs| Some((needs.clone(), *self.stock.kinds.get(needs)?.at(Stage::Idle).first()?));
         let Some((needs, engine)) = self.claims.queued_kinds().find_map(idle) else { return false };
-        let Some(want) = self.claims.bind(&needs, engine) else { return false };
+        let Some(want) = self.claims.bind(self.now, &needs, engine) else { return false };
         self.stock.advance(self.now, engine, Stage::Working);
         self.stock.decisions.push_back(Decision::Assign { want, engine });
         true

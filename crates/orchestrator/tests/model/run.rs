@@ -236,6 +236,7 @@ impl Run {
             items: [&site.items[..], &[number]].concat(),
             needs: each.needs.clone(),
             optional,
+            moves: false,
             nests: !each.children.is_empty(),
         };
         self.broker.want(self.now, want);
