@@ -23,7 +23,6 @@ const WRITTEN_TWICE: u64 = 2;
 const FOLDER: u64 = 3;
 
 /// Paths must be canonical. A conflict with an owner is remembered, so that the owner can't publish more either.
-#[derive(Default)]
 pub struct Claims {
     owners: Table,
     /// For paths that have no owner yet.
@@ -46,6 +45,10 @@ struct Contest {
 }
 
 impl Claims {
+    pub fn new(state_folder: &Path) -> Self {
+        Self { owners: Table::new(state_folder), contests: HashMap::new(), globs: HashMap::new() }
+    }
+
     pub fn read(&mut self, path: &Path) -> Result<()> {
         self.check_unwritten(path)?;
         self.owners.insert(key(path), READ);
@@ -54,7 +57,7 @@ impl Claims {
 
     pub fn check_unwritten(&mut self, path: &Path) -> Result<()> {
         let key = key(path);
-        if matches!(self.owners.get(key), None | Some(READ)) && !self.contests.contains_key(&key) {
+        if matches!(self.owners.get(key)?, None | Some(READ)) && !self.contests.contains_key(&key) {
             return Ok(());
         }
         self.owners.insert(key, READ_AND_WRITTEN);
@@ -74,7 +77,7 @@ impl Claims {
     }
 
     fn check_owner(&mut self, path: &Path, key: u64, owner: u64) -> Result<()> {
-        match self.owners.get(key) {
+        match self.owners.get(key)? {
             Some(READ | READ_AND_WRITTEN) => read_and_written(path),
             Some(known) if known != owner => {
                 self.owners.insert(key, WRITTEN_TWICE);
@@ -128,8 +131,9 @@ impl Claims {
         Ok(())
     }
 
+    /// In doubt, it is.
     pub fn is_owned(&self, path: &Path) -> bool {
-        self.owners.get(key(path)).is_some()
+        !matches!(self.owners.get(key(path)), Ok(None))
     }
 
     /// Forgets that a sink meant to write a path, unless another does too.

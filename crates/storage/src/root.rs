@@ -34,16 +34,16 @@ pub struct Root {
 impl Root {
     pub fn new(folder: Arc<Folder>, journal: Journal, header: &Header, incarnation: u32, observer: Observer) -> Self {
         Self {
-            folder,
             journal: Arc::new(journal),
             run_id: header.run_id,
             created_ns: header.created_ns,
             incarnation,
             base: path_from_bytes(&header.base),
             observer,
-            claims: Mutex::default(),
-            identities: Mutex::default(),
-            sinks: Mutex::default(),
+            claims: Mutex::new(Claims::new(&folder.path)),
+            identities: Mutex::new(Identities::new(&folder.path)),
+            sinks: Mutex::new(Sinks::new(&folder.path)),
+            folder,
             unsynced: Mutex::default(),
             stdin: Arc::default(),
             stdout: Arc::default(),

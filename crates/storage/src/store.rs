@@ -77,7 +77,8 @@ impl Store {
             false if dir.join(JOURNAL).exists() => Folder::lock(dir)?,
             false => journal::no_run(dir)?,
         });
-        let (mut records, mut identities, mut sinks) = (Vec::new(), Identities::default(), Sinks::default());
+        let (mut records, mut identities, mut sinks) =
+            (Vec::new(), Identities::new(&folder.path), Sinks::new(&folder.path));
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Record(record) | Entry::Commit { record, .. } => records.push(record.to_vec()),
             Entry::Settled(state) => sinks.settle(state),

@@ -61,7 +61,7 @@ fn a_damaged_journal_is_refused_or_gives_what_was_written() {
 fn entries_of_any_content_are_read_or_refused() {
     let (folder, mut random, mut accepted) = (tempfile::tempdir().unwrap(), Rng::with_seed(2), 0);
     for _ in 0..ROUNDS {
-        let (mut payloads, mut identities) = (payloads(), Identities::default());
+        let (mut payloads, mut identities) = (payloads(), Identities::new(folder.path()));
         let chosen = random.usize(..payloads.len());
         (0..random.usize(1..3)).for_each(|_| mutate(&mut payloads[chosen], &mut random));
         std::fs::write(folder.path().join(JOURNAL), journal_of(&payloads)).unwrap();

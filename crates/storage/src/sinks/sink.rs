@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 pub type SharedSink = Arc<Mutex<Sink>>;
 
-#[derive(Default)]
 pub struct Sinks {
     open: HashMap<u64, SharedSink>,
     /// All that is kept of a finished sink: the digest of its last state.
@@ -29,10 +28,15 @@ pub struct Sinks {
 }
 
 impl Sinks {
+    pub fn new(state_folder: &Path) -> Self {
+        let (settled, stored) = (Table::new(state_folder), Table::new(state_folder));
+        Self { open: HashMap::new(), settled, stored, is_closed: false }
+    }
+
     /// The sink that `state` belongs to, unless it has settled.
     pub fn find(root: &Root, state: &SinkState) -> Result<Option<SharedSink>> {
         let mut sinks = root.sinks.lock();
-        match sinks.settled.get(state.id) {
+        match sinks.settled.get(state.id)? {
             _ if sinks.is_closed => fail("the run has ended"),
             Some(digest) if state.complete && digest != state.digest() => diverged(state.name()),
             Some(_) => Ok(None),
@@ -40,7 +44,7 @@ impl Sinks {
         }
     }
 
-    pub fn stored_len(&self, id: u64) -> Option<u64> {
+    pub fn stored_len(&self, id: u64) -> Result<Option<u64>> {
         self.stored.get(id)
     }
 

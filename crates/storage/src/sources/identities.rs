@@ -4,30 +4,41 @@ use crate::error::{Result, fail};
 use crate::journal::{Entry, Journal};
 use crate::table::Table;
 use std::collections::HashMap;
+use std::path::Path;
 
-#[derive(Default)]
 pub struct Identities {
     files: Table,
-    /// For each glob, a hash of each match in order. Four bytes a file.
-    listings: HashMap<u64, Vec<u32>>,
+    /// A hash of each match, by its glob's own hash plus its place in the listing.
+    matches: Table,
+    /// How many matches of each glob are known.
+    counts: HashMap<u64, u64>,
 }
 
 impl Identities {
+    pub fn new(state_folder: &Path) -> Self {
+        Self { files: Table::new(state_folder), matches: Table::new(state_folder), counts: HashMap::new() }
+    }
+
     pub fn recall(&mut self, entry: &Entry) {
         match entry {
             Entry::Source { key, identity } => self.files.insert(*key, *identity),
             Entry::Listed { key, first, identities } => {
-                let listing = self.listings.entry(*key).or_default();
-                if let Some(known) = listing.len().checked_sub(*first as usize) {
-                    listing.extend(identities.iter().skip(known));
+                let count = self.counts.entry(*key).or_default();
+                let known = count.checked_sub(*first).map_or(usize::MAX, |known| known as usize);
+                for &identity in identities.iter().skip(known) {
+                    self.matches.insert(key.wrapping_add(*count), identity.into());
+                    *count += 1;
                 }
             }
             _ => {}
         }
     }
 
-    pub fn listed(&self, glob: u64, index: u64) -> Option<u32> {
-        self.listings.get(&glob)?.get(index as usize).copied()
+    pub fn listed(&self, glob: u64, index: u64) -> Result<Option<u32>> {
+        if self.counts.get(&glob).is_none_or(|&count| index >= count) {
+            return Ok(None);
+        }
+        Ok(self.matches.get(glob.wrapping_add(index))?.map(|identity| identity as u32))
     }
 
     /// Whether the source is as it was.
@@ -37,7 +48,7 @@ impl Identities {
 
     /// The first identity that was given for `key`. The journal has it before any record that depends on what is read.
     pub fn first_seen(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<u64> {
-        if let Some(known) = self.files.get(key) {
+        if let Some(known) = self.files.get(key)? {
             return Ok(known);
         }
         journal.append(&Entry::Source { key, identity })?;

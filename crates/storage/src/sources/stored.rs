@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (root, id) = (store.root()?, id(start.args[0].as_bytes()));
-    let Some(len) = root.sinks.lock().stored_len(id) else {
+    let Some(len) = root.sinks.lock().stored_len(id)? else {
         return fail(format!("the output of `{}` is wanted before it has been stored", start.args[0].to_text()));
     };
     let offset = decode_state(start.state)?.unwrap_or(0);

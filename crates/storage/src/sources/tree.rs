@@ -88,7 +88,7 @@ impl Listing for LocalListing {
         let file = found.map(|(header, on_disk)| self.open(header, &on_disk)).transpose()?;
         let hash = key_of(&file.as_ref().map(|file| (&file.header.path, file.identity))) as u32;
         let index = self.first + self.unrecorded.len() as u64;
-        if self.store.root()?.identities.lock().listed(self.key, index).is_some_and(|known| known != hash) {
+        if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
             let place =
                 file.map_or("its end".into(), |file| format!("`{}`", String::from_utf8_lossy(&file.header.path)));
             return fail(format!(
@@ -112,7 +112,7 @@ impl Listing for LocalListing {
         let (root, first, identities) = (self.store.root()?, self.first, std::mem::take(&mut self.unrecorded));
         self.first += identities.len() as u64;
         let mut known = root.identities.lock();
-        if !identities.is_empty() && known.listed(self.key, self.first - 1).is_none() {
+        if !identities.is_empty() && known.listed(self.key, self.first - 1)?.is_none() {
             let entry = Entry::Listed { key: self.key, first, identities };
             root.journal.append(&entry)?;
             known.recall(&entry);
