@@ -52,6 +52,10 @@ impl Spool {
     pub(super) fn is_idle(&self) -> bool {
         self.writes == 0
     }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        self.writes == WRITES_MAX
+    }
 }
 
 impl Engine {
@@ -117,7 +121,7 @@ impl Engine {
     pub(crate) fn spill(&mut self) {
         let (buffer, page_bytes) = (self.settings.limits.buffer_bytes, self.settings.limits.page_bytes);
         let threshold = self.spill_memory();
-        while self.usage.memory.saturating_sub(self.spool.writing_bytes) > threshold && self.spool.writes < WRITES_MAX {
+        while self.usage.memory.saturating_sub(self.spool.writing_bytes) > threshold && !self.spool.is_saturated() {
             let memory = self.usage.memory;
             if self.spool.fruitless_at.is_some_and(|at| memory.abs_diff(at) < page_bytes) {
                 return;

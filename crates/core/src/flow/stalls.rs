@@ -52,7 +52,9 @@ impl Engine {
         let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
         // Others may fill the memory, but a starved reader can always be fed through the pipe's reserved share.
         let reserved = pipe.stall.starving && pipe.buffer.unsaved_bytes() <= self.settings.limits.window_bytes_min;
-        let fits = self.usage.memory < self.run_ahead_memory() || reserved;
+        // What waits for an engine gains nothing by piling up in front of a busy disk.
+        let piles_up = self.family.is_mostly_waiting() && self.spool.is_saturated();
+        let fits = (self.usage.memory < self.run_ahead_memory() && !piles_up) || reserved;
         (pipe.eager || pipe.stall.draining) && fits && self.usage.unread < allowed
     }
 

@@ -1,7 +1,8 @@
 //! `each`: splits a stream into items, runs a frame for each, and joins their outputs in order.
 //!
-//! Only the oldest item, the *head*, is joined. The others run ahead into the spool. The node marks between items
-//! and puts a boundary in its outputs there, so that redoing one item takes nothing downstream further back.
+//! Only the oldest item, the *head*, is joined. Items that wait for a slower one run ahead into the spool, but those
+//! that wait only for a slow reader downstream are held back. The node marks between items and puts a boundary in its
+//! outputs there, so that redoing one item takes nothing downstream further back.
 
 mod joining;
 mod splitting;
@@ -27,6 +28,8 @@ pub(crate) struct Each {
     items: VecDeque<Item>,
     /// How many of `items` aren't done.
     running: u64,
+    /// The number of the first item that isn't done. Those after it run ahead.
+    front: u64,
     /// The body of the last item, until all of it has been read.
     filling: Option<PipeId>,
     /// Whether no more items will start.
@@ -104,6 +107,7 @@ impl Engine {
             head,
             items: VecDeque::new(),
             running: 0,
+            front: head,
             filling: None,
             exhausted: false,
             stopping: false,
@@ -177,7 +181,29 @@ impl Engine {
             self.pipes[body].retained = false;
             self.touch(body);
         }
+        self.move_front(id, number);
         self.wake(id);
+    }
+
+    /// Finds the first item that isn't done, after a change to this one.
+    fn move_front(&mut self, id: NodeId, changed: u64) {
+        let each = self.each(id);
+        let (before, from) = (each.front, each.front.min(changed).max(each.head));
+        let done = each.items.range((from - each.head) as usize..).take_while(|item| item.done.is_some());
+        let front = from + done.count() as u64;
+        each.front = front;
+        if front != before {
+            self.set_eager(id, before, before > front);
+            self.set_eager(id, front, false);
+        }
+    }
+
+    fn set_eager(&mut self, id: NodeId, number: u64, eager: bool) {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        let item = number.checked_sub(each.head).and_then(|at| each.items.get(at as usize));
+        for join in item.into_iter().flat_map(|item| &item.joins) {
+            self.pipes[self.readers[join.reader].pipe].eager = eager;
+        }
     }
 
     pub(crate) fn width_of(&self, id: NodeId) -> u64 {
@@ -267,7 +293,7 @@ impl Engine {
         let each = self.each(id);
         let dropped = each.items.split_off((number - each.head) as usize);
         each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
-        each.exhausted = false;
+        (each.exhausted, each.front) = (false, each.front.min(number));
         if !dropped.is_empty() {
             (each.filling, each.cut_short) = (None, false);
         }

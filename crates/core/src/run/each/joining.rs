@@ -111,15 +111,8 @@ impl Engine {
         let each = self.each(id);
         (each.head, each.head_outs, each.rereads) = (each.head + 1, head_outs, 0);
         each.sinks.extend(mark.inner);
-        let stopping = each.stopping;
-        for port in 0..self.nodes[id].outs.len() {
-            if !stopping {
-                self.mark_boundary(self.nodes[id].outs[port]);
-            }
-            if !self.each(id).items.is_empty() {
-                let reader = self.head_join(id, port).reader;
-                self.pipes[self.readers[reader].pipe].eager = false;
-            }
+        if !each.stopping {
+            (0..self.nodes[id].outs.len()).for_each(|port| self.mark_boundary(self.nodes[id].outs[port]));
         }
         let (start, node) = (self.head_start(id), &self.nodes[id]);
         let moved = start.offset + node.outs.iter().map(|&out| self.pipes[out].head.offset).sum::<u64>();

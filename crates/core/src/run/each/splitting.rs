@@ -11,6 +11,8 @@ use offshoot_graph::{Piece, Value, item};
 /// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
 const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
 const ITEM_NODES_MIN: u64 = 1024;
+/// How many times its width an `each` holds for a slow reader, counting the items that are running.
+const BACKLOG_WIDTHS: u64 = 2;
 /// How many items start before other nodes get a turn.
 const STARTS_IN_A_ROW: usize = 64;
 
@@ -31,7 +33,14 @@ impl Engine {
     fn has_place(&mut self, id: NodeId) -> bool {
         let crowded = self.item_nodes >= (self.settings.limits.buffer_bytes / BUFFER_BYTES_A_NODE).max(ITEM_NODES_MIN);
         let each = self.each(id);
-        each.items.is_empty() || (each.running < each.width && !crowded)
+        let (items, running, width) = (each.items.len() as u64, each.running, each.width);
+        items == 0
+            || (running < width && !crowded && (items < width.saturating_mul(BACKLOG_WIDTHS) || !self.is_held_back(id)))
+    }
+
+    /// Whether a reader downstream is what keeps items from being joined. One that has yet to start may prove fast.
+    fn is_held_back(&self, id: NodeId) -> bool {
+        self.nodes[id].outs.iter().any(|&out| self.held_by(out).is_some() && !self.has_unsought(out))
     }
 
     fn next_item(&mut self, id: NodeId) -> bool {
@@ -75,6 +84,7 @@ impl Engine {
         let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
         let each = self.each(id);
         let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
+        let eager = number > each.front;
         let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
         let plan = self.plans[&plan_id].clone();
         let body = matches!(piece, Piece::FileStart(_)).then(|| {
@@ -87,7 +97,7 @@ impl Engine {
         let output = |&wire: &u32| self.add_pipe(Producer::Node(id), &plan.wires[wire as usize]);
         let outputs: Vec<PipeId> = plan.outputs.iter().map(output).collect();
         let join = |&output: &PipeId| {
-            self.pipes[output].eager = waits;
+            self.pipes[output].eager = eager;
             let reader = self.add_reader(output, Some(id));
             self.seek(reader, Pos::START);
             Join { reader, boundaries: Vec::new() }
