@@ -75,9 +75,11 @@ impl Engine {
     }
 
     /// Above this, data that will wait goes to the spool. If it waits for an engine that will take seconds, so there
-    /// is less point in keeping it at hand.
+    /// is less point in keeping it at hand, and still less when it is the tails of many streams: each may be a slice that
+    /// keeps a larger allocation alive.
     pub(super) fn spill_memory(&self) -> u64 {
-        self.settings.limits.buffer_bytes / 8 * if self.family.is_mostly_waiting() { 1 } else { 5 }
+        let buffer = self.settings.limits.buffer_bytes;
+        if self.family.is_mostly_waiting() { buffer / self.family.pending().clamp(8, 64) } else { buffer / 8 * 5 }
     }
 
     /// Above this, pipes that run ahead wait for the spool.
