@@ -116,8 +116,11 @@ class Observer:
             asked, root = time.time(), len(self.history.roots) - 1
             answer = self.fetch_status()
             visible = {sink: _visible(sink) for sink in self.history.sinks if sink != STDOUT} if at_rest else None
-            kept = answer and {field: answer[field] for field in ("status", "outputs")}
-            self.history.statuses.append(Status(asked, root, answer if self.history.roots[-1].hung else kept, visible))
+            self.history.statuses.append(Status(asked, root, answer, visible))
+            if answer and not self.history.roots[-1].hung:
+                # The parts are too many to keep. Their sum still tells a stall from a crawl.
+                parts = (part for engine in answer.pop("engines", []) for part in engine["parts"])
+                answer["bytes_out"] = sum(part["bytes_out"] for part in parts)
             for output in self.staging_files(answer):
                 self._sample_staging(output, at_rest)
             return answer
