@@ -169,6 +169,7 @@ impl Engine {
             Input::PageWritten { page, saved } => self.on_page_written(page, saved),
             Input::PageRead { page, pieces } => self.on_page_read(page, pieces),
             Input::Leave => self.leave(),
+            Input::ShortOfDisk => self.report_short_of_disk(),
             Input::Notice(notice) => self.on_notice(notice),
             Input::Journalled { id, result: Ok(()) } | Input::Logged { id } => self.on_saved(id),
             Input::Journalled { result: Err(fault), .. } | Input::Fault(fault) => self.fail(fault.into()),

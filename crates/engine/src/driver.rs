@@ -206,7 +206,9 @@ fn write_page(spool: &Spool, page: u64, pieces: Vec<Piece>) -> impl Iterator<Ite
     let written = Input::PageWritten { page, saved: spool.write(page, &pieces) };
     let is_short = spool.has_run_short();
     if is_short {
-        crate::warn("this engine's scratch disk is nearly full. Unless it is the root, its work will move");
+        crate::warn(
+            "this engine's scratch disk is nearly full. Its work will move, unless it is the root or the work has moved for that before",
+        );
     }
-    [written].into_iter().chain(is_short.then_some(Input::Leave))
+    [written].into_iter().chain(is_short.then_some(Input::ShortOfDisk))
 }

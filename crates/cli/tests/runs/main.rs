@@ -42,5 +42,6 @@ mod limits {
     mod disk;
     mod engines;
     mod memory;
+    mod spool;
     mod status;
 }

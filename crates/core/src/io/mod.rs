@@ -50,8 +50,10 @@ pub enum Input {
         page: u64,
         pieces: Option<Vec<Piece>>,
     },
-    /// The machine is going away or is short of disk: move everything off this engine. The root ignores it.
+    /// The machine is going away: move everything off this engine. The root ignores it.
     Leave,
+    /// The same, unless the work has moved for this reason before.
+    ShortOfDisk,
     /// Root only: from the orchestrator.
     Notice(Notice),
     /// Root only: answers a [`JournalOrder`] that has an id.

@@ -187,6 +187,8 @@ pub(crate) enum Lease {
     },
     /// Move my work elsewhere.
     Leaving,
+    /// Move it, if it hasn't run short elsewhere too.
+    ShortOfDisk,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

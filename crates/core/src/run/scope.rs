@@ -44,6 +44,8 @@ pub(crate) struct Scope {
     pub moving: Option<Move>,
     /// For its next move.
     pub move_reason: MoveReason,
+    /// Whether an engine has run short of disk under it.
+    pub ran_short: bool,
 }
 
 impl Scope {
@@ -56,6 +58,7 @@ impl Scope {
             want: None,
             moving: None,
             move_reason: MoveReason::Drain,
+            ran_short: false,
         }
     }
 }

@@ -109,6 +109,7 @@ impl Engine {
                 }
             }
             Lease::Leaving => self.vacate(from.id),
+            Lease::ShortOfDisk => self.on_short_of_disk(from.id),
         }
     }
 

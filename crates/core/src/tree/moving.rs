@@ -42,6 +42,25 @@ impl Engine {
         }
     }
 
+    pub(crate) fn report_short_of_disk(&mut self) {
+        if self.root.is_none() {
+            self.send(self.family.parent, Body::Lease(Lease::ShortOfDisk));
+        }
+    }
+
+    /// Work that fills every disk it gets would move for ever, and restart its commands each time. So it moves once,
+    /// and then makes do with the spool that it has.
+    pub(super) fn on_short_of_disk(&mut self, engine: EngineId) {
+        let may_move = match self.family.children.get(&engine).map(|child| child.purpose) {
+            Some(Purpose::Scope(id)) => !std::mem::replace(&mut self.scope(id).ran_short, true),
+            Some(Purpose::Pool(pool)) => self.count_short_member(pool),
+            Some(Purpose::Idle) | None => false,
+        };
+        if may_move {
+            self.vacate(engine);
+        }
+    }
+
     pub(super) fn vacate(&mut self, engine: EngineId) {
         match self.family.children.get(&engine).map(|child| child.purpose) {
             Some(Purpose::Scope(id)) if self.scope(id).moving.is_none_or(|moving| moving.engine.id != engine) => {

@@ -55,6 +55,8 @@ pub(super) struct Pool {
     /// When it last gave an item a slot.
     placed_at: Time,
     queued: bool,
+    /// How many of its engines have run short of disk.
+    short_members: usize,
 }
 
 impl Pool {
@@ -95,7 +97,7 @@ impl Engine {
         let same = |pool: &Pool| (&pool.step, pool.tenure, &pool.needs) == (&step, tenure, &needs);
         let found = self.family.pools.iter().find(|(_, pool)| same(pool)).map(|(id, _)| id);
         let id = found.unwrap_or_else(|| {
-            let (members, waiting, wants, items, placed_at, queued) = Default::default();
+            let (members, waiting, wants, items, placed_at, queued, short_members) = Default::default();
             self.family.pools.insert(Pool {
                 step,
                 tenure,
@@ -109,6 +111,7 @@ impl Engine {
                 width,
                 placed_at,
                 queued,
+                short_members,
             })
         });
         let pool = &mut self.family.pools[id];
@@ -193,6 +196,13 @@ impl Engine {
     pub(super) fn vacate_member(&mut self, id: PoolId, engine: EngineId) {
         self.family.pools[id].members.get_mut(&engine).expect("it is a member").leaving = true;
         self.review_pool(id);
+    }
+
+    /// Says whether the member may be replaced for being short of disk. A pool replaces its size in engines at most.
+    pub(super) fn count_short_member(&mut self, id: PoolId) -> bool {
+        let pool = &mut self.family.pools[id];
+        pool.short_members += 1;
+        pool.short_members <= pool.size
     }
 
     pub(super) fn free_pool_slot(&mut self, id: PoolId, engine: EngineId, scope: NodeId) {
