@@ -47,7 +47,7 @@ impl World<'_> {
                 return self.ask(Request::HandOff(name));
             }
             Hazard::Drain => return self.ask(Request::Drain(victim)),
-            Hazard::Leave if victim % 3 == 0 => return self.perform(victim, Task::Input(Input::ShortOfDisk)),
+            Hazard::Leave if victim.is_multiple_of(3) => return self.perform(victim, Task::Input(Input::ShortOfDisk)),
             Hazard::Leave => return self.perform(victim, Task::Input(Input::Leave)),
             Hazard::Cancel => {
                 self.record.cancelled = true;
