@@ -22,4 +22,4 @@ pub use memory::{peak_rss_bytes, tune_allocator};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use signals::{StopSignal, StopSignals};
-pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, write_at};
+pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, stdout_file, sync_disk_of, write_at};

@@ -1,6 +1,6 @@
 //! The service and the roots are killed.
 
-use crate::support::{Service, assert_contains};
+use crate::support::{Service, assert_contains, eventually};
 use offshoot_os::{kill_process, terminate_process};
 use std::fs;
 
@@ -47,6 +47,29 @@ fn a_root_is_resumed_whether_it_is_killed_or_shut_down_and_whoever_started_it() 
     service.await_starts("a", 4);
     service.release("a");
     assert_eq!(service.expect_output(&id, "a")["deaths"], 3);
+}
+
+#[test]
+fn what_a_dead_root_half_printed_is_replaced() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main(gate: String, out: String) {
+        let pause = sh('''echo >> "$GATE.starts"; while [ -e "$GATE.hold" ]; do sleep 0.05; done''',
+            env: { GATE: gate }, repeatable: true)
+        concat("one " | bytes(), pause, "two" | bytes()) | stdout()
+    }"#;
+    let mut submission = service.submission("a");
+    submission["files"]["held.flow"] = program.into();
+    service.write("a.hold", "");
+    let id = service.submit(&submission);
+    let stdout = service.run_path(&id, "stdout");
+    eventually("the first word", || (fs::read(&stdout).ok()? == b"one ").then_some(()));
+    service.await_starts("a", 1);
+    fs::write(&stdout, "one t\0\0").unwrap();
+    kill_process(service.root_pid(&id)).unwrap();
+    service.await_starts("a", 2);
+    service.release("a");
+    service.expect(&id, "succeeded");
+    assert_eq!(service.text(&format!("/v1/runs/{id}/stdout")), "one two");
 }
 
 #[test]

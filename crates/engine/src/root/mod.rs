@@ -6,7 +6,6 @@ mod journal;
 mod live;
 pub mod logs;
 mod ports;
-mod progress;
 mod scratch;
 pub mod state;
 

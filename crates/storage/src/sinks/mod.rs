@@ -17,7 +17,7 @@ use crate::error::Result;
 use crate::root::Root;
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
-pub use printer::Printer;
+pub use printer::{OWN_STDOUT_VARIABLE, Printer};
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
 use std::path::Path;

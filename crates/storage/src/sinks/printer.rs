@@ -8,7 +8,8 @@ use crate::staging::Segments;
 use crate::store::OutputEvent;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,10 +18,46 @@ use std::time::Duration;
 const BACKLOG_BYTES_MAX: u64 = 8 << 20;
 /// The most that a resumed run prints twice after the root was killed.
 const WRITE_BYTES_MAX: u64 = 64 << 10;
+/// The same if standard output is a file, where each write is synced.
+const FILE_WRITE_BYTES_MAX: u64 = 2 << 20;
 /// How often a waiting step checks whether it has been replaced.
 const FENCE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a run that has failed waits for a reader that takes nothing.
 const STALL_MAX: Duration = Duration::from_secs(1);
+
+/// Says that standard output is a file that holds this run's `stdout()` and nothing else. A resumed run then cuts it
+/// back to where it continues from, so that nothing is repeated.
+pub const OWN_STDOUT_VARIABLE: &str = "OFFSHOOT_OWN_STDOUT";
+
+enum Destination {
+    Stream(Box<dyn Write + Send>),
+    /// The staged copy goes once it is printed, so a file must have it durably by then.
+    File(File),
+}
+
+impl Destination {
+    fn stdout(printed: u64) -> io::Result<Self> {
+        let Some(file) = offshoot_os::stdout_file() else { return Ok(Self::Stream(Box::new(io::stdout()))) };
+        if std::env::var_os(OWN_STDOUT_VARIABLE).is_some() && file.metadata()?.len() > printed {
+            file.set_len(printed)?;
+        }
+        Ok(Self::File(file))
+    }
+
+    fn write_bytes_max(&self) -> u64 {
+        match self {
+            Self::Stream(_) => WRITE_BYTES_MAX,
+            Self::File(_) => FILE_WRITE_BYTES_MAX,
+        }
+    }
+
+    fn write(&mut self, block: &[u8]) -> io::Result<()> {
+        match self {
+            Self::Stream(stream) => stream.write_all(block).and_then(|()| stream.flush()),
+            Self::File(file) => file.write_all(block).and_then(|()| file.sync_data()),
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Printer {
@@ -109,7 +146,10 @@ impl Printer {
         }
         let (printer, journal, segments) = (self.clone(), root.journal.clone(), Segments::new(root, state.sink));
         let folder = root.folder.clone();
-        let output = state.output.take().unwrap_or_else(|| Box::new(std::io::stdout()));
+        let output = match state.output.take() {
+            Some(stream) => Destination::Stream(stream),
+            None => Destination::stdout(state.printed).cant("write to", Path::new("stdout"))?,
+        };
         let run = move || {
             if let Err(fault) = printer.print(&journal, &folder.quota, segments, output) {
                 printer.state.lock().fault.get_or_insert(fault);
@@ -121,25 +161,19 @@ impl Printer {
         Ok(())
     }
 
-    fn print(
-        &self,
-        journal: &Journal,
-        quota: &Quota,
-        mut segments: Segments,
-        mut output: Box<dyn Write + Send>,
-    ) -> Result<()> {
+    fn print(&self, journal: &Journal, quota: &Quota, mut segments: Segments, mut output: Destination) -> Result<()> {
         loop {
             let mut state = self.state.lock();
             self.changed.wait_while(&mut state, |state| state.printed == state.acknowledged && state.fault.is_none());
             state.fault.clone().map_or(Ok(()), Err)?;
-            let (from, length) = (state.printed, WRITE_BYTES_MAX.min(state.acknowledged - state.printed));
+            let (from, length) = (state.printed, output.write_bytes_max().min(state.acknowledged - state.printed));
             drop(state);
             let block = segments.read(from, length as usize)?;
             if (block.len() as u64) < length {
                 return fail("acknowledged bytes of `stdout` are missing from the state folder");
             }
-            match quota.while_freeing(|| output.write_all(&block).and_then(|()| output.flush())) {
-                Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
+            match quota.while_freeing(|| output.write(&block)) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                     return fail(format!("`stdout` was closed by its reader, after offset {from}"));
                 }
                 written => written.cant("write to", Path::new("stdout"))?,

@@ -11,6 +11,7 @@ use std::path::Path;
 
 pub const FILE_NAME: &str = "commands.log";
 pub const MAGIC: &[u8] = b"offshoot log 1\n";
+const MAGIC_STEM: &[u8] = b"offshoot log ";
 const HEADER_BYTES: usize = 16;
 /// Longer text is split over several records, and a longer name is cut.
 const PART_BYTES_MAX: usize = 1 << 20;
@@ -59,8 +60,9 @@ impl Records {
         let mut file = BufReader::new(File::open(state.join(FILE_NAME))?);
         let mut magic = Vec::new();
         let position = file.by_ref().take(Self::START).read_to_end(&mut magic)? as u64;
-        if !MAGIC.starts_with(&magic) {
-            return Err(io::Error::other("the log is damaged, or was written by another version of offshoot"));
+        // A power loss can leave zeros here, as anywhere. The records have checksums of their own.
+        if magic.strip_prefix(MAGIC_STEM).is_some_and(|version| version.ends_with(b"\n")) && magic != MAGIC {
+            return Err(io::Error::other("the log was written by another version of offshoot"));
         }
         Ok(Self { file, position, record: Vec::new() })
     }

@@ -57,6 +57,19 @@ mod tests {
     }
 
     #[test]
+    fn zeros_from_a_power_loss_cost_only_the_records_from_there_on() {
+        for (zeroed, kept) in [(0..15, &["a 1 x", "b 1 y"][..]), (0..51, &[]), (40..51, &["a 1 x"])] {
+            let state = tempfile::tempdir().unwrap();
+            log(state.path(), &[("a", 1, "x"), ("b", 1, "y")]);
+            let mut bytes = std::fs::read(state.path().join(FILE_NAME)).unwrap();
+            bytes[zeroed].fill(0);
+            std::fs::write(state.path().join(FILE_NAME), bytes).unwrap();
+            log(state.path(), &[("c", 1, "z")]);
+            assert_eq!(read(&mut LogReader::open(state.path(), "").unwrap()), [kept, &["c 1 z"]].concat());
+        }
+    }
+
+    #[test]
     fn a_resumed_run_counts_on_after_a_torn_record_while_a_reader_follows() {
         let state = tempfile::tempdir().unwrap();
         log(state.path(), &[("a", 1, "x"), ("a", 2, "y"), ("b", 1, "torn")]);

@@ -34,17 +34,18 @@ impl LogWriter {
     /// Carries on after the last whole record. The caller must hold the state folder's lock.
     pub fn open(state: &Path) -> io::Result<Self> {
         let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(FILE_NAME))?;
-        if file.metadata()?.len() < Records::START {
-            file.set_len(0)?;
-            file.write_all(MAGIC)?;
-        }
         let (mut records, mut end, mut earlier_attempts) = (Records::open(state)?, Records::START, HashMap::new());
         while let Some((entry, next)) = records.at(end)? {
             let last: &mut u32 = earlier_attempts.entry(name_key(entry.name)).or_default();
             *last = entry.attempt.max(*last);
             end = next;
         }
-        file.set_len(end)?;
+        if end == Records::START {
+            file.set_len(0)?;
+            file.write_all(MAGIC)?;
+        } else {
+            file.set_len(end)?;
+        }
         Ok(Self { file, earlier_attempts })
     }
 

@@ -1,0 +1,89 @@
+//! The events' format.
+
+use offshoot_core::{EngineId, Event, MoveReason, Outcome, Status};
+use serde::Serialize;
+use std::time::SystemTime;
+
+/// An event's fields, as users see them.
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Line {
+    EngineRequested {
+        subgraph: String,
+        parent: EngineId,
+        attempt: u32,
+    },
+    EngineStarted {
+        engine: EngineId,
+        parent: EngineId,
+        depth: u32,
+        pid: u32,
+        subgraph: String,
+        attempt: u32,
+    },
+    EngineLost {
+        engine: EngineId,
+        reason: String,
+    },
+    EngineFinished {
+        engine: EngineId,
+    },
+    SubgraphMoved {
+        subgraph: String,
+        engine: EngineId,
+        reason: MoveReason,
+    },
+    OutputProgress {
+        path: String,
+        bytes: u64,
+    },
+    OutputAcknowledged {
+        path: String,
+        bytes: u64,
+        complete: bool,
+    },
+    RunFinished {
+        status: Status,
+        message: String,
+        engine_seconds: f64,
+        bytes_redone: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        subgraph: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        exit_code: Option<i64>,
+    },
+}
+
+impl From<Event> for Line {
+    fn from(event: Event) -> Self {
+        match event {
+            Event::EngineRequested { subgraph, parent, attempt } => Self::EngineRequested { subgraph, parent, attempt },
+            Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt } => {
+                Self::EngineStarted { engine, parent, depth, pid, subgraph, attempt }
+            }
+            Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
+            Event::EngineFinished { engine } => Self::EngineFinished { engine },
+            Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
+        }
+    }
+}
+
+impl From<Outcome> for Line {
+    fn from(Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone }: Outcome) -> Self {
+        Self::RunFinished { status, message, engine_seconds, bytes_redone, subgraph, exit_code }
+    }
+}
+
+impl Line {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        #[derive(Serialize)]
+        struct Timed<'a> {
+            time: f64,
+            #[serde(flatten)]
+            line: &'a Line,
+        }
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as f64 / 1e6;
+        serde_json::to_writer(&mut *out, &Timed { time, line: self }).expect("an event is plain data");
+        out.push(b'\n');
+    }
+}
