@@ -1,7 +1,7 @@
 //! An engine that an orchestrator started.
 
 use crate::commands;
-use crate::driver::{Driver, Ending, Parts};
+use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
 use offshoot_core::{Engine, Input, Setup};
@@ -42,7 +42,7 @@ fn serve(
     let signalled = driver.clone();
     process.on_stop_signal(move || signalled.hand_in([Input::Leave]));
 
-    let (ending, Parts { network, runner, .. }) = driver.run(Parts { core, network, runner, root: None });
+    let (ending, Wiring { network, runner, .. }) = driver.run(Wiring { core, network, runner, root: None });
     let Ending::Exit { orphaned } = ending else { unreachable!("only the root finishes a run") };
     let grace = orphaned.is_none();
     process.runtime().block_on(async { tokio::join!(runner.shutdown(grace), network.flush(FLUSH_WAIT_MAX)) });

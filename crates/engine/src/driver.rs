@@ -24,7 +24,7 @@ const EAGER_WORKERS_MIN: usize = 8;
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
 /// The core, and what it acts through.
-pub struct Parts {
+pub struct Wiring {
     pub core: Engine,
     pub network: Network,
     pub runner: Runner,
@@ -50,7 +50,7 @@ struct Shared {
 }
 
 struct State {
-    parts: Option<Parts>,
+    wiring: Option<Wiring>,
     ending: Option<Ending>,
     /// When the thread in `run` will next wake by itself.
     alarm_at: Time,
@@ -68,8 +68,8 @@ impl Driver {
     }
 
     /// Keeps the core's time on this thread until its last action. Later inputs are dropped.
-    pub fn run(&self, parts: Parts) -> (Ending, Parts) {
-        let state = State { parts: Some(parts), ending: None, alarm_at: Time::ZERO };
+    pub fn run(&self, wiring: Wiring) -> (Ending, Wiring) {
+        let state = State { wiring: Some(wiring), ending: None, alarm_at: Time::ZERO };
         let mut state = self.0.state.get_or_init(|| Mutex::new(state)).lock();
         loop {
             let tasks = self.advance(&mut state, [Input::Tick]);
@@ -77,12 +77,12 @@ impl Driver {
             MutexGuard::unlocked_fair(&mut state, || self.submit(tasks));
             loop {
                 if let Some(ending) = state.ending.take() {
-                    let parts = state.parts.take().expect("the core ends once");
+                    let wiring = state.wiring.take().expect("the core ends once");
                     drop(state);
                     self.0.spool.close();
-                    return (ending, parts);
+                    return (ending, wiring);
                 }
-                let (now, due) = (offshoot_os::now(), state.parts.as_ref().map_or(Time::MAX, Parts::due));
+                let (now, due) = (offshoot_os::now(), state.wiring.as_ref().map_or(Time::MAX, Wiring::due));
                 if due <= now {
                     break;
                 }
@@ -102,7 +102,7 @@ impl Driver {
     /// Fails the run if this is the root. Any other engine stops, since the root may be the one that it can't talk to.
     pub fn give_up(&self, reason: String) {
         let mut state = self.0.state.wait().lock();
-        if state.parts.as_ref().is_some_and(|parts| parts.root.is_none()) {
+        if state.wiring.as_ref().is_some_and(|wiring| wiring.root.is_none()) {
             state.ending.get_or_insert(Ending::Exit { orphaned: Some(reason) });
             self.0.alarm.notify_one();
         } else {
@@ -112,14 +112,14 @@ impl Driver {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.0.state.wait().lock().parts.is_none()
+        self.0.state.wait().lock().wiring.is_none()
     }
 
     /// Root only. The answer never comes if the run ends first.
     pub fn ask(&self, request: Request) -> oneshot::Receiver<Reply> {
         let (sender, reply) = oneshot::channel();
         let mut state = self.0.state.wait().lock();
-        let id = state.parts.as_mut().and_then(|parts| parts.root.as_mut()).map(|root| root.expect_reply(sender));
+        let id = state.wiring.as_mut().and_then(|wiring| wiring.root.as_mut()).map(|root| root.expect_reply(sender));
         drop(state);
         self.hand_in(id.map(|id| Input::Request { id, request }));
         reply
@@ -148,28 +148,28 @@ impl Driver {
     /// Gives the tasks that the caller must start once it has unlocked.
     fn advance(&self, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Vec<Task> {
         let mut tasks = Vec::new();
-        let State { parts: Some(parts), ending: ending @ None, alarm_at } = state else { return tasks };
+        let State { wiring: Some(wiring), ending: ending @ None, alarm_at } = state else { return tasks };
         let now = offshoot_os::now();
-        inputs.into_iter().for_each(|input| parts.core.handle(now, input));
+        inputs.into_iter().for_each(|input| wiring.core.handle(now, input));
         while ending.is_none()
-            && let Some(action) = parts.core.poll_action()
+            && let Some(action) = wiring.core.poll_action()
         {
-            *ending = self.carry_out(parts, action, &mut tasks);
+            *ending = self.carry_out(wiring, action, &mut tasks);
         }
-        if ending.is_some() || parts.due() < *alarm_at {
+        if ending.is_some() || wiring.due() < *alarm_at {
             *alarm_at = Time::ZERO;
             self.0.alarm.notify_one();
         }
         tasks
     }
 
-    fn carry_out(&self, parts: &mut Parts, action: Action, tasks: &mut Vec<Task>) -> Option<Ending> {
+    fn carry_out(&self, wiring: &mut Wiring, action: Action, tasks: &mut Vec<Task>) -> Option<Ending> {
         match action {
-            Action::Send { to, message } => network::send(&parts.network, to, &message),
-            Action::Forget(engine) => parts.network.forget(engine),
+            Action::Send { to, message } => network::send(&wiring.network, to, &message),
+            Action::Forget(engine) => wiring.network.forget(engine),
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
-            Action::Command { id, order } => commands::carry_out(&parts.runner, id, order),
-            Action::LeaseUntil(time) => parts.runner.extend_lease(time),
+            Action::Command { id, order } => commands::carry_out(&wiring.runner, id, order),
+            Action::LeaseUntil(time) => wiring.runner.extend_lease(time),
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
             Action::ReadPage { page } => {
                 tasks.push(self.task(move |spool| [Input::PageRead { page, pieces: spool.read(page) }]));
@@ -182,17 +182,17 @@ impl Driver {
             })),
             Action::Finish(outcome) => return Some(Ending::Finish(outcome)),
             Action::Exit { orphaned } => return Some(Ending::Exit { orphaned }),
-            Action::Order(order) => parts.root().order(order),
-            Action::Journal(order) => parts.root().journal(order),
-            Action::Event(event) => parts.root().event(event),
-            Action::Log { id, name, attempt, text } => parts.root().log(id, name, attempt, text),
-            Action::Reply { id, reply } => parts.root().reply(id, reply),
+            Action::Order(order) => wiring.root().order(order),
+            Action::Journal(order) => wiring.root().journal(order),
+            Action::Event(event) => wiring.root().event(event),
+            Action::Log { id, name, attempt, text } => wiring.root().log(id, name, attempt, text),
+            Action::Reply { id, reply } => wiring.root().reply(id, reply),
         }
         None
     }
 }
 
-impl Parts {
+impl Wiring {
     fn due(&self) -> Time {
         self.core.poll_timeout()
     }

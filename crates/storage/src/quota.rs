@@ -21,7 +21,7 @@ pub struct Quota {
 struct State {
     bytes_max: u64,
     stored_bytes: u64,
-    /// For each spool, the published bytes that share a segment with others and so can't be removed yet.
+    /// For each sink, the published bytes that share a segment with others and so can't be removed yet.
     excused: HashMap<u64, u64>,
     excused_bytes: u64,
     /// Commits and prints under way.
@@ -83,10 +83,10 @@ impl Quota {
         self.freed.notify_all();
     }
 
-    /// Sets how much of a spool is still stored though it has been published.
-    pub fn excuse(&self, spool: u64, bytes: u64) {
+    /// Sets how much of what a sink staged is still stored though it has been published.
+    pub fn excuse(&self, sink: u64, bytes: u64) {
         let mut state = self.state.lock();
-        let before = if bytes == 0 { state.excused.remove(&spool) } else { state.excused.insert(spool, bytes) };
+        let before = if bytes == 0 { state.excused.remove(&sink) } else { state.excused.insert(sink, bytes) };
         state.excused_bytes = state.excused_bytes - before.unwrap_or(0) + bytes;
         self.freed.notify_all();
     }

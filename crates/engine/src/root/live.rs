@@ -5,7 +5,7 @@ use super::events::EventFile;
 use super::logs::{LogWriter, Printed};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal, state};
 use crate::commands;
-use crate::driver::{Driver, Ending, Parts};
+use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run, Setup, Status};
 use offshoot_link::RunKeys;
@@ -36,7 +36,7 @@ struct Writers {
 }
 
 impl Live {
-    pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Parts), String> {
+    pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Wiring), String> {
         let Launch { name, program, arguments, registry, base, settings, memory_bytes, seed, listen, .. } = launch;
         let (runtime, incarnation) = (root.process.runtime(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
@@ -77,10 +77,10 @@ impl Live {
         let control = control.map_err(cannot("open the control endpoint"))?;
         state::forget_outcome(&root.state);
         let ports = Ports::new(client, root.events.clone(), journal, log);
-        Ok((Self { driver, local, control, writers }, Parts { core, network, runner, root: Some(ports) }))
+        Ok((Self { driver, local, control, writers }, Wiring { core, network, runner, root: Some(ports) }))
     }
 
-    pub fn run(self, root: &mut Root, parts: Parts, scratch: &Scratch) -> Outcome {
+    pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
         let Self { driver, local, control, writers } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move || {
@@ -93,7 +93,7 @@ impl Live {
             }
         });
 
-        let (ending, Parts { network, runner, root: ports, .. }) = driver.run(parts);
+        let (ending, Wiring { network, runner, root: ports, .. }) = driver.run(wiring);
         let (Ending::Finish(mut outcome), Some(ports)) = (ending, ports) else { unreachable!("this is the root") };
         let client = ports.into_client();
         let engines = async {

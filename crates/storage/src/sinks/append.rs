@@ -5,7 +5,7 @@ use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
-use crate::staging::{GROWING, Label, LockedFile, Occupant, Spool, occupant};
+use crate::staging::{GROWING, Label, LockedFile, Occupant, Segmented, occupant};
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
 use offshoot_os::{read_at, write_at};
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 pub struct GrowingFile {
     id: u64,
     path: PathBuf,
-    spool: Spool,
+    segmented: Segmented,
     /// Whether `path` is known to be this sink's file.
     has_begun: bool,
     /// Whether what an earlier root published has been read back.
@@ -30,9 +30,9 @@ impl GrowingFile {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
         root.check_outside_record(&path)?;
-        let mut spool = Spool::new(root, state.id);
-        spool.segments.trim(state.received.len..state.received.len);
-        Ok(Self { id: state.id, path, spool, has_begun: !state.is_first(), is_verified: false, is_compared: false })
+        let mut segmented = Segmented::new(root, state.id);
+        segmented.segments.trim(state.received.len..state.received.len);
+        Ok(Self { id: state.id, path, segmented, has_begun: !state.is_first(), is_verified: false, is_compared: false })
     }
 
     /// Puts an empty file in place. A file from before the run stays until there is input, so that a source that
@@ -73,7 +73,7 @@ impl GrowingFile {
     fn blocks(&mut self, range: Range<u64>, mut visit: impl FnMut(&Path, u64, &[u8]) -> Result<()>) -> Result<()> {
         let mut offset = range.start;
         while offset < range.end {
-            let block = self.spool.segments.read(offset, block_length(offset, range.end))?;
+            let block = self.segmented.segments.read(offset, block_length(offset, range.end))?;
             if block.is_empty() {
                 return fail(format!(
                     "acknowledged bytes of `{}` are missing from the state folder",
@@ -107,26 +107,26 @@ impl Stager for GrowingFile {
         if !self.path.exists() {
             self.begin(root)?;
         }
-        self.spool.rewind(acknowledged.received, to.received)
+        self.segmented.rewind(acknowledged.received, to.received)
     }
 
     fn stage(&mut self, root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
         self.begin(root)?;
-        self.spool.write(state.received.len, bytes_of(piece)?)
+        self.segmented.write(state.received.len, bytes_of(piece)?)
     }
 
     fn remember(&mut self, state: &SinkState, was_saved: bool) {
-        self.spool.remember(state.received, was_saved);
+        self.segmented.remember(state.received, was_saved);
     }
 
     fn pause(&mut self) {
-        self.spool.close();
+        self.segmented.close();
     }
 }
 
 impl Publisher for GrowingFile {
     fn staging(&self) -> &Path {
-        &self.spool.segments.path
+        &self.segmented.segments.path
     }
 
     fn target(&self) -> Option<&Path> {
@@ -138,7 +138,7 @@ impl Publisher for GrowingFile {
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        if !self.spool.prepare(from.received, to.received, syncs)? {
+        if !self.segmented.prepare(from.received, to.received, syncs)? {
             return not_staged(to, self.staging());
         }
         // Until now, an abandoned sink could have put its own empty file there.
@@ -160,7 +160,7 @@ impl Publisher for GrowingFile {
         if std::mem::take(&mut self.is_compared) {
             self.compare(root, &file.0, len, from, to)?;
             start = len;
-        } else if !self.spool.holds(from.received, to.received)? {
+        } else if !self.segmented.holds(from.received, to.received)? {
             // Segments are removed only after the copy is durable, but the journal's word of that can be lost.
             return if len >= to.received.len { Ok(()) } else { not_staged(to, self.staging()) };
         }
@@ -175,11 +175,15 @@ impl Publisher for GrowingFile {
     }
 
     fn tidy(&mut self, from: &SinkState, to: &SinkState) {
-        if to.complete { self.spool.discard() } else { self.spool.segments.trim(from.received.len..to.received.len) }
+        if to.complete {
+            self.segmented.discard()
+        } else {
+            self.segmented.segments.trim(from.received.len..to.received.len)
+        }
     }
 
     fn discard(&mut self, root: &Root) {
-        self.spool.discard();
+        self.segmented.discard();
         let claims = root.claims.lock();
         if self.has_begun && !claims.is_owned(&self.path) && self.path.metadata().is_ok_and(|file| file.len() == 0) {
             let _ = fs::remove_file(&self.path);

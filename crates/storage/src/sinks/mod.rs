@@ -1,5 +1,5 @@
-//! Sinks. Each kind is a [`Stager`] and a [`Publisher`], and everything that they share is written once: fencing and acknowledged
-//! states in [`sink`], and the treatment in [`writer`].
+//! Sinks. Each kind is a [`Stager`] and a [`Publisher`], and everything that they share is written once:
+//! fencing and acknowledged states in [`sink`], and the treatment in [`writer`].
 
 mod append;
 mod file;

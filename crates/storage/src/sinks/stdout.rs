@@ -4,42 +4,42 @@ use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::claims::STDOUT;
 use crate::error::Result;
 use crate::root::Root;
-use crate::staging::Spool;
+use crate::staging::Segmented;
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
 use std::path::Path;
 
 pub struct Stdout {
-    spool: Spool,
+    segmented: Segmented,
 }
 
 impl Stdout {
     pub fn new(root: &Root, state: &SinkState) -> Self {
-        Self { spool: Spool::new(root, state.id) }
+        Self { segmented: Segmented::new(root, state.id) }
     }
 }
 
 impl Stager for Stdout {
     fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
-        self.spool.rewind(acknowledged.received, to.received)
+        self.segmented.rewind(acknowledged.received, to.received)
     }
 
     fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
-        self.spool.write(state.received.len, bytes_of(piece)?)
+        self.segmented.write(state.received.len, bytes_of(piece)?)
     }
 
     fn remember(&mut self, state: &SinkState, was_saved: bool) {
-        self.spool.remember(state.received, was_saved);
+        self.segmented.remember(state.received, was_saved);
     }
 
     fn pause(&mut self) {
-        self.spool.close();
+        self.segmented.close();
     }
 }
 
 impl Publisher for Stdout {
     fn staging(&self) -> &Path {
-        &self.spool.segments.path
+        &self.segmented.segments.path
     }
 
     fn target(&self) -> Option<&Path> {
@@ -52,7 +52,7 @@ impl Publisher for Stdout {
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         root.stdout.check()?;
-        if self.spool.prepare(from.received, to.received, syncs)? { Ok(()) } else { not_staged(to, self.staging()) }
+        if self.segmented.prepare(from.received, to.received, syncs)? { Ok(()) } else { not_staged(to, self.staging()) }
     }
 
     fn publish(&mut self, root: &Root, _from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
@@ -60,6 +60,6 @@ impl Publisher for Stdout {
     }
 
     fn discard(&mut self, _root: &Root) {
-        self.spool.discard();
+        self.segmented.discard();
     }
 }

@@ -7,7 +7,7 @@ use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::prefix::checksum;
 use crate::root::Root;
-use crate::staging::{Segments, Spool};
+use crate::staging::{Segmented, Segments};
 use crate::syncs::Syncs;
 use bytes::Buf;
 use offshoot_graph::Piece;
@@ -41,18 +41,18 @@ pub fn read_piece(segments: &mut Segments, offset: u64, len: u64) -> Result<(Pie
 }
 
 pub struct Stored {
-    spool: Spool,
+    segmented: Segmented,
 }
 
 impl Stored {
     pub fn new(root: &Root, state: &SinkState) -> Self {
-        Self { spool: Spool::new(root, state.id) }
+        Self { segmented: Segmented::new(root, state.id) }
     }
 }
 
 impl Stager for Stored {
     fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
-        self.spool.rewind(acknowledged.log, to.log)
+        self.segmented.rewind(acknowledged.log, to.log)
     }
 
     fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
@@ -63,24 +63,24 @@ impl Stager for Stored {
         };
         let header = [&[tag][..], &(content.len() as u64).to_le_bytes(), &checksum(content).to_le_bytes()].concat();
         for part in [&header, content] {
-            self.spool.write(state.log.len, part)?;
+            self.segmented.write(state.log.len, part)?;
             state.log = state.log.then(part);
         }
         Ok(())
     }
 
     fn remember(&mut self, state: &SinkState, was_saved: bool) {
-        self.spool.remember(state.log, was_saved);
+        self.segmented.remember(state.log, was_saved);
     }
 
     fn pause(&mut self) {
-        self.spool.close();
+        self.segmented.close();
     }
 }
 
 impl Publisher for Stored {
     fn staging(&self) -> &Path {
-        &self.spool.segments.path
+        &self.segmented.segments.path
     }
 
     fn stager(&mut self) -> Option<&mut dyn Stager> {
@@ -88,7 +88,7 @@ impl Publisher for Stored {
     }
 
     fn prepare(&mut self, _root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        if self.spool.prepare(from.log, to.log, syncs)? { Ok(()) } else { not_staged(to, self.staging()) }
+        if self.segmented.prepare(from.log, to.log, syncs)? { Ok(()) } else { not_staged(to, self.staging()) }
     }
 
     fn publish(&mut self, _root: &Root, _from: &SinkState, _to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
@@ -96,6 +96,6 @@ impl Publisher for Stored {
     }
 
     fn discard(&mut self, _root: &Root) {
-        self.spool.discard();
+        self.segmented.discard();
     }
 }

@@ -1,9 +1,9 @@
 //! Where bytes wait to be acknowledged.
 
 mod label;
-mod spool;
+mod segmented;
 mod staged;
 
 pub use label::{GROWING, Label, Occupant, occupant};
-pub use spool::{Segments, Spool};
+pub use segmented::{Segmented, Segments};
 pub use staged::{LockedFile, Staged};

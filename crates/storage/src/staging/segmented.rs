@@ -15,7 +15,7 @@ use std::sync::Arc;
 /// Up to this much is kept after it has been published, outside the quota.
 const SEGMENT_BYTES: u64 = 4 << 20;
 
-/// Reads and trims a spool, which may be written at the same time.
+/// Reads and trims the segments, which may be written at the same time.
 pub struct Segments {
     folder: Arc<Folder>,
     sink: u64,
@@ -93,13 +93,13 @@ impl Segments {
     }
 }
 
-pub struct Spool {
+pub struct Segmented {
     pub segments: Segments,
     known: Checkpoints,
     writing: Option<(u64, File)>,
 }
 
-impl Spool {
+impl Segmented {
     pub fn new(root: &Root, sink: u64) -> Self {
         Self { segments: Segments::new(root, sink), known: Checkpoints::default(), writing: None }
     }
