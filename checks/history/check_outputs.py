@@ -63,7 +63,7 @@ def nothing_retracted(history: History) -> Iterator[str]:
     longest: dict[str, int] = {}
     for sample in history.samples:
         if sample.promised is None:
-            if sample.length < longest.get(sample.path, 0):
+            if sample.length < longest.get(sample.path, 0) and not _held_nothing(history, sample, longest):
                 yield f"{sample.path} went from {longest.get(sample.path)} to {sample.length} at {sample.time:.3f}"
             longest[sample.path] = sample.length
 
@@ -128,6 +128,14 @@ def status_is_exact(history: History) -> Iterator[str]:
 
 def first_rewind(history: History) -> float:
     return min((fault.time for fault in history.faults_of(REWINDS)), default=math.inf)
+
+
+def _held_nothing(history: History, sample: Sample, longest: dict[str, int]) -> bool:
+    """A power loss may take the empty file that `append` starts, while nothing of it is acknowledged."""
+    is_unused = history.sinks.get(sample.path) == "append" and longest.get(sample.path, 0) <= 0
+    was_saved = any(saved.path == sample.path and saved.seen <= sample.time for saved in history.acknowledgements)
+    lost_power = any(fault.time < sample.time for fault in history.faults_of(frozenset({"root_power_loss"})))
+    return is_unused and not was_saved and lost_power
 
 
 def _size(history: History, sink: str) -> int:

@@ -154,12 +154,17 @@ def _lose_once(history: History, time: float) -> None:
     _end(history, 1, status="failed", message="a once command was lost", subgraph=WORK)
 
 
+def _lose_empty_file(history: History) -> None:
+    history.samples[:0] = [_sample(0.2, MASKED, b""), Sample(1, MASKED, -1, 0)]
+
+
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
     [lambda h: _lose_once(h, 5.5)],
+    [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
     [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
     [lambda h: _serve(h, stdout_offsets=[20]), lambda h: _print(h, slice(30), slice(20, None))],
 ]
@@ -178,6 +183,11 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("shown_bytes_are_final", [lambda h: h.samples.insert(0, _sample(7, MASKED, b"other"))]),
     ("nothing_retracted", [lambda h: h.samples.append(_sample(8.5, MASKED, h.found[MASKED][:9]))]),
     ("nothing_retracted", [lambda h: h.samples.append(Sample(8.5, ARTIFACT, -1, 0))]),
+    ("nothing_retracted", [_lose_empty_file]),
+    (
+        "nothing_retracted",
+        [lambda h: _strike(h, "root_power_loss"), lambda h: h.samples.append(Sample(9, MASKED, -1, 0))],
+    ),
     ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, h.found[ARTIFACT][:9], 10))]),
     ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, b"other", 5))]),
     ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "length", 9)]),
