@@ -54,20 +54,8 @@ def waiting_gives_the_ending(history: History) -> Iterator[str]:
 
 
 def served_stdout_is_whole(history: History) -> Iterator[str]:
-    """`submit --wait` prints all of `stdout()` in order, and repeats bytes only from an offset that it names."""
-    if not history.served or not history.succeeded:
-        return
-    printed, wanted = history.roots[-1].stdout, history.expected.files.get(STDOUT, b"")
-    # Where one root's bytes end isn't marked, so each stretch between two offsets is looked for after the last.
-    offsets = sorted({0, *history.served.stdout_offsets, len(wanted)})
-    place = 0
-    for start, end in pairwise(offsets):
-        place = printed.find(wanted[start:end], place)
-        if place < 0:
-            yield f"the bytes from {start} to {end} are missing or wrong"
-            return
-        place += end - start
-    last = [0, *history.served.stdout_offsets][-1]
-    repeats = len(printed) > len(wanted) and not history.served.stdout_offsets
-    if repeats or not printed.startswith(wanted[: offsets[:2][-1]]) or not printed.endswith(wanted[last:]):
-        yield f"it printed {len(printed)} bytes for {len(wanted)}, continuing from {history.served.stdout_offsets}"
+    """`submit --wait` prints exactly the bytes of `stdout()`, however many roots made them."""
+    if history.served and history.succeeded:
+        printed, wanted = history.roots[-1].stdout, history.expected.files.get(STDOUT, b"")
+        if printed != wanted:
+            yield f"it printed {len(printed)} bytes, which differ from the right {len(wanted)}"

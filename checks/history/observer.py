@@ -172,8 +172,9 @@ def read_traces(path: Path) -> list[Trace]:
     return traces
 
 
-def stdout_offsets(stderr: bytes) -> list[int]:
-    return [int(offset) for offset in re.findall(rb"stdout continues from offset (\d+)", stderr)]
+def stdout_offset(stderr: bytes) -> int:
+    named = re.search(rb"stdout continues from offset (\d+)", stderr)
+    return int(named[1]) if named else 0
 
 
 def _visible(sink: str) -> int:

@@ -144,7 +144,6 @@ class Served:
     requests: list[Request] = field(default_factory=list)
     # Each exit code of `submit --wait`, and the status just after.
     endings: list[tuple[int, str]] = field(default_factory=list)
-    stdout_offsets: list[int] = field(default_factory=list)
 
 
 @dataclass

@@ -142,10 +142,6 @@ def _serve(history: History, *changes: str, **fields: object) -> None:
     vars(history.served).update(fields)
 
 
-def _print(history: History, *stretches: slice) -> None:
-    history.roots[0].stdout = b"".join(history.roots[0].stdout[stretch] for stretch in stretches)
-
-
 def _lose_once(history: History, time: float) -> None:
     """The run blames its `once` command, whose engine started at 5 s, and the root was frozen at `time`."""
     history.traits.append("once")
@@ -166,7 +162,6 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _lose_once(h, 5.5)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
     [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
-    [lambda h: _serve(h, stdout_offsets=[20]), lambda h: _print(h, slice(30), slice(20, None))],
 ]
 # Each doctoring is a list of edits, after the claim that it must break.
 _DOCTORINGS: list[tuple[str, Edits]] = [
@@ -251,11 +246,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("requests_stand", [lambda h: _serve(h, "running", "cancel", "running")]),
     ("requests_stand", [lambda h: _serve(h, "cancelled", "resume", "cancelled")]),
     ("waiting_gives_the_ending", [lambda h: _serve(h, endings=[(1, "running")])]),
-    ("served_stdout_is_whole", [_serve, lambda h: _print(h, slice(30), slice(20, None))]),
-    (
-        "served_stdout_is_whole",
-        [lambda h: _serve(h, stdout_offsets=[20]), lambda h: _print(h, slice(9), slice(20, None))],
-    ),
+    ("served_stdout_is_whole", [_serve, lambda h: setattr(h.roots[0], "stdout", h.roots[0].stdout * 2)]),
+    ("served_stdout_is_whole", [_serve, lambda h: setattr(h.roots[0], "stdout", b"")]),
 ]
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import processes
 from background import Watchers, feed
-from observer import EVENTS, STATE, Observer, read_traces, stdout_offsets
+from observer import EVENTS, STATE, Observer, read_traces, stdout_offset
 from plan import Plan
 from record import History, Json, Remains, Root
 from workloads import KIT
@@ -87,7 +87,7 @@ class Session:
         self.observer.ask_status(at_rest=True)
         index = len(self.history.roots) - 1
         root.stdout = Path(f"stdout.{index}").read_bytes()
-        root.stdout_offset = max(stdout_offsets(Path(f"stderr.{index}").read_bytes()), default=0)
+        root.stdout_offset = stdout_offset(Path(f"stderr.{index}").read_bytes())
         self.observer.look_for_secret(Path())
 
     def record_remains(self, log_before: str = "") -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from background import feed
 from deployment.client import Client
-from observer import STATE, stdout_offsets
+from observer import STATE, stdout_offset
 from record import Remains
 from workloads import Workload
 
@@ -50,7 +50,7 @@ class DirectClient(Client):
             self.observer.ask_status(at_rest=True)
         if self.file("stderr").exists():
             root.stdout = self.file("stdout").read_bytes()
-            root.stdout_offset = max(stdout_offsets(self.file("stderr").read_bytes()), default=0)
+            root.stdout_offset = stdout_offset(self.file("stderr").read_bytes())
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
         history.remains.append(Remains(len(history.roots) - 1, [], scratch, []))
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from deployment.client import EXIT_CANCELLED, KILLED, Client
 from deployment.service_api import OUTAGE_SECONDS_MAX, ServiceApi
 from deployment.site import Site
-from observer import parse, stdout_offsets
+from observer import parse
 from record import Json, Request, Served
 from workloads import Workload
 
@@ -79,7 +79,6 @@ class ServiceClient(Client):
         if history.acknowledgements:
             self.observer.ask_status(at_rest=True)
         root.stdout = self.file("stdout").read_bytes()
-        self._served.stdout_offsets = stdout_offsets(self.file("stderr").read_bytes())
         self.observer.look_for_secret(Path(self._state).parent)
 
     def _never_followed(self) -> bool:
