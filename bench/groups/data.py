@@ -52,7 +52,8 @@ def relay_kill(trial: Trial) -> Samples:
     size = trial.scaled(4 * GIB, GIB)
     source = trial.random_file(size)
     seconds = []
-    for losses in 0, 1:
+    # The first run only warms the memory that the output goes to.
+    for losses in 0, 0, 1:
         with start(trial, "relay", source=source) as run:
             if losses:
                 run.wait_for_bytes(0.3 * size)
@@ -60,7 +61,7 @@ def relay_kill(trial: Trial) -> Samples:
             run.finish(losses)
             checks.check_xor(source, run.out, MASKS["relay"])
             seconds.append(run.seconds)
-    return {"s added": seconds[1] - seconds[0]}
+    return {"s added": seconds[2] - seconds[1]}
 
 
 def through_cat(trial: Trial) -> Samples:

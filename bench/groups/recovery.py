@@ -52,8 +52,9 @@ def stream(trial: Trial, program: str, victim: int | None) -> Outcome:
 
 
 def deaths(trial: Trial, program: str, victims: Sequence[int] = range(4)) -> Samples:
-    unharmed = stream(trial, program, None)
     harmed = [stream(trial, program, victim) for victim in victims]
+    # Last, since a row's first run is slowed by memory that nothing has touched yet.
+    unharmed = stream(trial, program, None)
     return {
         "s unharmed": unharmed.seconds,
         "s added": [outcome.seconds - unharmed.seconds for outcome in harmed],

@@ -1,9 +1,12 @@
 """What it costs when engines are slow to start, over many seeds."""
 
+import random
 import signal
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from statistics import median
@@ -12,7 +15,7 @@ from typing import TypeVar
 from groups.data import MASKS
 from harness import checks, inputs
 from harness.rows import Figure, Row, Samples, limit
-from harness.run import start
+from harness.run import Run, start
 from harness.settings import GIB, MIB
 from harness.trial import Trial
 
@@ -21,6 +24,7 @@ T = TypeVar("T")
 FULL_TREE_BYTES = 4 * 6 * 64 * MIB
 LEAVES = 48
 LEAF_BYTES = 8 * MIB
+DEATHS = 3
 SETTLE_SECONDS = 1
 ONE_WAIT_SECONDS = 21
 NOT_AHEAD = ["--no-ask-ahead"]
@@ -44,7 +48,7 @@ def over_seeds(trial: Trial, work: Callable[[list[str]], T], busy_seconds: float
     with ThreadPoolExecutor(at_once) as threads:
         try:
             started = []
-            for seed in range(1, settings.seeds + 1):
+            for seed in range(settings.first_seed, settings.first_seed + settings.seeds):
                 started.append(threads.submit(work, slow_starts(trial, seed)))
                 time.sleep(1.5 * busy_seconds)
                 for finished in filter(lambda run: run.done(), started):
@@ -54,15 +58,34 @@ def over_seeds(trial: Trial, work: Callable[[list[str]], T], busy_seconds: float
             threads.shutdown(cancel_futures=True)
 
 
-def run_once(trial: Trial, program: str, size: int, flags: list[str]) -> Cost:
+def kill_at_random(run: Run, size: int, deaths: int, dice: random.Random) -> list[int]:
+    """Kills working engines, each as likely as any other, at random points of the output. Gives their depths."""
+    depths = []
+    for share in sorted(dice.uniform(0.05, 0.85) for _ in range(deaths)):
+        run.wait_for_bytes(share * size)
+        gone = {event["engine"] for kind in ("engine_lost", "engine_finished") for event in run.events(kind)}
+        working = list({event["engine"]: event for event in run.engines() if event["engine"] not in gone}.values())
+        for victim in dice.sample(working, min(1, len(working))):
+            with suppress(ProcessLookupError):
+                run.signal_engine(victim, signal.SIGKILL)
+                depths.append(victim["depth"])
+    return depths
+
+
+def run_once(trial: Trial, program: str, size: int, flags: list[str], deaths: int = 0) -> Cost:
     is_tree = program.startswith("tree")
     source = trial.once(inputs.tree_folder, trial.fast / "tree", size) if is_tree else trial.random_file(size)
     with start(trial, program, *flags, state_on_disk=True, source=source) as run:
-        end = run.finish()
+        depths = kill_at_random(run, size, deaths, random.Random(" ".join(flags)))
+        end = run.finish(losses=min(1, deaths))
         if is_tree:
             checks.check_tree(source, run.out)
         else:
             checks.check_xor(source, run.out, MASKS["nested"])
+        killed = f", killed at depths {depths}" if depths else ""
+        print(
+            program, *flags, f"took {run.seconds:.1f} s, {end['engine_seconds']:.0f} engine-s{killed}", file=sys.stderr
+        )
         return Cost(run.seconds, end["engine_seconds"])
 
 
@@ -71,6 +94,14 @@ def paid_once(trial: Trial, program: str, size: int) -> Samples:
     undelayed = median(work([]).seconds for _ in range(3))
     costs = over_seeds(trial, work, undelayed, size)
     return {"s with no delay": undelayed, "s added": [cost.seconds - undelayed for cost in costs]}
+
+
+def main_job(trial: Trial, program: str) -> Samples:
+    size = trial.settings.long_size
+    undelayed = run_once(trial, program, size, []).seconds
+    costs = over_seeds(trial, partial(run_once, trial, program, size, deaths=DEATHS), undelayed, size)
+    seconds, used = [cost.seconds for cost in costs], [cost.engine_seconds for cost in costs]
+    return {"s with no delay or death": undelayed, "s": seconds, "engine-seconds": used}
 
 
 def policies(trial: Trial, program: str) -> Samples:
@@ -130,6 +161,7 @@ def death(trial: Trial, commands: bool, depth: int) -> Samples:
 
 
 PAID_ONCE = [Figure("s with no delay"), limit("s added", ONE_WAIT_SECONDS)]
+MAIN_JOB = [Figure("s with no delay or death"), Figure("s"), Figure("engine-seconds")]
 POLICIES = [
     Figure("s with no delay"),
     Figure("s"),
@@ -153,6 +185,7 @@ def rows(commands: bool) -> list[Row]:
         ("leaf-death", "One leaf of 48 killed", partial(death, commands=commands, depth=4), [limit("s added", 2)]),
         ("branch-death", "A level-2 engine killed, with 18 below it", partial(death, commands=commands, depth=2),
          [limit("s added", ONE_WAIT_SECONDS)]),
+        ("main-job", f"tree.flow, 20 GB, {DEATHS} random deaths", partial(main_job, program=tree), MAIN_JOB),
         ("policies", "tree.flow, 20 GB, four ways to ask", partial(policies, program=tree), POLICIES),
     ]  # fmt: skip
     return [

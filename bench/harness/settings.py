@@ -38,6 +38,7 @@ class Settings:
     timeout: float
     long_size: int
     seeds: int
+    first_seed: int
     at_once: int
     room: int
 
@@ -87,6 +88,7 @@ def parse_settings() -> Settings:
     add("--timeout", type=float, metavar="SECONDS", help="for one run (default: 600, or 60 with --quick)")
     add("--long-size", type=parse_size, metavar="SIZE", help="the stream of the rows made for 20 GB (default: 20GB)")
     add("--seeds", type=parse_count, help="seeds in the waits group (default: 30, or 3 with --quick)")
+    add("--first-seed", type=parse_count, default=1, help="for splitting the seeds over several sittings (default: 1)")
     add("--at-once", type=parse_count, default=10, help="the most seeds that wait side by side (default: 10)")
     add("--room", type=parse_size, default=60 * GB, metavar="SIZE", help="what seeds may fill of --fast-dir (60GB)")
     options = vars(parser.parse_args())
