@@ -8,7 +8,9 @@ mod machine;
 mod memory;
 mod names;
 mod process;
+mod session;
 mod signals;
+mod socket;
 mod staging;
 pub mod supervise;
 
@@ -21,5 +23,7 @@ pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, tota
 pub use memory::{peak_rss_bytes, tune_allocator};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
+pub use session::lead_own_session;
 pub use signals::{StopSignal, StopSignals};
+pub use socket::{limit_unsent_bytes, resent_bytes, send_unpaced};
 pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, stdout_file, sync_disk_of, write_at};

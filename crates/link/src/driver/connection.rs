@@ -42,20 +42,30 @@ pub struct Connection<Stream = TcpStream> {
     decoder: Decoder,
     unfinished_record: Vec<u8>,
     unwritten: Bytes,
+    /// The kernel's count, when it was last asked.
+    resent_bytes: u64,
 }
 
 impl<Stream> Connection<Stream> {
     /// For moving between runtimes.
     pub fn map_stream<New>(self, map: impl FnOnce(Stream) -> io::Result<New>) -> io::Result<Connection<New>> {
-        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten } = self;
-        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten })
+        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes } = self;
+        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes })
     }
 }
 
 impl Connection {
     pub fn new(Secured { stream, sealer, opener }: Secured) -> Connection {
         let decoder = Decoder::default();
-        Connection { stream, sealer, opener, decoder, unfinished_record: Vec::new(), unwritten: Bytes::new() }
+        Connection {
+            stream,
+            sealer,
+            opener,
+            decoder,
+            unfinished_record: Vec::new(),
+            unwritten: Bytes::new(),
+            resent_bytes: 0,
+        }
     }
 
     /// Reads about `bytes_max` at most, and returns how much. Nothing is read if nothing has arrived.
@@ -76,6 +86,18 @@ impl Connection {
             self.unfinished_record = rest.to_vec();
             Ok(read)
         })
+    }
+
+    /// Makes closing drop what the kernel still holds. It would go on sending that, beside the same data on the
+    /// next connection.
+    pub fn abandon(&self) {
+        let _ = self.stream.set_zero_linger();
+    }
+
+    /// What TCP has sent again since the last call.
+    pub fn take_resent_bytes(&mut self) -> usize {
+        let total = offshoot_os::resent_bytes(&self.stream);
+        total.saturating_sub(std::mem::replace(&mut self.resent_bytes, total)) as usize
     }
 
     pub fn is_inside_frame(&self) -> bool {

@@ -13,9 +13,10 @@ use tokio::task::JoinHandle;
 use super::contact::Contact;
 use super::hot;
 use super::relay::Switchboard;
-use crate::protocol::{Session, Upkeep};
+use crate::protocol::{Distance, Session, Upkeep};
 use crate::wire::greeting::{self, Greeting, Purpose};
 use crate::wire::handshake::{Secured, Tls};
+use crate::wire::socket;
 use crate::{Options, Peer, Receiver, RunKeys};
 
 /// A forgotten peer's counters are kept until it has been unconnected for this many silence timeouts, so that what it
@@ -98,7 +99,10 @@ impl Hub {
             return work(contact);
         }
         work(self.contacts.write().unwrap().entry(peer.id).or_insert_with(|| {
-            let session = Session::new(Instant::now(), self.options.silence, self.upkeep(peer), fastrand::u64(..));
+            let is_local = socket::is_same_machine(self.local.address.ip(), peer.address.ip());
+            let distance = if is_local { Distance::SameMachine } else { Distance::Remote };
+            let session =
+                Session::new(Instant::now(), self.options.silence, distance, self.upkeep(peer), fastrand::u64(..));
             Arc::new(Contact::new(peer, self.next_serial(), session))
         }))
     }

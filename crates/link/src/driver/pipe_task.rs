@@ -12,7 +12,7 @@ use super::contact::Contact;
 use super::hot::{self, Courtesy, Meter, Place};
 use super::hub::Hub;
 use super::{dial, relay};
-use crate::protocol::{Action, Arrivals, CONTROL, Ending, PIPES_MAX, Signal, Violation};
+use crate::protocol::{Action, Arrivals, CONTROL, Ending, PIPES_MAX, Signal, Transmitted, Violation};
 
 #[derive(Clone)]
 pub struct PipeTask {
@@ -107,7 +107,7 @@ impl PipeTask {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             if let Some(better) = self.take_offered() {
-                *connection = better;
+                std::mem::replace(connection, better).abandon();
             }
             let (moved_bytes, wake_at) = match self.turn(connection, slice_bytes)? {
                 Turn::Ended(ending) => return Ok(Stop::Ended(ending)),
@@ -155,18 +155,28 @@ impl PipeTask {
         let mut state = self.contact.lock();
         let pipe = state.session.pipe(now, self.pipe);
         // Silence is judged as of the read, however long delivering has taken since.
-        if let Some(Action::HangUp(ending)) = pipe.poll_action(started, &mut released) {
+        let action = pipe.poll_action(started, &mut released);
+        if let Some(Action::HangUp(ending)) = action {
             let last_words = pipe.last_words();
             drop(state);
             if ending == Ending::Closed && !connection.is_blocked() {
                 let _ = connection.write(&last_words);
+            } else {
+                connection.abandon();
             }
             return Ok(Turn::Ended(ending));
         }
         let budget = if connection.is_blocked() { 0 } else { slice_bytes };
-        pipe.poll_transmit(now, budget, connection.awaiting(), &mut pieces);
-        let wake_at = pipe.poll_timeout(budget > 0);
+        let Transmitted { wake_at, wake } =
+            state.session.poll_transmit(now, self.pipe, budget, connection.awaiting(), &mut pieces);
+        if wake.contains(&CONTROL) {
+            state.session.handle_resent(connection.take_resent_bytes());
+        }
         drop(state);
+        wake.for_each(|pipe| self.contact.wake(&self.hub, pipe));
+        if let Some(Action::Dial { patience }) = action {
+            self.hub.spawn(dial::dial(self.clone(), patience));
+        }
         let moved_bytes = read_bytes + connection.write(&pieces)?;
         Ok(Turn::Continues { moved_bytes, wake_at })
     }

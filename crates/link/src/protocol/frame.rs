@@ -29,6 +29,9 @@ pub enum Signal {
     Meet(u64),
     /// The record being read claims to end at this offset. Only its sender can tell a damaged length from a slow link.
     Awaiting(u64),
+    /// Answer with `Pong` at once.
+    Ping,
+    Pong,
 }
 
 impl Signal {
@@ -41,6 +44,8 @@ impl Signal {
             5 => Signal::Dial(value),
             6 => Signal::Meet(value),
             7 => Signal::Awaiting(value),
+            8 => Signal::Ping,
+            9 => Signal::Pong,
             _ => return Err(Violation),
         })
     }
@@ -87,6 +92,8 @@ impl From<Signal> for Piece {
             Signal::Dial(pipe) => Piece::header(5, pipe),
             Signal::Meet(ticket) => Piece::header(6, ticket),
             Signal::Awaiting(offset) => Piece::header(7, offset),
+            Signal::Ping => Piece::header(8, 0),
+            Signal::Pong => Piece::header(9, 0),
         }
     }
 }

@@ -7,9 +7,10 @@ mod redial;
 mod session;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 pub use frame::{Decoder, Frame, Piece, Signal, Violation};
 pub use outbox::Message;
 pub use pipe::{Action, Arrivals, Ending, Terms, Upkeep};
 pub use redial::DialOutcome;
-pub use session::{CONTROL, PIPES_MAX, Session};
+pub use session::{CONTROL, Distance, PIPES_MAX, Session, Transmitted};

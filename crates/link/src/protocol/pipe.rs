@@ -44,6 +44,14 @@ pub enum Upkeep {
     KeepAlive(Duration),
 }
 
+/// How long a connection may leave data unanswered.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// Then another is dialled, while this one still has its chance.
+    pub until_redial: Option<Duration>,
+    pub until_hang_up: Duration,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     Broken,
@@ -77,6 +85,8 @@ struct Attachment {
     ack_due: Option<Instant>,
     unacknowledged_bytes: usize,
     probe_due: bool,
+    ping_due: bool,
+    pong_due: bool,
     requests: Vec<Signal>,
 }
 
@@ -89,6 +99,7 @@ struct Farewell {
 
 pub struct Pipe {
     silence: Duration,
+    patience: Patience,
     upkeep: Upkeep,
     outbox: Outbox,
     /// Every message of `peer_incarnation` below this number has been delivered.
@@ -101,14 +112,17 @@ pub struct Pipe {
     /// Whether the latest dial found the peer absent, with no connection since.
     absent: bool,
     farewell: Option<Farewell>,
-    /// The peer asked for a new connection, so it has given up the present one.
+    /// The peer has given up the present connection: it asked for a new one, or is gone.
     superseded: bool,
+    /// A ping is sent on each connection until it is answered.
+    pinging: bool,
 }
 
 impl Pipe {
-    pub fn new(now: Instant, silence: Duration, upkeep: Upkeep, seed: u64) -> Pipe {
+    pub fn new(now: Instant, silence: Duration, patience: Patience, upkeep: Upkeep, seed: u64) -> Pipe {
         Pipe {
             silence,
+            patience,
             upkeep,
             outbox: Outbox::default(),
             delivered: 0,
@@ -119,6 +133,7 @@ impl Pipe {
             absent: false,
             farewell: None,
             superseded: false,
+            pinging: false,
         }
     }
 
@@ -142,6 +157,15 @@ impl Pipe {
     pub fn request(&mut self, signal: Signal) -> bool {
         let attachment = self.attachment.as_mut().filter(|attachment| attachment.requests.len() < REQUESTS_MAX);
         attachment.map(|attachment| attachment.requests.push(signal)).is_some()
+    }
+
+    pub fn ping(&mut self) {
+        self.pinging = true;
+        self.attachment.iter_mut().for_each(|attachment| attachment.ping_due = true);
+    }
+
+    pub fn is_pinging(&self) -> bool {
+        self.pinging
     }
 
     pub fn connect(&mut self) {
@@ -171,7 +195,7 @@ impl Pipe {
     /// Drops the messages queued so far and closes the connection, when they are acknowledged or after `grace`.
     pub fn forget(&mut self, now: Instant, grace: Duration) {
         self.farewell = Some(Farewell { end: self.hurry(now), deadline: now + grace });
-        self.dials_wanted = 0;
+        (self.dials_wanted, self.pinging) = (0, false);
         if let Upkeep::KeepAlive(_) = self.upkeep {
             self.upkeep = Upkeep::CheckAfterBreak;
         }
@@ -198,6 +222,8 @@ impl Pipe {
             ack_due: (self.delivered > 0).then_some(now),
             unacknowledged_bytes: 0,
             probe_due: self.farewell.is_some(),
+            ping_due: self.pinging,
+            pong_due: false,
             requests: Vec::new(),
         });
     }
@@ -215,6 +241,14 @@ impl Pipe {
     pub fn handle_dial_outcome(&mut self, now: Instant, outcome: DialOutcome) {
         self.redial.finish(now, outcome);
         self.absent = outcome == DialOutcome::Absent && self.attachment.is_none();
+        match (&mut self.attachment, outcome) {
+            // The new connection may not be attached yet, and is no reason to dial a third.
+            (Some(attachment), DialOutcome::Connected) => {
+                attachment.waiting_since = attachment.waiting_since.map(|_| now)
+            }
+            (Some(_), DialOutcome::Absent) => self.superseded |= self.redial_at().is_some_and(|at| at <= now),
+            _ => {}
+        }
     }
 
     /// Takes the frames completed by one read. `unfinished` says that the read stopped inside a frame or a record.
@@ -245,6 +279,8 @@ impl Pipe {
                 Frame::Signal(Signal::Number(number)) => attachment.incoming = Some(number),
                 Frame::Signal(Signal::Ack(number)) => self.outbox.release_below(number, &mut arrivals.released)?,
                 Frame::Signal(Signal::Probe) => ack_now = true,
+                Frame::Signal(Signal::Ping) => attachment.pong_due = true,
+                Frame::Signal(Signal::Pong) => self.pinging = false,
                 Frame::Signal(other) => arrivals.signals.push(other),
             }
         }
@@ -254,7 +290,7 @@ impl Pipe {
             attachment.ack_due.get_or_insert(now + ACK_DELAY);
         }
         attachment.heard_at = now;
-        attachment.waiting_since = self.outbox.has_unacknowledged().then_some(now);
+        attachment.waiting_since = (self.outbox.has_unacknowledged() || self.pinging).then_some(now);
         Ok(())
     }
 
@@ -262,7 +298,7 @@ impl Pipe {
     /// A caller that can't write still calls this, with no budget, so that a socket that stays full is given up.
     pub fn poll_transmit(&mut self, now: Instant, mut budget: usize, awaiting: Option<u64>, out: &mut Vec<Piece>) {
         let Some(attachment) = &mut self.attachment else { return };
-        if !self.outbox.is_empty() || self.outbox.is_inside_message() {
+        if !self.outbox.is_empty() || self.outbox.is_inside_message() || self.pinging {
             attachment.waiting_since.get_or_insert(now);
         }
         if budget == 0 {
@@ -277,6 +313,8 @@ impl Pipe {
             out.push(Signal::Ack(self.delivered).into());
             out.extend(awaiting.map(|offset| Signal::Awaiting(offset).into()));
         }
+        out.extend(std::mem::take(&mut attachment.ping_due).then(|| Signal::Ping.into()));
+        out.extend(std::mem::take(&mut attachment.pong_due).then(|| Signal::Pong.into()));
         attachment.probe_due |= !attachment.requests.is_empty();
         out.extend(std::mem::take(&mut attachment.requests).into_iter().map(Piece::from));
         self.outbox.start_messages(&mut budget, out);
@@ -307,7 +345,7 @@ impl Pipe {
                 return Some(Action::HangUp(Ending::Closed));
             }
         }
-        if self.superseded || is_due(self.silent_at()) {
+        if self.superseded || is_due(self.hang_up_at()) {
             return Some(Action::HangUp(Ending::Broken));
         }
         if is_due(self.keep_alive_at())
@@ -325,12 +363,20 @@ impl Pipe {
     pub fn poll_timeout(&self, can_write: bool) -> Option<Instant> {
         let ack_due = self.attachment.as_ref().and_then(|attachment| attachment.ack_due).filter(|_| can_write);
         let farewell = self.farewell.map(|farewell| farewell.deadline);
-        [ack_due, farewell, self.silent_at(), self.keep_alive_at(), self.dial_at()].into_iter().flatten().min()
+        [ack_due, farewell, self.hang_up_at(), self.keep_alive_at(), self.dial_at()].into_iter().flatten().min()
     }
 
-    /// When the connection will be given up, if nothing is heard.
+    /// When the connection will first be doubted, if nothing is heard.
     pub fn silent_at(&self) -> Option<Instant> {
-        Some(self.attachment.as_ref()?.waiting_since? + self.silence)
+        self.redial_at().or(self.hang_up_at())
+    }
+
+    fn redial_at(&self) -> Option<Instant> {
+        Some(self.attachment.as_ref()?.waiting_since? + self.patience.until_redial?)
+    }
+
+    fn hang_up_at(&self) -> Option<Instant> {
+        Some(self.attachment.as_ref()?.waiting_since? + self.patience.until_hang_up)
     }
 
     fn keep_alive_at(&self) -> Option<Instant> {
@@ -340,7 +386,13 @@ impl Pipe {
     }
 
     fn dial_at(&self) -> Option<Instant> {
-        let wanted = !self.outbox.is_empty() || self.dials_wanted > 0 || matches!(self.upkeep, Upkeep::KeepAlive(_));
-        self.redial.next_at().filter(|_| wanted && self.attachment.is_none())
+        if self.attachment.is_some() {
+            return Some(self.redial_at()?.max(self.redial.next_at()?));
+        }
+        let wanted = !self.outbox.is_empty()
+            || self.pinging
+            || self.dials_wanted > 0
+            || matches!(self.upkeep, Upkeep::KeepAlive(_));
+        self.redial.next_at().filter(|_| wanted)
     }
 }

@@ -1,9 +1,12 @@
 //! The pipes to one peer, and which of them takes a message.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use super::frame::Piece;
 use super::outbox::Message;
-use super::pipe::{Pipe, Upkeep};
+use super::pipe::{Patience, Pipe, Upkeep};
+use super::throttle::Throttle;
 use crate::Lane;
 
 pub const CONTROL: usize = 0;
@@ -17,27 +20,51 @@ const BACKLOG_PATIENCE: Duration = Duration::from_millis(30);
 /// How long control messages may still take to leave once their peer is forgotten.
 const FAREWELL_GRACE: Duration = Duration::from_millis(500);
 
+/// A crowded link can hold a sound connection up for this many silence timeouts, and replacing it only adds to the crowd.
+const CROWDED_SILENCES: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Distance {
+    SameMachine,
+    /// Over a link, which others may be filling.
+    Remote,
+}
+
+/// What follows from a pipe's turn to write.
+pub struct Transmitted {
+    pub wake_at: Option<Instant>,
+    /// Pipes that have new work.
+    pub wake: Range<usize>,
+}
+
 pub struct Session {
     silence: Duration,
     seed: u64,
     /// Made when first used, so that most peers cost one.
     pipes: Vec<Pipe>,
+    /// Only for a remote peer.
+    throttle: Option<Throttle>,
     behind_since: Option<Instant>,
     /// Whether the peer was forgotten, and nothing has been sent to it since.
     forgotten: bool,
 }
 
 impl Session {
-    pub fn new(now: Instant, silence: Duration, control_upkeep: Upkeep, seed: u64) -> Session {
-        let pipes = vec![Pipe::new(now, silence, control_upkeep, seed)];
-        Session { silence, seed, pipes, behind_since: None, forgotten: false }
+    pub fn new(now: Instant, silence: Duration, distance: Distance, control_upkeep: Upkeep, seed: u64) -> Session {
+        let patience = Patience { until_redial: Some(silence), until_hang_up: silence * CROWDED_SILENCES };
+        let pipes = vec![Pipe::new(now, silence, patience, control_upkeep, seed)];
+        let throttle = (distance == Distance::Remote).then(|| Throttle::new(now, silence));
+        Session { silence, seed, pipes, throttle, behind_since: None, forgotten: false }
     }
 
     pub fn pipe(&mut self, now: Instant, index: usize) -> &mut Pipe {
         assert!(index < PIPES_MAX);
         while self.pipes.len() <= index {
             self.pipes.reserve_exact(1);
-            self.pipes.push(Pipe::new(now, self.silence, Upkeep::Nothing, self.seed ^ self.pipes.len() as u64));
+            let silences = if self.throttle.is_some() { CROWDED_SILENCES } else { 1 };
+            let patience = Patience { until_redial: None, until_hang_up: self.silence * silences };
+            let seed = self.seed ^ self.pipes.len() as u64;
+            self.pipes.push(Pipe::new(now, self.silence, patience, Upkeep::Nothing, seed));
         }
         &mut self.pipes[index]
     }
@@ -67,7 +94,47 @@ impl Session {
         widened.unwrap_or(index)
     }
 
+    /// [`Pipe::poll_transmit`], within what the throttle allows. It must follow each read.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        index: usize,
+        mut budget: usize,
+        awaiting: Option<u64>,
+        out: &mut Vec<Piece>,
+    ) -> Transmitted {
+        let (pipe, mut wake) = (&mut self.pipes[index], 0..0);
+        let unwritten = pipe.unwritten_bytes();
+        let mut throttle = self.throttle.as_mut();
+        if index == CONTROL {
+            if let Some(throttle) = throttle.filter(|throttle| throttle.awaits_answer() && !pipe.is_pinging()) {
+                throttle.handle_answer(now);
+                wake = FIRST_BULK..PIPES_MAX;
+            }
+            throttle = None;
+        }
+        let mut throttle = throttle.filter(|_| unwritten > 0);
+        budget = throttle.as_mut().map_or(budget, |throttle| budget.min(throttle.allowance(now)));
+        pipe.poll_transmit(now, budget, awaiting, out);
+        let mut wake_at = pipe.poll_timeout(budget > 0);
+        if let Some(throttle) = throttle {
+            wake_at = wake_at.into_iter().chain(throttle.poll_timeout(now)).min();
+            if throttle.handle_written(now, unwritten - pipe.unwritten_bytes()) {
+                self.control().ping();
+                wake = CONTROL..FIRST_BULK;
+            }
+        }
+        wake.end = wake.end.min(self.pipes.len());
+        Transmitted { wake_at, wake }
+    }
+
+    /// Takes what a bulk pipe's connection has had to send again, each time that it has the control pipe ping.
+    pub fn handle_resent(&mut self, bytes: usize) {
+        self.throttle.iter_mut().for_each(|throttle| throttle.handle_resent(bytes));
+    }
+
     pub fn forget(&mut self, now: Instant) {
+        self.throttle.iter_mut().for_each(|throttle| *throttle = Throttle::new(now, self.silence));
         self.forgotten = true;
         self.behind_since = None;
         for (index, pipe) in self.pipes.iter_mut().enumerate() {
@@ -87,6 +154,9 @@ impl Session {
     fn widen(&mut self, now: Instant) -> Option<usize> {
         self.behind_since.filter(|since| now >= *since + BACKLOG_PATIENCE)?;
         self.behind_since = None;
+        if self.throttle.as_ref().is_some_and(Throttle::is_strained) {
+            return None;
+        }
         let spare = (FIRST_BULK..PIPES_MAX).find(|&index| self.pipes.get(index).and_then(Pipe::terms).is_none())?;
         self.pipe(now, spare).connect();
         Some(spare)

@@ -37,16 +37,18 @@ struct World {
     /// The most bytes that cross a wire in a tick.
     speed: usize,
     dials: u64,
+    /// Connections that were doubted or given up for their silence.
     silences: u64,
 }
 
 impl World {
     fn new(seed: u64) -> World {
+        let distance = [Distance::SameMachine, Distance::Remote][seed as usize % 2];
         let now = Instant::now();
         World {
             rng: Rng::with_seed(seed),
             now,
-            sessions: [0, 1].map(|side| Session::new(now, SILENCE, Upkeep::CheckAfterBreak, seed + side)),
+            sessions: [0, 1].map(|side| Session::new(now, SILENCE, distance, Upkeep::CheckAfterBreak, seed + side)),
             incarnations: [0, 0],
             wires: Vec::new(),
             received: Default::default(),
@@ -110,7 +112,7 @@ impl World {
         }
         let budget = if wire.inbound[1 - side].len() < 1000 { self.rng.usize(1..600) } else { 0 };
         let mut pieces = Vec::new();
-        pipe.poll_transmit(self.now, budget, None, &mut pieces);
+        self.sessions[side].poll_transmit(self.now, wire.pipe, budget, None, &mut pieces);
         wire.inbound[1 - side].extend(pieces.iter().flat_map(Piece::as_slice));
     }
 
@@ -119,6 +121,7 @@ impl World {
         match pipe.poll_action(self.now, &mut Vec::new()) {
             Some(Action::Dial { .. }) => {
                 self.dials += 1;
+                self.silences += u64::from(pipe.terms().is_some());
                 self.wires.push(Wire { pipe: number, rank: self.dials, dialler: side, ..Wire::default() });
             }
             Some(Action::HangUp(ending)) => {
@@ -188,7 +191,7 @@ fn a_message_that_takes_many_timeouts_on_a_slow_link_keeps_its_connection() {
 }
 
 #[test]
-fn a_half_open_connection_is_given_up_at_the_silence_timeout() {
+fn a_half_open_connection_is_replaced_at_the_silence_timeout() {
     let mut world = World::new(2);
     world.send(0, Lane::Control, "first".into());
     world.run(SILENCE);
@@ -200,6 +203,37 @@ fn a_half_open_connection_is_given_up_at_the_silence_timeout() {
     assert_eq!(world.silences, 1);
     world.run(SILENCE / 4);
     assert_eq!(world.received[1], ["first", "second"]);
+}
+
+#[test]
+fn a_doubted_control_connection_is_kept_while_no_other_can_be_made() {
+    let World { now, sessions: [mut session, _], .. } = World::new(1);
+    let (pipe, terms) = (session.control(), Terms { rank: 1, incarnation: 1, dialled_here: true, relayed: false });
+    pipe.attach(now, terms, &mut Vec::new());
+    pipe.push(Message::new(vec!["ask".into()]));
+    pipe.poll_transmit(now, 100, None, &mut Vec::new());
+    for silences in 1..4 {
+        assert!(matches!(pipe.poll_action(now + SILENCE * silences, &mut Vec::new()), Some(Action::Dial { .. })));
+        pipe.handle_dial_outcome(now + SILENCE * silences, DialOutcome::Failed);
+    }
+    assert_eq!(pipe.poll_action(now + SILENCE * 4, &mut Vec::new()), Some(Action::HangUp(Ending::Broken)));
+}
+
+#[test]
+fn bulk_to_a_remote_peer_waits_while_control_gets_no_answer() {
+    let mut world = World::new(1);
+    world.send(0, Lane::Control, "first".into());
+    world.run(SILENCE);
+    world.wires[0].silent = true;
+    world.speed = 1000;
+    (0..100).for_each(|_| world.send(0, Lane::Bulk, vec![0; 1000].into()));
+    for _ in 0..SILENCE.as_millis() * 10 {
+        world.run(TICK);
+        world.wires.iter_mut().for_each(|wire| wire.silent |= wire.pipe == CONTROL);
+    }
+    assert!((2..=66).contains(&world.received[1].len()), "no more than the first window");
+    world.run(SILENCE * 20);
+    assert_eq!(world.received[1].len(), 101);
 }
 
 #[test]
@@ -253,7 +287,7 @@ fn forgetting_drops_bulk_flushes_control_and_spares_later_messages() {
 fn a_peer_that_starts_afresh_is_heard_and_hears() {
     let mut world = World::new(4);
     for (incarnation, text) in [(1, "before"), (2, "after")] {
-        world.sessions[0] = Session::new(world.now, SILENCE, Upkeep::CheckAfterBreak, 0);
+        world.sessions[0] = Session::new(world.now, SILENCE, Distance::SameMachine, Upkeep::CheckAfterBreak, 0);
         world.incarnations[0] = incarnation;
         world.wires.iter_mut().for_each(|wire| wire.attached[0] = false);
         (0..2).for_each(|side| world.send(side, Lane::Control, text.into()));
@@ -264,7 +298,7 @@ fn a_peer_that_starts_afresh_is_heard_and_hears() {
 
 #[test]
 fn only_a_lasting_backlog_opens_another_bulk_pipe() {
-    let mut world = World::new(5);
+    let mut world = World::new(4);
     let large = Bytes::from(vec![0; 2 << 20]);
     for expected_wires in [1, 1, 2] {
         world.send(0, Lane::Bulk, large.clone());

@@ -1,7 +1,7 @@
 //! Sockets, and the options that they are given.
 
 use std::io::{self, Read};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -9,6 +9,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Room for every engine of a large run to dial at once.
 const LISTEN_BACKLOG: u32 = 4096;
+/// Data that waits in the kernel can't move to another pipe, and goes cold in the cache.
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
+const LOCAL_UNSENT_BYTES_MAX: u32 = 32 << 10;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -19,21 +22,17 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 pub fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    {
-        // Data that waits in the kernel can't move to another pipe, and goes cold in the cache.
-        const UNSENT_BYTES_MAX: u32 = 128 << 10;
-        const LOCAL_UNSENT_BYTES_MAX: u32 = 32 << 10;
-        let socket = SockRef::from(stream);
-        let peer = stream.peer_addr()?.ip();
-        let local = peer.is_loopback() || peer == stream.local_addr()?.ip();
-        socket.set_tcp_notsent_lowat(if local { LOCAL_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX })?;
-        if local {
-            // Within one machine, pacing only costs timers. A system that forbids the choice keeps its default.
-            let _ = socket.set_tcp_congestion(b"reno");
-        }
+    let is_local = is_same_machine(stream.local_addr()?.ip(), stream.peer_addr()?.ip());
+    if is_local {
+        // Within one machine, pacing only costs timers.
+        offshoot_os::send_unpaced(stream);
     }
-    Ok(())
+    offshoot_os::limit_unsent_bytes(stream, if is_local { LOCAL_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX })
+}
+
+/// An engine that only dials out has the unspecified address, and may be anywhere.
+pub fn is_same_machine(ours: IpAddr, theirs: IpAddr) -> bool {
+    theirs.is_loopback() || (theirs == ours && !ours.is_unspecified())
 }
 
 /// Reads what has arrived, which may be nothing. The end of the stream is an error. With `insist` it asks the kernel

@@ -1,0 +1,176 @@
+//! How much bulk data may be written to a peer on another machine, so that control messages still get through.
+//!
+//! TCP never keeps less than a few packets of a connection in flight, so thousands of connections overfill any link,
+//! and leases then wait or are lost among them. So bulk writes are clocked by pings on the control pipe, which meet the
+//! same queues and losses as a lease does. A late answer halves the window. Below one slice, the sender rests between
+//! slices, which TCP can't do.
+
+use std::time::{Duration, Instant};
+
+const WINDOW_FIRST_BYTES: usize = 64 << 10;
+const WINDOW_MAX_BYTES: usize = 1 << 30;
+/// A few packets. A smaller window is made up of this much, and a rest.
+const SLICE_BYTES: usize = 4 << 10;
+/// The rest is one of these for each further window that the slice holds, so 1.55 s at most.
+const REST_STEP: Duration = Duration::from_millis(50);
+const WINDOW_MIN_BYTES: usize = 128;
+/// After a late answer, a full window grows by one of these parts of itself, then by two, and so on until it doubles.
+/// So about one answer in ten is late, however many senders there are.
+const GROWTH_PARTS: usize = 64;
+/// Added as well, so that the smallest windows catch up.
+const GROWTH_BYTES: usize = 64;
+/// An answer is late once it has taken this much longer than the quickest. It is less than TCP takes to resend a packet.
+const DELAY_MAX: Duration = Duration::from_millis(150);
+/// A longer lease allows more delay.
+const DELAYS_A_SILENCE: u32 = 16;
+/// The quickest answer may itself have been in a queue, so only this share of the silence timeout counts as distance.
+const DISTANCES_A_SILENCE: u32 = 3;
+/// Loss is heavy above this share of what was written. A long link's usual losses are far less.
+const HEAVY_LOSS_DIVISOR: usize = 8;
+/// A sender that doesn't fill its window still pings this often.
+const PING_PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+struct Ping {
+    sent_at: Instant,
+    /// What its answer takes out of `unanswered_bytes`.
+    covers_bytes: usize,
+    follows_loss: bool,
+}
+
+pub struct Throttle {
+    silence: Duration,
+    window_bytes: usize,
+    /// Written since the last answered ping was sent.
+    unanswered_bytes: usize,
+    ping: Option<Ping>,
+    /// When the last answer came, or when the rest after it ends.
+    free_at: Instant,
+    quickest: Duration,
+    growth_parts: usize,
+}
+
+impl Throttle {
+    pub fn new(now: Instant, silence: Duration) -> Throttle {
+        Throttle {
+            silence,
+            window_bytes: WINDOW_FIRST_BYTES,
+            unanswered_bytes: 0,
+            ping: None,
+            free_at: now,
+            quickest: silence / DISTANCES_A_SILENCE,
+            growth_parts: GROWTH_PARTS,
+        }
+    }
+
+    /// Whether a recent answer was late.
+    pub fn is_strained(&self) -> bool {
+        self.growth_parts < GROWTH_PARTS
+    }
+
+    pub fn awaits_answer(&self) -> bool {
+        self.ping.is_some()
+    }
+
+    /// When the present rest ends.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        (self.free_at > now).then_some(self.free_at)
+    }
+
+    /// How much may be written now. If that is nothing, an answer or the end of a rest will change it.
+    pub fn allowance(&mut self, now: Instant) -> usize {
+        match self.ping {
+            Some(ping) if self.is_late(ping, now) => return 0,
+            None if now < self.free_at => return 0,
+            // What an idle sender knew of the link is stale.
+            None if now >= self.free_at + self.silence => {
+                *self = Throttle { quickest: self.quickest, ..Throttle::new(now, self.silence) };
+            }
+            _ => {}
+        }
+        self.window_bytes.max(SLICE_BYTES).saturating_sub(self.unanswered_bytes)
+    }
+
+    /// Returns whether to send a ping.
+    pub fn handle_written(&mut self, now: Instant, bytes: usize) -> bool {
+        self.unanswered_bytes += bytes;
+        let is_due = self.ping.is_none() && bytes > 0 && (self.is_half_full() || now >= self.free_at + PING_PERIOD);
+        if is_due {
+            self.ping = Some(Ping { sent_at: now, covers_bytes: self.unanswered_bytes, follows_loss: false });
+        }
+        is_due
+    }
+
+    /// A full queue may drop large packets and still pass pings. So heavy loss counts as a late answer.
+    pub fn handle_resent(&mut self, bytes: usize) {
+        self.ping.iter_mut().for_each(|ping| ping.follows_loss = bytes > ping.covers_bytes / HEAVY_LOSS_DIVISOR);
+    }
+
+    pub fn handle_answer(&mut self, now: Instant) {
+        let Some(ping) = self.ping.take() else { return };
+        if ping.follows_loss || self.is_late(ping, now) {
+            self.growth_parts = 0;
+            self.window_bytes =
+                (self.window_bytes.min(self.unanswered_bytes.max(SLICE_BYTES)) / 2).max(WINDOW_MIN_BYTES);
+        } else if self.is_half_full() {
+            self.growth_parts = (self.growth_parts + 1).min(GROWTH_PARTS);
+            let growth = self.window_bytes / GROWTH_PARTS * self.growth_parts;
+            self.window_bytes = (self.window_bytes + growth + GROWTH_BYTES).min(WINDOW_MAX_BYTES);
+        }
+        self.quickest = self.quickest.min(now.saturating_duration_since(ping.sent_at));
+        // Some room is always left, since only a write sends the next ping.
+        self.unanswered_bytes = (self.unanswered_bytes - ping.covers_bytes).min(self.window_bytes / 2);
+        let further_windows = SLICE_BYTES.saturating_sub(self.window_bytes) as f64 / self.window_bytes as f64;
+        self.free_at = now + REST_STEP.mul_f64(further_windows);
+    }
+
+    fn is_half_full(&self) -> bool {
+        self.unanswered_bytes >= self.window_bytes.max(SLICE_BYTES) / 2
+    }
+
+    fn is_late(&self, ping: Ping, now: Instant) -> bool {
+        now > ping.sent_at + self.quickest + DELAY_MAX.max(self.silence / DELAYS_A_SILENCE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SILENCE: Duration = Duration::from_millis(2500);
+    const TICK: Duration = Duration::from_millis(2);
+
+    /// Senders with no end of data share one queue that drops nothing. Gives the longest round trip, and the share of
+    /// the link that was used, both after the first ten seconds.
+    fn share_a_link(senders: usize, bytes_a_second: f64, distance: Duration) -> (Duration, f64) {
+        let (start, measured) = (Instant::now(), Duration::from_secs(10));
+        let mut senders: Vec<_> = (0..senders).map(|_| (Throttle::new(start, SILENCE), None)).collect();
+        let (mut now, mut drained_at, mut longest, mut carried) = (start, start, Duration::ZERO, 0);
+        while now < start + measured * 2 {
+            now += TICK;
+            drained_at = drained_at.max(now);
+            for (throttle, answer_at) in &mut senders {
+                if answer_at.take_if(|at| *at <= now).is_some() {
+                    throttle.handle_answer(now);
+                }
+                let bytes = throttle.allowance(now).min((bytes_a_second * TICK.as_secs_f64()) as usize * 2);
+                drained_at += Duration::from_secs_f64(bytes as f64 / bytes_a_second);
+                if throttle.handle_written(now, bytes) {
+                    *answer_at = Some(drained_at + distance);
+                }
+                if now > start + measured {
+                    (longest, carried) = (longest.max(drained_at + distance - now), carried + bytes);
+                }
+            }
+        }
+        (longest, carried as f64 / bytes_a_second / measured.as_secs_f64())
+    }
+
+    #[test]
+    fn any_number_of_senders_fill_a_link_and_leave_leases_their_time() {
+        for (senders, distance_ms) in [(1, 1), (1, 40), (1, 600), (30, 40), (3000, 1)] {
+            let (longest, used) = share_a_link(senders, 100e6, Duration::from_millis(distance_ms));
+            assert!(longest < SILENCE && used > 0.7, "{senders} at {distance_ms} ms: {longest:?}, {used}");
+        }
+    }
+}
