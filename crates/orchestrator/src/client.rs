@@ -12,8 +12,10 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
-/// Longer than a released engine's grace, and the removal of its folder.
-const CLOSE_TIME_MAX: Duration = Duration::from_secs(15);
+/// How long a released engine has to exit, after its commands' grace.
+const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long closing may take, after that grace. It covers the removal of the engines' folders.
+const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
 const ORDERS_PER_WRITE_MAX: usize = 1024;
 
 /// Reconnects for as long as it lives. While the orchestrator is out of reach, starts are refused, and nothing is
@@ -21,6 +23,8 @@ const ORDERS_PER_WRITE_MAX: usize = 1024;
 pub struct Client {
     /// `None` closes. A broker has at most a few orders here for each engine that it has asked for.
     orders: mpsc::UnboundedSender<Option<Order>>,
+    /// What the run gives a command between SIGTERM and SIGKILL.
+    grace: Duration,
 }
 
 impl Client {
@@ -31,6 +35,7 @@ impl Client {
         token: &str,
         run: String,
         bootstrap: Vec<u8>,
+        grace: Duration,
         on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     ) -> io::Result<Self> {
         let hello = Hello {
@@ -39,6 +44,7 @@ impl Client {
             session: Session(transport::random()?),
             run,
             age_ms: 0,
+            grace_ms: (grace + EXIT_TIME_MAX).as_millis() as u64,
             bootstrap: bootstrap.into(),
             engines: Vec::new(),
         };
@@ -54,7 +60,7 @@ impl Client {
             welcomed: false,
         };
         runtime.spawn(task.run());
-        Ok(Self { orders })
+        Ok(Self { orders, grace })
     }
 
     /// Never blocks.
@@ -65,7 +71,7 @@ impl Client {
     /// Releases everything, and waits until a local orchestrator's engines and their folders are gone.
     pub async fn close(&self) {
         _ = self.orders.send(None);
-        _ = timeout(CLOSE_TIME_MAX, self.orders.closed()).await;
+        _ = timeout(self.grace + CLOSE_TIME_MAX, self.orders.closed()).await;
     }
 }
 

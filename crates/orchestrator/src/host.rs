@@ -202,7 +202,7 @@ impl Agent {
                     heard = Instant::now();
                     match order? {
                         ToHost::Launch(launch) => self.launch(launch, listen),
-                        ToHost::Stop { key, at_once } => self.processes.stop(key, at_once),
+                        ToHost::Stop { key, grace } => self.processes.stop(key, grace),
                         ToHost::Pong => {}
                     }
                 }

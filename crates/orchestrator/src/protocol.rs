@@ -54,6 +54,8 @@ pub struct Hello {
     pub run: String,
     /// How long ago the session began. Older runs are served first.
     pub age_ms: u64,
+    /// How long a released engine has to end by itself.
+    pub grace_ms: u64,
     /// In base64. It goes into each engine's ticket, and holds the run's keys.
     #[serde(with = "crate::ticket::base64_text")]
     pub bootstrap: Arc<[u8]>,

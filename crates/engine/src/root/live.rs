@@ -167,9 +167,10 @@ fn connect(
             (local.url().into(), local.token().into(), Some(local))
         }
     };
+    let grace = bootstrap.membership.settings.grace;
     let (driver, bootstrap) = (driver.clone(), postcard::to_stdvec(bootstrap).map_err(io::Error::other)?);
     let on_notice = Arc::new(move |notice| driver.hand_in([Input::Notice(notice)]));
-    Ok((Client::connect(runtime, &url, &token, name, bootstrap, on_notice)?, local))
+    Ok((Client::connect(runtime, &url, &token, name, bootstrap, grace, on_notice)?, local))
 }
 
 fn spawn<T: Send + 'static>(

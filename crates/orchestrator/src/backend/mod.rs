@@ -19,9 +19,6 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// How long a released engine has to end by itself. It isn't sent SIGTERM, which would tell it to drain.
-const GRACE: Duration = Duration::from_secs(6);
-
 /// An engine, among those of all runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
@@ -65,13 +62,14 @@ impl Launch {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Wish {
     Run,
-    End,
+    /// It has this long to end by itself. It isn't sent SIGTERM, which would tell it to drain.
+    End(Duration),
     Kill,
 }
 
 impl Wish {
-    fn to_stop(at_once: bool) -> Self {
-        if at_once { Self::Kill } else { Self::End }
+    fn to_stop(grace: Duration) -> Self {
+        if grace.is_zero() { Self::Kill } else { Self::End(grace) }
     }
 
     /// Waits out a launch's delay. False if it was stopped first.
@@ -85,8 +83,8 @@ impl Wish {
 
     /// Waits until the engine must be killed.
     async fn time_up(wish: &mut watch::Receiver<Self>) {
-        _ = wish.wait_for(|wish| *wish != Self::Run).await;
-        _ = timeout(GRACE, wish.wait_for(|wish| *wish == Self::Kill)).await;
+        let Ok(Self::End(grace)) = wish.wait_for(|wish| *wish != Self::Run).await.map(|wish| *wish) else { return };
+        _ = timeout(grace, wish.wait_for(|wish| *wish == Self::Kill)).await;
     }
 }
 
@@ -109,8 +107,8 @@ pub trait Backend {
     /// should be left to them.
     fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement;
 
-    /// Leads to [`Report::Gone`], even if the engine is unknown. Unless `at_once`, it may first end by itself.
-    fn stop(&mut self, key: Key, at_once: bool);
+    /// Leads to [`Report::Gone`], even if the engine is unknown. It has `grace` to end by itself.
+    fn stop(&mut self, key: Key, grace: Duration);
 }
 
 impl Backend for Box<dyn Backend + Send> {
@@ -118,8 +116,8 @@ impl Backend for Box<dyn Backend + Send> {
         (**self).start(launch, passed_over)
     }
 
-    fn stop(&mut self, key: Key, at_once: bool) {
-        (**self).stop(key, at_once);
+    fn stop(&mut self, key: Key, grace: Duration) {
+        (**self).stop(key, grace);
     }
 }
 

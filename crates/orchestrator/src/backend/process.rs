@@ -113,9 +113,9 @@ impl Processes {
         adopted
     }
 
-    pub fn stop(&self, key: Key, at_once: bool) {
+    pub fn stop(&self, key: Key, grace: Duration) {
         match self.0.running.lock().unwrap().get(&key) {
-            Some(running) => running.wish.send_modify(|wish| *wish = Wish::to_stop(at_once).max(*wish)),
+            Some(running) => running.wish.send_modify(|wish| *wish = Wish::to_stop(grace).max(*wish)),
             None => self.report(Report::Gone { key }),
         }
     }
@@ -244,7 +244,7 @@ impl Backend for LocalBackend {
         Placement::Started
     }
 
-    fn stop(&mut self, key: Key, at_once: bool) {
-        self.0.stop(key, at_once);
+    fn stop(&mut self, key: Key, grace: Duration) {
+        self.0.stop(key, grace);
     }
 }

@@ -123,10 +123,10 @@ impl<P: Provider> Backend for Arc<Remote<P>> {
         Placement::Started
     }
 
-    fn stop(&mut self, key: Key, at_once: bool) {
+    fn stop(&mut self, key: Key, grace: Duration) {
         // One that isn't tracked may have been started before a restart.
-        if !self.track(key, Wish::to_stop(at_once), None) {
-            self.wish(key, Wish::to_stop(at_once));
+        if !self.track(key, Wish::to_stop(grace), None) {
+            self.wish(key, Wish::to_stop(grace));
         }
     }
 }

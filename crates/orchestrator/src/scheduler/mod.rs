@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// How long a run's engines outlive its connection, unless the operator says otherwise.
 pub const REAP_AFTER: Duration = Duration::from_secs(60);
+/// For the engines of a run that hasn't greeted this orchestrator.
+const GRACE_DEFAULT: Duration = Duration::from_secs(6);
 /// Requests and engines together. It bounds what one run can make the orchestrator remember.
 pub const ENGINES_PER_RUN_MAX: usize = 20_000;
 /// How many waiting essential kinds a back end is asked to leave room for.
@@ -80,6 +82,7 @@ impl<B: Backend> Scheduler<B> {
         now: Duration,
         session: Session,
         age: Duration,
+        grace: Duration,
         bootstrap: Arc<[u8]>,
         claims: Vec<Claim>,
     ) -> bool {
@@ -93,6 +96,7 @@ impl<B: Backend> Scheduler<B> {
         }
         run.born_ms = now.as_millis() as i128 - age.as_millis() as i128;
         run.bootstrap = Some(bootstrap);
+        run.grace = Some(grace);
         run.closed = false;
         let claimed: BTreeSet<_> = claims.iter().map(|claim| claim.engine).collect();
         let unclaimed: Vec<_> = run.engines.keys().copied().filter(|engine| !claimed.contains(engine)).collect();
@@ -143,7 +147,7 @@ impl<B: Backend> Scheduler<B> {
             Report::Found { key, needs } => self.found(now, key, needs),
             Report::Unaccounted { key, reason } => match self.engine(key) {
                 // The order to stop it may have been lost with its host.
-                Some(Engine { stopping: true, .. }) => self.backend.stop(key, false),
+                Some(Engine { stopping: true, .. }) => self.stop(key, false),
                 Some(engine) => {
                     engine.confirmed = false;
                     self.refuse(key, reason, false);
@@ -275,7 +279,7 @@ impl<B: Backend> Scheduler<B> {
         if let Some(engine) = self.engine(key) {
             engine.confirmed = true;
             if engine.stopping {
-                self.backend.stop(key, false);
+                self.stop(key, false);
             }
             return;
         }
@@ -305,8 +309,13 @@ impl<B: Backend> Scheduler<B> {
             Some(())
         });
         if stop.flatten().is_some() {
-            self.backend.stop(key, at_once);
+            self.stop(key, at_once);
         }
+    }
+
+    fn stop(&mut self, key: Key, at_once: bool) {
+        let grace = self.runs.get(&key.session).and_then(|run| run.grace).unwrap_or(GRACE_DEFAULT);
+        self.backend.stop(key, if at_once { Duration::ZERO } else { grace });
     }
 
     fn close(&mut self, session: Session, at_once: bool) {

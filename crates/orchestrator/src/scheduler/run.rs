@@ -15,6 +15,8 @@ pub(super) struct Run {
     pub born_ms: i128,
     /// None for a run that is known only from engines that a back end found.
     pub bootstrap: Option<Arc<[u8]>>,
+    /// As it said in its greeting.
+    pub grace: Option<Duration>,
     pub absent_since: Option<Duration>,
     /// It is forgotten once its engines are gone.
     pub closed: bool,

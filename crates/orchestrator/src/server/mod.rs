@@ -79,8 +79,8 @@ impl<B: Backend> Server<B> {
             Input::Connected(hello, replies) => {
                 // What is owed to an earlier connection must not come before the welcome.
                 self.deliver(now);
-                let age = Duration::from_millis(hello.age_ms);
-                if self.scheduler.connect(now, hello.session, age, hello.bootstrap, hello.engines) {
+                let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
+                if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
                     _ = replies.try_send(Reply::Welcome);
                     self.connections.insert(hello.session, replies);
                 } else {

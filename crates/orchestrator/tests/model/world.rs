@@ -67,7 +67,7 @@ impl Backend for Cloud {
         Placement::Started
     }
 
-    fn stop(&mut self, key: Key, _at_once: bool) {
+    fn stop(&mut self, key: Key, _grace: Duration) {
         self.after(PROCESS_TIME, Event::Gone(key));
     }
 }
@@ -157,7 +157,14 @@ impl World {
     fn handle(&mut self, now: Duration, event: Event) -> Option<usize> {
         match event {
             Event::Begin(program, policy) => {
-                self.scheduler.connect(now, Session(self.runs.len() as u64), Duration::ZERO, [].into(), Vec::new());
+                self.scheduler.connect(
+                    now,
+                    Session(self.runs.len() as u64),
+                    Duration::ZERO,
+                    Duration::ZERO,
+                    [].into(),
+                    Vec::new(),
+                );
                 self.runs.push(Run::new(now, program, policy, self.seed));
                 return Some(self.runs.len() - 1);
             }

@@ -90,7 +90,15 @@ async fn a_wrong_url_is_refused_before_anything_is_sent() {
     for (url, why) in
         [("tcp://example.invalid:1", "unencrypted"), ("localhost:1", "look like"), ("tls://a", "look like")]
     {
-        let outcome = Client::connect(&Handle::current(), url, "", String::new(), vec![], std::sync::Arc::new(|_| ()));
+        let outcome = Client::connect(
+            &Handle::current(),
+            url,
+            "",
+            String::new(),
+            vec![],
+            std::time::Duration::ZERO,
+            std::sync::Arc::new(|_| ()),
+        );
         assert!(outcome.err().unwrap().to_string().contains(why), "{url}");
     }
 }

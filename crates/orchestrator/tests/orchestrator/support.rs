@@ -86,7 +86,16 @@ impl Run {
         let on_notice = Arc::new(move |notice| _ = sender.send(notice));
         let runtime = tokio::runtime::Handle::current();
         Self {
-            client: Client::connect(&runtime, url, token, "test".into(), b"keys".into(), on_notice).unwrap(),
+            client: Client::connect(
+                &runtime,
+                url,
+                token,
+                "test".into(),
+                b"keys".into(),
+                Duration::from_secs(5),
+                on_notice,
+            )
+            .unwrap(),
             notices,
         }
     }

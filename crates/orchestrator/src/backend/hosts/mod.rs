@@ -41,7 +41,7 @@ pub(crate) struct Join {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum ToHost {
     Launch(Launch),
-    Stop { key: Key, at_once: bool },
+    Stop { key: Key, grace: Duration },
     Pong,
 }
 
@@ -180,10 +180,10 @@ impl Backend for Hosts {
         Placement::Started
     }
 
-    fn stop(&mut self, key: Key, at_once: bool) {
+    fn stop(&mut self, key: Key, grace: Duration) {
         let mut table = self.0.lock().unwrap();
         match table.locations.get(&key) {
-            Some(&id) => table.send(id, ToHost::Stop { key, at_once }),
+            Some(&id) => table.send(id, ToHost::Stop { key, grace }),
             None => table.report(Report::Gone { key }),
         }
     }
