@@ -85,7 +85,7 @@ async fn submit(
     let follower = tokio::spawn(async move {
         client.follow(&id, RunFile::Events, std::io::sink()).await.unwrap();
         let run = client.run(&id).await.unwrap();
-        assert_eq!((run.status, run.deaths), (RunStatus::Succeeded, 0), "{run:?}");
+        assert_eq!((run.status, run.deaths), (RunStatus::Ended(offshoot_core::Status::Succeeded), 0), "{run:?}");
         assert_eq!(fs::read_to_string(output).unwrap(), word);
         began.elapsed()
     });

@@ -9,8 +9,8 @@
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. |
 
-use crate::model::RunStatus;
 use crate::{Error, Result, RunFile};
+use offshoot_core::Status;
 use serde::Deserialize;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -30,7 +30,7 @@ pub struct RunFolder {
 #[derive(Clone, Debug, Deserialize)]
 pub struct Ending {
     pub time: f64,
-    pub status: RunStatus,
+    pub status: Status,
     pub message: String,
     pub engine_seconds: f64,
 }

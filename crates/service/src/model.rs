@@ -1,9 +1,11 @@
 //! What the API takes and gives.
 
+use offshoot_core::Status;
 use offshoot_lang::render::{Cluster, Edge, Line, Part, Picture};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 /// The options of `offshoot run` that a submission may give. The service chooses the rest.
 pub const RUN_OPTIONS: [&str; 14] = [
@@ -63,20 +65,15 @@ pub struct TakeOver {
 }
 
 /// `interrupted` is a state folder whose root died. Only `offshoot view` gives it, since the service resumes such runs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RunStatus {
     #[default]
     Queued,
     Running,
     Interrupted,
-    Succeeded,
-    Failed,
-    Invalid,
-    NoEngine,
-    Diverged,
-    OverLimit,
-    Cancelled,
+    #[serde(untagged)]
+    Ended(Status),
 }
 
 impl RunStatus {
@@ -88,6 +85,15 @@ impl RunStatus {
         serde_json::json!(self).as_str().unwrap_or_default().into()
     }
 }
+
+impl PartialSchema for RunStatus {
+    fn schema() -> RefOr<Schema> {
+        let all = [Self::Queued, Self::Running, Self::Interrupted].into_iter().chain(Status::ALL.map(Self::Ended));
+        ObjectBuilder::new().schema_type(Type::String).enum_values(Some(all.map(Self::name))).into()
+    }
+}
+
+impl ToSchema for RunStatus {}
 
 /// Times are Unix seconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

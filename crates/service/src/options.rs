@@ -9,6 +9,8 @@ use std::time::Duration;
 pub const DATA_FOLDER: &str = ".offshoot/service";
 /// Where a service listens unless it is told otherwise.
 pub const LOCAL_URL: &str = "http://127.0.0.1:7410";
+/// A service shows that it lives every 2 s.
+const TAKE_OVER_AFTER_MIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServeOptions {
@@ -18,6 +20,9 @@ pub struct ServeOptions {
     /// Keep each run's state under this s3:// prefix, so that another machine can take it over
     #[arg(long, value_name = "URL", value_parser = parse_prefix)]
     pub state: Option<String>,
+    /// Resume the runs of any other service with the same --state that has been silent for this long
+    #[arg(long, value_name = "TIME", requires = "state", value_parser = parse_patience)]
+    pub take_over_after: Option<Duration>,
 
     /// Where the API and the page are served. Any address but loopback needs --tls-cert
     #[arg(long, value_name = "IP:PORT", default_value = &LOCAL_URL["http://".len()..], help_heading = "Access")]
@@ -63,6 +68,11 @@ pub struct ServeOptions {
     pub root_address: IpAddr,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
+}
+
+fn parse_patience(text: &str) -> Result<Duration, String> {
+    let too_short = || format!("less than {TAKE_OVER_AFTER_MIN:?} would take runs from a service that is only slow");
+    Some(parse_duration(text)?).filter(|patience| *patience >= TAKE_OVER_AFTER_MIN).ok_or_else(too_short)
 }
 
 fn parse_prefix(text: &str) -> Result<String, &'static str> {

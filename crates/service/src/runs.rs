@@ -54,7 +54,7 @@ fn describe(state: &Path, folder: &RunFolder) -> Run {
     Run {
         id: ONLY_RUN.into(),
         name: state.file_name().unwrap_or_default().to_string_lossy().into(),
-        status: ending.as_ref().map_or(without_ending, |ending| ending.status),
+        status: ending.as_ref().map_or(without_ending, |ending| RunStatus::Ended(ending.status)),
         submitted_at: started_at,
         queued_at: started_at,
         started_at: Some(started_at),

@@ -26,7 +26,7 @@ mod table;
 
 pub use builtins::register;
 pub use error::Error;
-pub use remote::is_object;
+pub use remote::{is_object, notes};
 pub use sinks::OWN_STDOUT_VARIABLE;
 pub use status::{OutputStatus, outputs, recorded_run};
 pub use store::{Observer, OutputEvent, Recovered, Store};

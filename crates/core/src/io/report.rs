@@ -39,6 +39,16 @@ pub enum Status {
 }
 
 impl Status {
+    pub const ALL: [Self; 7] = [
+        Self::Succeeded,
+        Self::Failed,
+        Self::Invalid,
+        Self::NoEngine,
+        Self::Diverged,
+        Self::OverLimit,
+        Self::Cancelled,
+    ];
+
     /// As events and programs spell it.
     pub fn name(self) -> &'static str {
         match self {

@@ -25,7 +25,7 @@ type Accepted = Result<(StatusCode, Json<Run>)>;
         (status = 422, description = "The program, a parameter or an option is wrong", body = Problem),
         (status = 429, description = "The queue is full", body = Problem)))]
 pub async fn submit(State(app): Shared, headers: HeaderMap, Json(submission): Json<Submission>) -> Accepted {
-    accept(&app, &headers, Request::Submit(submission)).await
+    accept(&app, &headers, Request::Submit(submission, app.product.clone())).await
 }
 
 /// Take over a run whose state is in object storage
@@ -49,7 +49,7 @@ async fn accept(app: &App, headers: &HeaderMap, request: Request) -> Accepted {
         Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(key.to_owned()),
         Some(_) => return Err(Error::Invalid(format!("an idempotency key has 1 to {KEY_BYTES_MAX} ASCII characters"))),
     };
-    let (run, is_new) = app.runs.queue()?.accept(request, key, app.product.clone()).await?;
+    let (run, is_new) = app.runs.queue()?.accept(request, key).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(run)))
 }
 

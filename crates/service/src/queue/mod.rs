@@ -5,6 +5,7 @@ mod database;
 mod retention;
 mod root;
 mod rows;
+mod succession;
 mod supervisor;
 
 pub use admission::compile;
@@ -16,6 +17,7 @@ use crate::model::{Run, RunPage, RunStatus, Submission, TakeOver};
 use crate::signals::{FileWatcher, Signals};
 use crate::{Error, Product, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
+use offshoot_core::Status;
 use rows::{NewRun, Row};
 use rusqlite::Connection;
 use std::path::{Path, PathBuf};
@@ -40,11 +42,14 @@ pub struct Queue {
     executable: PathBuf,
     /// Raised when a run may have joined the queue or left a place.
     dispatch: Notify,
+    /// Raised when the list of running runs may have changed.
+    roll_changed: Notify,
     starts: Semaphore,
 }
 
 pub enum Request {
-    Submit(Submission),
+    /// With what checks it.
+    Submit(Submission, Arc<Product>),
     TakeOver(TakeOver),
 }
 
@@ -60,8 +65,10 @@ impl Queue {
             watcher,
             executable,
             dispatch: Notify::new(),
+            roll_changed: Notify::new(),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
         });
+        succession::start(&queue)?;
         for row in queue.database.run(|db| rows::list(db, Some(RunStatus::Running), i64::MAX, u32::MAX)).await? {
             tokio::spawn(supervisor::supervise(queue.clone(), row, true));
         }
@@ -79,24 +86,20 @@ impl Queue {
                 self.metrics.wait_seconds.observe(now() - row.run.queued_at);
                 tokio::spawn(supervisor::supervise(self.clone(), row, false));
             }
+            self.roll_changed.notify_one();
             self.dispatch.notified().await;
         }
     }
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
-    pub async fn accept(
-        self: &Arc<Self>,
-        request: Request,
-        key: Option<String>,
-        product: Arc<Product>,
-    ) -> Result<(Run, bool)> {
+    pub async fn accept(self: &Arc<Self>, request: Request, key: Option<String>) -> Result<(Run, bool)> {
         let new = self.describe(&request, key)?;
         let (key, digest) = (new.key.clone(), new.digest.clone());
         if let Some(row) = self.database.run(move |db| rows::repeat(db, key.as_deref(), &digest)).await? {
             return Ok((self.located(row).run, false));
         }
         blocking(move || match request {
-            Request::Submit(submission) => admission::check(&submission, &product),
+            Request::Submit(submission, product) => admission::check(&submission, &product),
             Request::TakeOver(TakeOver { state }) => check_holds_run(&state),
         })
         .await?;
@@ -109,7 +112,7 @@ impl Queue {
     fn describe(&self, request: &Request, key: Option<String>) -> Result<NewRun> {
         let id = random_hex(ID_BYTES)?;
         let (name, state_url, submission) = match request {
-            Request::Submit(submission) => (
+            Request::Submit(submission, _) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
                 self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
                 Some(serde_json::to_string(submission).expect("a submission is plain data")),
@@ -123,7 +126,7 @@ impl Queue {
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
         let (row, has_ended) = self.change(id, rows::cancel).await?;
         if has_ended {
-            self.count_finished(RunStatus::Cancelled);
+            self.count_finished(Status::Cancelled);
         }
         Ok(self.located(row).run)
     }
@@ -193,8 +196,8 @@ impl Queue {
         task.await.map_err(Error::cannot("change the run"))?
     }
 
-    fn count_finished(&self, status: RunStatus) {
-        self.metrics.finished.get_or_create(&[("status", status.name())]).inc();
+    fn count_finished(&self, status: Status) {
+        self.metrics.finished.get_or_create(&[("status", status.name().into())]).inc();
     }
 }
 

@@ -5,6 +5,7 @@
 
 use crate::model::{Run, RunStatus, Submission};
 use crate::{Error, Result, now};
+use offshoot_core::Status;
 use rusqlite::{Connection, OptionalExtension, Params, params};
 
 #[derive(Clone, Debug)]
@@ -143,7 +144,7 @@ pub fn count_death(db: &Connection, id: &str, ending: Option<f64>) -> Result<Row
     one(db, sql, params![ending, id])
 }
 
-pub fn finish(db: &Connection, id: &str, status: RunStatus, message: &str, ending: Option<f64>) -> Result<Row> {
+pub fn finish(db: &Connection, id: &str, status: Status, message: &str, ending: Option<f64>) -> Result<Row> {
     let sql = "UPDATE runs SET status = ?1, message = ?2, finished_at = ?3, cancelling = 0,
         known_ending = coalesce(?4, known_ending), has_run = has_run OR (?4 IS NOT NULL AND ?1 != 'invalid')
         WHERE id = ?5 RETURNING *";
@@ -154,7 +155,7 @@ pub fn finish(db: &Connection, id: &str, status: RunStatus, message: &str, endin
 pub fn cancel(db: &Connection, id: &str) -> Result<(Row, bool)> {
     let row = get(db, id)?;
     Ok(match row.run.status {
-        RunStatus::Queued => (finish(db, id, RunStatus::Cancelled, "it was cancelled in the queue", None)?, true),
+        RunStatus::Queued => (finish(db, id, Status::Cancelled, "it was cancelled in the queue", None)?, true),
         RunStatus::Running => (one(db, "UPDATE runs SET cancelling = 1 WHERE id = ? RETURNING *", [id])?, false),
         _ => (row, false),
     })
@@ -164,7 +165,7 @@ pub fn cancel(db: &Connection, id: &str) -> Result<(Row, bool)> {
 pub fn resume(db: &Connection, id: &str, queued_max: u32) -> Result<Row> {
     let row = get(db, id)?;
     match row.run.status {
-        RunStatus::Succeeded => return Err(Error::Conflict("the run has already succeeded".into())),
+        RunStatus::Ended(Status::Succeeded) => return Err(Error::Conflict("the run has already succeeded".into())),
         _ if row.run.cancelling => return Err(Error::Conflict("the run is still being cancelled".into())),
         status if !status.is_over() => return Ok(row),
         _ => check_room(db, queued_max).and_then(|()| check_unused(db, &row.run.state))?,

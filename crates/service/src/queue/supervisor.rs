@@ -2,12 +2,11 @@
 
 use super::root::Root;
 use super::rows::{self, Row};
-use super::{Queue, persist};
+use super::{Queue, persist, succession};
 use crate::folder::{Ending, RunFolder};
-use crate::model::RunStatus;
 use crate::signals::Listener;
 use crate::{Result, blocking, now};
-use offshoot_core::Request;
+use offshoot_core::{Request, Status};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -43,21 +42,25 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut was_running: bool) {
         this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
         match verdict(&this.row, ending, &how, this.queue.options.resumes) {
             Some((status, message)) => return this.finish(status, message, time).await,
+            None if persist(|| succession::has_heir(&this.row)).await => {
+                let message = "another service took it over while this one was silent".into();
+                return this.finish(Status::Failed, message, time).await;
+            }
             None => this.mourn(&how, time).await,
         }
     }
 }
 
 /// How the run ends now that its root has, or `None` if it gets another.
-fn verdict(row: &Row, ending: Option<Ending>, how: &str, resumes_max: u32) -> Option<(RunStatus, String)> {
+fn verdict(row: &Row, ending: Option<Ending>, how: &str, resumes_max: u32) -> Option<(Status, String)> {
     match ending {
         // A root also ends as cancelled when its machine shuts down, which must not lose the run.
-        Some(ending) if ending.status != RunStatus::Cancelled || row.run.cancelling => {
+        Some(ending) if ending.status != Status::Cancelled || row.run.cancelling => {
             Some((ending.status, ending.message))
         }
-        _ if row.run.cancelling => Some((RunStatus::Cancelled, "it was cancelled".into())),
+        _ if row.run.cancelling => Some((Status::Cancelled, "it was cancelled".into())),
         _ if row.run.deaths >= resumes_max => {
-            Some((RunStatus::Failed, format!("its root died again after {resumes_max} resumes: {how}")))
+            Some((Status::Failed, format!("its root died again after {resumes_max} resumes: {how}")))
         }
         _ => None,
     }
@@ -130,7 +133,7 @@ impl Supervisor {
         sleep(PAUSE_MIN.saturating_mul(4u32.saturating_pow(self.row.run.deaths)).min(PAUSE_MAX)).await;
     }
 
-    async fn finish(self, status: RunStatus, message: String, ending: Option<f64>) {
+    async fn finish(self, status: Status, message: String, ending: Option<f64>) {
         let save = || {
             let message = message.clone();
             self.queue.change(&self.row.run.id, move |db, id| rows::finish(db, id, status, &message, ending))

@@ -8,6 +8,7 @@ mod bucket;
 mod completion;
 pub mod listing;
 mod mirror;
+pub mod notes;
 pub mod objects;
 mod part;
 pub mod upload;
