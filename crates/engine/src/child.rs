@@ -14,6 +14,7 @@ use std::io;
 pub fn run_child(ticket: &Ticket, registry: Registry) -> io::Result<Option<String>> {
     let bootstrap = postcard::from_bytes(&ticket.bootstrap)
         .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))?;
+    offshoot_os::lead_own_session();
     let mut process = Process::start()?;
     offshoot_os::create_private_dir(&ticket.scratch)?;
     let orphaned = serve(&mut process, ticket, bootstrap, registry);

@@ -1,3 +1,5 @@
+//! The keys that make an engine a member of one run.
+
 use std::fmt;
 
 use aws_lc_rs::signature::Ed25519KeyPair;

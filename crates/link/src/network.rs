@@ -1,3 +1,5 @@
+//! The public face of the link: sending, forgetting and flushing.
+
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;

@@ -1,3 +1,5 @@
+//! How one engine takes part in its run's network.
+
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 

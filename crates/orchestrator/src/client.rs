@@ -1,7 +1,8 @@
 //! A run's connection to its orchestrator.
 
 use crate::protocol::{Claim, Hello, Reply, Request, Session, VERSION};
-use crate::transport::{self, Dialer, PING_PERIOD, RUNS_NAME, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
+use crate::tls::RUNS_NAME;
+use crate::transport::{self, Dialer, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{EngineId, Notice, Order};
 use offshoot_graph::Needs;
 use std::collections::BTreeMap;

@@ -1,10 +1,11 @@
 //! The agent that offers a machine to an orchestrator.
 
 use crate::backend::hosts::{FromHost, HOST_PING_PERIOD, HOST_SILENCE_MAX, Join, Offer, ToHost};
-use crate::backend::process::{Processes, Setting};
+use crate::backend::process::{Place, Processes};
 use crate::backend::{Key, Launch, Report};
 use crate::protocol::VERSION;
-use crate::transport::{self, Dialer, HOSTS_NAME, Reader, STEP_TIME_MAX, Writer, within};
+use crate::tls::HOSTS_NAME;
+use crate::transport::{self, Dialer, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::Needs;
 use offshoot_lang::parse_size;
 use std::collections::BTreeMap;
@@ -226,6 +227,6 @@ impl Agent {
         self.engines.insert(key, (launch.needs.clone(), devices.clone()));
         // On a host that hands GPUs out, an engine that asked for none must see none.
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
-        self.processes.launch(launch, Setting { listen, devices });
+        self.processes.launch(launch, Place { listen, devices });
     }
 }

@@ -4,6 +4,7 @@
 //! what exists. `docs/orchestrator.md` describes the protocol.
 
 /// Tells the operator, on standard error. One that has gone away is no reason to stop.
+#[macro_export]
 macro_rules! log {
     ($($words:tt)*) => {{
         let line = format!("offshoot: {}\n", format_args!($($words)*));
@@ -22,6 +23,7 @@ pub mod scheduler;
 mod server;
 mod service;
 mod ticket;
+mod tls;
 mod transport;
 
 pub use client::Client;

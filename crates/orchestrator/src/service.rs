@@ -1,5 +1,6 @@
 //! The orchestrator as a service that many runs share.
 
+use crate::LocalOptions;
 use crate::backend::command::UserCommand;
 use crate::backend::hosts::Hosts;
 use crate::backend::kubernetes::{Kubernetes, KubernetesOptions};
@@ -8,7 +9,6 @@ use crate::backend::remote::Remote;
 use crate::backend::{Backend, Report, Reports};
 use crate::scheduler::Scheduler;
 use crate::server::{Gate, Server};
-use crate::{LocalOptions, transport};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -80,7 +80,7 @@ impl Service {
             .map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", options.listen)))?;
         let mut service = Self { address: listener.local_addr()?, tasks: JoinSet::new() };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let mut gate = Gate { tls: Some(transport::acceptor(&token, &host_token)?), token, hosts: None };
+        let mut gate = Gate { tls: Some(crate::tls::acceptor(&token, &host_token)?), token, hosts: None };
         let backend: Box<dyn Backend + Send> = match options.backend {
             BackendKind::Hosts => Box::new(gate.hosts.insert((Hosts::new(sender), host_token)).0.clone()),
             BackendKind::Local => Box::new(service.local(&options, sender)?),

@@ -4,14 +4,10 @@
 //! all that the service knows is in its database or in a run's [`folder`]. So it has no shutdown: it may be killed
 //! at any moment.
 
-/// Tells the operator, on standard error. One that has gone away is no reason to stop.
-macro_rules! log {
-    ($($words:tt)*) => {{
-        let line = format!("offshoot: {}\n", format_args!($($words)*));
-        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
-    }};
-}
+#[macro_use(log)]
+extern crate offshoot_orchestrator;
 
+mod changes;
 mod client;
 mod engines;
 mod error;
@@ -22,7 +18,6 @@ pub mod model;
 mod options;
 mod queue;
 mod runs;
-mod signals;
 mod start;
 mod tokens;
 

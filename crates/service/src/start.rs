@@ -1,10 +1,10 @@
 //! Puts `offshoot serve` and `offshoot view` together.
 
+use crate::changes::FileWatcher;
 use crate::folder::RunFolder;
 use crate::http::{App, Listener};
 use crate::queue::Queue;
 use crate::runs::Runs;
-use crate::signals::FileWatcher;
 use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token, read_tokens};
 use crate::{Error, Product, Result, ServeOptions};
 use std::fs::{File, TryLockError};

@@ -33,6 +33,7 @@ mod faults {
     mod moving;
     mod network;
     mod orphans;
+    mod overload;
     mod resume;
 }
 

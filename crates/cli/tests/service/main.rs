@@ -8,6 +8,7 @@ mod page;
 #[path = "../places/mod.rs"]
 mod places;
 mod submit;
+mod succession;
 mod support;
 
 use object_storage::in_own_process;

@@ -2,7 +2,7 @@
 
 #[allow(dead_code)]
 #[path = "../../../storage/tests/remote/seaweed.rs"]
-mod seaweed;
+pub mod seaweed;
 
 use crate::support::{Service, assert_contains};
 use std::cell::RefCell;

@@ -231,7 +231,7 @@ fn bulk_to_a_remote_peer_waits_while_control_gets_no_answer() {
         world.run(TICK);
         world.wires.iter_mut().for_each(|wire| wire.silent |= wire.pipe == CONTROL);
     }
-    assert!((2..=66).contains(&world.received[1].len()), "no more than the first window");
+    assert!((2..=18).contains(&world.received[1].len()), "no more than the first window");
     world.run(SILENCE * 20);
     assert_eq!(world.received[1].len(), 101);
 }

@@ -7,7 +7,8 @@
 
 use std::time::{Duration, Instant};
 
-const WINDOW_FIRST_BYTES: usize = 64 << 10;
+/// About what TCP starts with, since any number of senders may start together.
+const WINDOW_FIRST_BYTES: usize = 16 << 10;
 const WINDOW_MAX_BYTES: usize = 1 << 30;
 /// A few packets. A smaller window is made up of this much, and a rest.
 const SLICE_BYTES: usize = 4 << 10;

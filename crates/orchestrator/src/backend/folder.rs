@@ -87,23 +87,9 @@ pub(super) fn sweep(scratch: &Path) {
         let unsupervised = open_plain(&folder.join(RECORD_FILE)).is_some_and(|record| record.try_lock().is_ok());
         let abandoned = |lock: File| (unsupervised || old(&lock) == Some(true)) && lock.try_lock().is_ok();
         if open_plain(&folder.join(LOCK_FILE)).is_some_and(abandoned) {
-            _ = remove(&folder);
+            _ = offshoot_filetree::remove_tree(&folder);
         }
     }
-}
-
-/// Also removes the read-only folders that some build tools leave.
-pub(super) fn remove(folder: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(folder) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-        outcome => return outcome,
-    }
-    let mut folders = vec![folder.to_owned()];
-    while let Some(folder) = folders.pop() {
-        offshoot_os::set_file_mode(&folder, 0o700)?;
-        folders.extend(subfolders(&folder).map(|entry| entry.path()));
-    }
-    fs::remove_dir_all(folder)
 }
 
 /// This user's engine folders. The scratch folder is often one that anybody can write in.

@@ -48,7 +48,7 @@ struct Running {
 }
 
 /// What an engine is told about its place.
-pub(crate) struct Setting {
+pub(crate) struct Place {
     pub listen: Option<IpAddr>,
     /// Its GPUs. None leaves it those of this process.
     pub devices: Option<Vec<String>>,
@@ -76,11 +76,11 @@ impl Processes {
         &self.0.scratch
     }
 
-    pub fn launch(&self, launch: Launch, setting: Setting) {
+    pub fn launch(&self, launch: Launch, place: Place) {
         let (this, key, mut wish) = (self.clone(), launch.key, self.track(launch.key, None));
         tokio::spawn(async move {
             if Wish::outlasts(&mut wish, launch.delay).await {
-                this.report(match this.run(launch, setting, wish).await {
+                this.report(match this.run(launch, place, wish).await {
                     Ok(reason) => Report::Exited { key, reason },
                     Err(error) => Report::Unaccounted { key, reason: format!("cannot start an engine: {error}") },
                 });
@@ -150,10 +150,10 @@ impl Processes {
     }
 
     /// Says how the engine ended.
-    async fn run(&self, launch: Launch, setting: Setting, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
+    async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
         let (key, shared) = (launch.key, self.0.clone());
-        let line = launch.ticket(shared.folder(key), setting.listen).to_line()?;
-        let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, setting.devices)).await?;
+        let line = launch.ticket(shared.folder(key), place.listen).to_line()?;
+        let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, place.devices)).await?;
         self.set_pid(key, child.id());
         let input = child.stdin.take();
         let life = async {
@@ -194,7 +194,7 @@ impl Processes {
     async fn remove_folder(&self, key: Key) {
         for _ in 0..REMOVE_ATTEMPTS_MAX {
             let folder = self.0.folder(key);
-            match self.chore(move || folder::remove(&folder)).await {
+            match self.chore(move || offshoot_filetree::remove_tree(&folder)).await {
                 Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => sleep(REMOVE_PAUSE).await,
                 _ => return,
             }
@@ -240,7 +240,7 @@ pub(crate) struct LocalBackend(pub Processes);
 
 impl Backend for LocalBackend {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
-        self.0.launch(launch.clone(), Setting { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None });
+        self.0.launch(launch.clone(), Place { listen: Some(Ipv4Addr::LOCALHOST.into()), devices: None });
         Placement::Started
     }
 

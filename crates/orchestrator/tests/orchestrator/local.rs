@@ -2,6 +2,7 @@ use crate::support::{Run, Stage, assert_refused};
 use offshoot_fleet::{Notice, Order};
 use offshoot_graph::Needs;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
 
@@ -41,6 +42,22 @@ async fn closing_ends_a_frozen_engine_and_one_that_is_still_delayed() {
     tokio::join!(run.client.close(), slow_run.client.close());
     assert!(!engine.is_alive() && !stage.0.path().join("2").exists());
     assert_eq!(stage.scratch().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_released_engine_has_its_runs_whole_grace() {
+    let stage = Stage::new();
+    let (local, _) = start(&stage, LocalOptions::default());
+    let mut run = Run::with_grace(local.url(), local.token(), Duration::from_secs(3600));
+    run.start(1, Needs::default()).await;
+    let engine = stage.started(1).await;
+    run.client.order(Order::Release { engine: 1, unused: false });
+    // Longer than the default.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert!(engine.is_alive());
+    stage.finish(1);
+    run.client.close().await;
+    assert!(!engine.is_alive());
 }
 
 #[tokio::test]
@@ -96,7 +113,7 @@ async fn a_wrong_url_is_refused_before_anything_is_sent() {
             "",
             String::new(),
             vec![],
-            std::time::Duration::ZERO,
+            Duration::ZERO,
             std::sync::Arc::new(|_| ()),
         );
         assert!(outcome.err().unwrap().to_string().contains(why), "{url}");

@@ -82,20 +82,15 @@ pub struct Run {
 
 impl Run {
     pub fn connect(url: &str, token: &str) -> Self {
+        Self::with_grace(url, token, Duration::from_secs(5))
+    }
+
+    pub fn with_grace(url: &str, token: &str, grace: Duration) -> Self {
         let (sender, notices) = mpsc::unbounded_channel();
         let on_notice = Arc::new(move |notice| _ = sender.send(notice));
         let runtime = tokio::runtime::Handle::current();
         Self {
-            client: Client::connect(
-                &runtime,
-                url,
-                token,
-                "test".into(),
-                b"keys".into(),
-                Duration::from_secs(5),
-                on_notice,
-            )
-            .unwrap(),
+            client: Client::connect(&runtime, url, token, "test".into(), b"keys".into(), grace, on_notice).unwrap(),
             notices,
         }
     }

@@ -1,9 +1,9 @@
 //! Sends a run's files as they grow. A follower holds no thread, and reads only when its client has taken the last.
 
 use super::{App, Shared};
+use crate::changes::{FileListener, Listener, file_change};
 use crate::folder::{EVENT_BYTES_MAX, RunFolder};
 use crate::model::RunStatus;
-use crate::signals::{FileListener, Listener, file_change};
 use crate::{Error, Result, RunFile, blocking};
 use axum::body::Body;
 use axum::extract::{Path, Query, State};

@@ -10,9 +10,9 @@ mod page;
 
 pub use listener::Listener;
 
+use crate::changes::FileWatcher;
 use crate::model::Problem;
 use crate::runs::Runs;
-use crate::signals::FileWatcher;
 use crate::tokens::{Right, Tokens};
 use crate::{Error, Product};
 use axum::extract::{DefaultBodyLimit, Request, State};

@@ -10,11 +10,11 @@ mod supervisor;
 
 pub use admission::compile;
 
+use crate::changes::{FileWatcher, Signals};
 use crate::engines::Engines;
 use crate::folder::RunFolder;
 use crate::metrics::Metrics;
 use crate::model::{Run, RunPage, RunStatus, Submission, TakeOver};
-use crate::signals::{FileWatcher, Signals};
 use crate::{Error, Product, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;

@@ -2,9 +2,9 @@
 
 use super::Queue;
 use super::rows::Row;
+use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
-use crate::signals::{FileListener, FileWatcher, file_change};
 use crate::{Error, Result, RunFile, TOKEN_VARIABLE};
 use std::fs::{self, File, TryLockError};
 use std::io;

@@ -3,8 +3,8 @@
 use super::root::Root;
 use super::rows::{self, Row};
 use super::{Queue, persist, succession};
+use crate::changes::Listener;
 use crate::folder::{Ending, RunFolder};
-use crate::signals::Listener;
 use crate::{Result, blocking, now};
 use offshoot_core::{Request, Status};
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Loads an orchestrator with 1,500 runs and 10,500 engines on 200 hosts, and times its answers.
 //!
 //! Start the orchestrator on this machine with `--delay 3600`, so that engines hold places but no process starts:
-//! `OFFSHOOT_TOKEN=... cargo run --release --example load -- URL`. Each run replaces one engine a second.
+//! `OFFSHOOT_TOKEN=... cargo run --release --example many_runs -- URL`. Each run replaces one engine a second.
 
 use offshoot_fleet::{Notice, Order, Priority};
 use offshoot_graph::Needs;
