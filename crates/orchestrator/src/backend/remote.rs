@@ -15,6 +15,11 @@ const DESTROY_ATTEMPTS_MAX: u32 = 6;
 const DESTROY_PAUSE_MIN: Duration = Duration::from_secs(1);
 
 pub(crate) trait Provider: Send + Sync + 'static {
+    /// Why it can never create such an engine.
+    fn forbids(&self, _needs: &Needs) -> Option<String> {
+        None
+    }
+
     fn create(&self, launch: &Launch) -> impl Future<Output = Result<(), String>> + Send;
 
     /// Also called after `create` has failed. It succeeds if there is no such engine.
@@ -119,6 +124,9 @@ impl<P: Provider> Remote<P> {
 
 impl<P: Provider> Backend for Arc<Remote<P>> {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
+        if let Some(reason) = self.provider.forbids(&launch.needs) {
+            return Placement::Refused { reason, permanent: true };
+        }
         self.track(launch.key, Wish::Run, Some(launch.clone()));
         Placement::Started
     }

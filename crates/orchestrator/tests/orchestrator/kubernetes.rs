@@ -50,11 +50,10 @@ async fn engines_are_pods() {
 
     let missing = Needs { image: Some("missing".into()), ..Needs::default() };
     let misspelt = Needs { tags: vec!["not a label".into()], ..Needs::default() };
-    for (engine, needs, why) in [(2, missing, "ErrImagePull"), (3, misspelt, "not a label")] {
-        run.start_eventually(engine, needs).await;
-        assert_refused(run.next_about(engine).await, why, false);
-        run.release(engine);
-    }
+    run.start_eventually(2, missing).await;
+    assert_refused(run.next_about(2).await, "ErrImagePull", false);
+    run.release(2);
+    assert_refused(run.start(3, misspelt).await, "not a label", true);
 
     orchestrator.abandon_engine(&stage, 9).await;
     orchestrator.restart().await;

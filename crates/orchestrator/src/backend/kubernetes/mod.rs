@@ -1,11 +1,13 @@
 //! Engines as pods. It uses five calls of the API: create, delete, list and watch for pods, and create for secrets.
 
 mod api;
+mod labels;
 mod pod;
 
 use super::remote::{Provider, Remote};
 use super::{Key, Launch, Report};
 use api::Api;
+use offshoot_graph::Needs;
 use pod::Fate;
 use reqwest::Method;
 use serde_json::Value;
@@ -64,6 +66,10 @@ impl Kubernetes {
 }
 
 impl Provider for Kubernetes {
+    fn forbids(&self, needs: &Needs) -> Option<String> {
+        labels::fault(needs)
+    }
+
     /// The pod comes first and owns the secret, so Kubernetes removes both however the orchestrator ends.
     async fn create(&self, launch: &Launch) -> Result<(), String> {
         let pod = pod::pod(&self.template, launch, &self.image);

@@ -39,7 +39,7 @@ pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str) -> Val
         "spec": {
             // Only an engine's parent may have its work redone.
             "restartPolicy": "Never",
-            "nodeSelector": node_selector(needs),
+            "nodeSelector": super::labels::wanted(needs).collect::<Value>(),
             "containers": containers,
             "volumes": [{"name": "ticket", "secret": {"secretName": name}}, {"name": "scratch", "emptyDir": {}}],
         },
@@ -68,15 +68,6 @@ fn container(needs: &Needs, default_image: &str) -> Value {
         },
         "terminationMessagePolicy": "FallbackToLogsOnError",
     })
-}
-
-/// A tag `KEY=VALUE` is that label. Any other is the label `offshoot/TAG=true`.
-fn node_selector(needs: &Needs) -> Value {
-    let tags = needs.tags.iter().map(|tag| match tag.split_once('=') {
-        Some((key, value)) => (key.to_owned(), value),
-        None => (format!("offshoot/{tag}"), "true"),
-    });
-    tags.chain(needs.os.as_deref().map(|os| ("kubernetes.io/os".to_owned(), os))).collect()
 }
 
 /// Objects are merged, lists are joined, and otherwise `more` wins.
