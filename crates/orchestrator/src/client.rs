@@ -10,13 +10,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 
 /// How long a released engine has to exit, after its commands' grace.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long closing may take, after that grace. It covers the removal of the engines' folders.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long a run that has ended waits for a sign of life from an orchestrator that outlives it.
+const LEAVE_TIME_MAX: Duration = Duration::from_secs(1);
 const ORDERS_PER_WRITE_MAX: usize = 1024;
 
 /// Reconnects for as long as it lives. While the orchestrator is out of reach, starts are refused, and nothing is
@@ -26,6 +28,8 @@ pub struct Client {
     orders: mpsc::UnboundedSender<Option<Order>>,
     /// What the run gives a command between SIGTERM and SIGKILL.
     grace: Duration,
+    /// Raised when the orchestrator says anything after `Close`.
+    heard_closing: Arc<Notify>,
 }
 
 impl Client {
@@ -50,7 +54,9 @@ impl Client {
             engines: Vec::new(),
         };
         let (orders, receiver) = mpsc::unbounded_channel();
+        let heard_closing = Arc::new(Notify::new());
         let task = Task {
+            heard_closing: heard_closing.clone(),
             url: url.to_owned(),
             dialer: Dialer::new(url, token, RUNS_NAME)?,
             hello,
@@ -61,7 +67,7 @@ impl Client {
             welcomed: false,
         };
         runtime.spawn(task.run());
-        Ok(Self { orders, grace })
+        Ok(Self { orders, grace, heard_closing })
     }
 
     /// Never blocks.
@@ -73,6 +79,14 @@ impl Client {
     pub async fn close(&self) {
         _ = self.orders.send(None);
         _ = timeout(self.grace + CLOSE_TIME_MAX, self.orders.closed()).await;
+    }
+
+    /// Like [`Client::close`], but doesn't wait for a silent orchestrator, which reaps the run's engines later.
+    pub async fn leave(&self) {
+        tokio::select! {
+            () = self.close() => {}
+            Err(_) = timeout(LEAVE_TIME_MAX, self.heard_closing.notified()) => {}
+        }
     }
 }
 
@@ -86,6 +100,7 @@ struct Task {
     /// Those whose `Start` may have reached the orchestrator, until they are released.
     engines: BTreeMap<EngineId, Needs>,
     welcomed: bool,
+    heard_closing: Arc<Notify>,
 }
 
 impl Task {
@@ -155,10 +170,15 @@ impl Task {
         let mut heard = Instant::now();
         loop {
             if !orders.is_empty() {
-                let requests: Vec<_> = orders.drain(..).map(|order| self.request(order)).collect();
+                // The answer to `Close` may be long in coming, so a ping goes first.
+                let ping = orders.iter().any(Option::is_none).then_some(Request::Ping);
+                let requests: Vec<_> =
+                    ping.into_iter().chain(orders.drain(..).map(|order| self.request(order))).collect();
                 let sent = writer.send(&requests).await;
                 if requests.contains(&Request::Close) {
-                    while sent.is_ok() && reader.receive().await.is_ok_and(|reply: Reply| reply != Reply::Closed) {}
+                    while sent.is_ok() && reader.receive().await.is_ok_and(|reply: Reply| reply != Reply::Closed) {
+                        self.heard_closing.notify_one();
+                    }
                     return Ok(());
                 }
                 sent?;

@@ -99,7 +99,7 @@ impl Live {
         let engines = async {
             network.flush(FLUSH_WAIT_MAX).await;
             drop(network);
-            client.close().await;
+            if local.is_some() { client.close().await } else { client.leave().await }
         };
         root.process.runtime().block_on(async { tokio::join!(runner.shutdown(true), engines, control.close()) });
         drop(local);

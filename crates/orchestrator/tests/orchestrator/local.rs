@@ -61,6 +61,16 @@ async fn a_released_engine_has_its_runs_whole_grace() {
 }
 
 #[tokio::test]
+async fn leaving_doesnt_wait_for_a_silent_orchestrator() {
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let run = Run::with_grace(&format!("tcp://{}", silent.local_addr().unwrap()), "", Duration::from_secs(3600));
+    run.release(1);
+    let (mut socket, _) = silent.accept().await.unwrap();
+    socket.write_all(b"{\"type\": \"welcome\"}\n").await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), run.client.leave()).await.expect("it waited out the grace");
+}
+
+#[tokio::test]
 async fn a_place_is_given_on_once_its_engine_is_gone() {
     let stage = Stage::new();
     let (_local, mut run) = start(&stage, LocalOptions { capacity: Some(1), ..LocalOptions::default() });

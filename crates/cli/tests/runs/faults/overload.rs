@@ -39,6 +39,8 @@ fn build_slow_link(namespace: &Namespace) {
 
 fn start_far(folder: &Folder, words: &str) -> Daemon {
     let mut command = folder.command("ip");
+    // They outlive the run, so they must not count among its processes.
+    command.env_remove("LC_TEST_FOLDER");
     command.args(["netns", "exec", "far"]).arg(crate::places::binary()).args(words.split(' '));
     Daemon(command.stdout(Stdio::piped()).spawn().unwrap())
 }
