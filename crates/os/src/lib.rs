@@ -25,5 +25,5 @@ pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_fro
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
 pub use signals::{StopSignal, StopSignals};
-pub use socket::{limit_unsent_bytes, resent_bytes, send_unpaced};
+pub use socket::{PathReport, limit_unsent_bytes, path_report, send_unpaced};
 pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, stdout_file, sync_disk_of, write_at};

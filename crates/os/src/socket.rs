@@ -1,6 +1,7 @@
 //! Options of TCP sockets that only some systems have.
 
 use std::io;
+use std::time::Duration;
 use tokio::net::TcpStream;
 
 /// Makes the socket take no more while this much of what it has taken is unsent.
@@ -20,21 +21,31 @@ pub fn send_unpaced(stream: &TcpStream) {
     let _ = stream;
 }
 
-/// How much the connection has had to send again so far. 0 where the system doesn't say.
+/// What the kernel knows of a connection's path. Busy processors don't show in it.
+#[derive(Clone, Copy)]
+pub struct PathReport {
+    /// In all.
+    pub resent_bytes: u64,
+    /// Smoothed.
+    pub round_trip: Duration,
+}
+
+/// `None` where the system doesn't say.
 #[cfg(target_os = "linux")]
-pub fn resent_bytes(stream: &TcpStream) -> u64 {
+pub fn path_report(stream: &TcpStream) -> Option<PathReport> {
     use std::os::fd::AsRawFd;
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes of it.
-    let info = unsafe {
+    let (status, info) = unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
-        libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-        info
+        let place = (&raw mut info).cast();
+        (libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
     };
-    info.tcpi_bytes_retrans
+    let round_trip = Duration::from_micros(info.tcpi_rtt.into());
+    (status == 0).then_some(PathReport { resent_bytes: info.tcpi_bytes_retrans, round_trip })
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn resent_bytes(_stream: &TcpStream) -> u64 {
-    0
+pub fn path_report(_stream: &TcpStream) -> Option<PathReport> {
+    None
 }

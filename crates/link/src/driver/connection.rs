@@ -7,9 +7,10 @@ use std::cell::RefCell;
 use std::io;
 
 use bytes::{Buf, Bytes};
+use offshoot_os::PathReport;
 use tokio::net::TcpStream;
 
-use crate::protocol::{Decoder, Frame, Piece, Violation};
+use crate::protocol::{Decoder, Frame, Path, Piece, Violation};
 use crate::wire::handshake::Secured;
 use crate::wire::records::{self, Opener, RECORD_BYTES_MAX, Sealer};
 use crate::wire::socket;
@@ -94,10 +95,11 @@ impl Connection {
         let _ = self.stream.set_zero_linger();
     }
 
-    /// What TCP has sent again since the last call.
-    pub fn take_resent_bytes(&mut self) -> usize {
-        let total = offshoot_os::resent_bytes(&self.stream);
-        total.saturating_sub(std::mem::replace(&mut self.resent_bytes, total)) as usize
+    /// What TCP has met since the last call, if the system says.
+    pub fn take_path(&mut self) -> Option<Path> {
+        let PathReport { resent_bytes, round_trip } = offshoot_os::path_report(&self.stream)?;
+        let before = std::mem::replace(&mut self.resent_bytes, resent_bytes);
+        Some(Path { resent_bytes: resent_bytes.saturating_sub(before) as usize, round_trip })
     }
 
     pub fn is_inside_frame(&self) -> bool {

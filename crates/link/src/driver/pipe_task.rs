@@ -170,7 +170,7 @@ impl PipeTask {
         let Transmitted { wake_at, wake } =
             state.session.poll_transmit(now, self.pipe, budget, connection.awaiting(), &mut pieces);
         if wake.contains(&CONTROL) {
-            state.session.handle_resent(connection.take_resent_bytes());
+            state.session.handle_path(connection.take_path());
         }
         drop(state);
         wake.for_each(|pipe| self.contact.wake(&self.hub, pipe));

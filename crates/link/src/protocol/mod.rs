@@ -14,3 +14,4 @@ pub use outbox::Message;
 pub use pipe::{Action, Arrivals, Ending, Terms, Upkeep};
 pub use redial::DialOutcome;
 pub use session::{CONTROL, Distance, PIPES_MAX, Session, Transmitted};
+pub use throttle::Path;

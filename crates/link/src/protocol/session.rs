@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use super::frame::Piece;
 use super::outbox::Message;
 use super::pipe::{Patience, Pipe, Upkeep};
-use super::throttle::Throttle;
+use super::throttle::{Path, Throttle};
 use crate::Lane;
 
 pub const CONTROL: usize = 0;
@@ -128,9 +128,9 @@ impl Session {
         Transmitted { wake_at, wake }
     }
 
-    /// Takes what a bulk pipe's connection has had to send again, each time that it has the control pipe ping.
-    pub fn handle_resent(&mut self, bytes: usize) {
-        self.throttle.iter_mut().for_each(|throttle| throttle.handle_resent(bytes));
+    /// Takes what a bulk pipe's connection has met, each time that it has the control pipe ping.
+    pub fn handle_path(&mut self, path: Option<Path>) {
+        self.throttle.iter_mut().for_each(|throttle| throttle.handle_path(path));
     }
 
     pub fn forget(&mut self, now: Instant) {

@@ -28,15 +28,28 @@ const DELAYS_A_SILENCE: u32 = 16;
 const DISTANCES_A_SILENCE: u32 = 3;
 /// Loss is heavy above this share of what was written. A long link's usual losses are far less.
 const HEAVY_LOSS_DIVISOR: usize = 8;
+/// On a clear path, a late answer means that an engine is short of processor time. Sending less seldom mends that, so
+/// the window may then still grow to this.
+const BUSY_WINDOW_BYTES: usize = 2 << 20;
+/// A path is clear while it loses nothing, and its own delay is under this share of what makes an answer late.
+const CLEAR_DELAY_DIVISOR: u32 = 8;
 /// A sender that doesn't fill its window still pings this often.
 const PING_PERIOD: Duration = Duration::from_millis(100);
+
+/// What the kernel says of a bulk connection.
+#[derive(Clone, Copy)]
+pub struct Path {
+    /// Since it was last asked.
+    pub resent_bytes: usize,
+    pub round_trip: Duration,
+}
 
 #[derive(Clone, Copy)]
 struct Ping {
     sent_at: Instant,
     /// What its answer takes out of `unanswered_bytes`.
     covers_bytes: usize,
-    follows_loss: bool,
+    path: Option<Path>,
 }
 
 pub struct Throttle {
@@ -97,22 +110,26 @@ impl Throttle {
         self.unanswered_bytes += bytes;
         let is_due = self.ping.is_none() && bytes > 0 && (self.is_half_full() || now >= self.free_at + PING_PERIOD);
         if is_due {
-            self.ping = Some(Ping { sent_at: now, covers_bytes: self.unanswered_bytes, follows_loss: false });
+            self.ping = Some(Ping { sent_at: now, covers_bytes: self.unanswered_bytes, path: None });
         }
         is_due
     }
 
-    /// A full queue may drop large packets and still pass pings. So heavy loss counts as a late answer.
-    pub fn handle_resent(&mut self, bytes: usize) {
-        self.ping.iter_mut().for_each(|ping| ping.follows_loss = bytes > ping.covers_bytes / HEAVY_LOSS_DIVISOR);
+    /// Takes what TCP met on the way to the ping that was just sent.
+    pub fn handle_path(&mut self, path: Option<Path>) {
+        self.ping.iter_mut().for_each(|ping| ping.path = path);
     }
 
     pub fn handle_answer(&mut self, now: Instant) {
         let Some(ping) = self.ping.take() else { return };
-        if ping.follows_loss || self.is_late(ping, now) {
+        // A full queue may drop large packets and still pass pings.
+        let is_lossy = ping.path.is_some_and(|path| path.resent_bytes > ping.covers_bytes / HEAVY_LOSS_DIVISOR);
+        let is_late = self.is_late(ping, now);
+        let is_only_busy = ping.path.is_some_and(|path| self.is_clear(path)) && self.window_bytes < BUSY_WINDOW_BYTES;
+        if is_lossy || (is_late && !is_only_busy) {
             self.growth_parts = 0;
-            self.window_bytes =
-                (self.window_bytes.min(self.unanswered_bytes.max(SLICE_BYTES)) / 2).max(WINDOW_MIN_BYTES);
+            let used = self.window_bytes.min(self.unanswered_bytes.max(SLICE_BYTES));
+            self.window_bytes = (used / 2).max(WINDOW_MIN_BYTES);
         } else if self.is_half_full() {
             self.growth_parts = (self.growth_parts + 1).min(GROWTH_PARTS);
             let growth = self.window_bytes / GROWTH_PARTS * self.growth_parts;
@@ -130,7 +147,15 @@ impl Throttle {
     }
 
     fn is_late(&self, ping: Ping, now: Instant) -> bool {
-        now > ping.sent_at + self.quickest + DELAY_MAX.max(self.silence / DELAYS_A_SILENCE)
+        now > ping.sent_at + self.quickest + self.delay_max()
+    }
+
+    fn is_clear(&self, path: Path) -> bool {
+        path.resent_bytes == 0 && path.round_trip < self.delay_max() / CLEAR_DELAY_DIVISOR
+    }
+
+    fn delay_max(&self) -> Duration {
+        DELAY_MAX.max(self.silence / DELAYS_A_SILENCE)
     }
 }
 
@@ -165,6 +190,25 @@ mod tests {
             }
         }
         (longest, carried as f64 / bytes_a_second / measured.as_secs_f64())
+    }
+
+    #[test]
+    fn late_answers_shrink_the_window_only_if_the_path_is_to_blame() {
+        let after_late_answers = |resent_bytes, round_trip_ms| {
+            let (mut now, mut bytes) = (Instant::now(), 0);
+            let mut throttle = Throttle::new(now, SILENCE);
+            for _ in 0..30 {
+                now = throttle.poll_timeout(now).unwrap_or(now);
+                bytes = throttle.allowance(now);
+                assert!(throttle.handle_written(now, bytes));
+                throttle.handle_path(Some(Path { resent_bytes, round_trip: Duration::from_millis(round_trip_ms) }));
+                now += SILENCE;
+                throttle.handle_answer(now);
+            }
+            bytes
+        };
+        assert!(after_late_answers(0, 1) >= BUSY_WINDOW_BYTES / 2);
+        assert_eq!([after_late_answers(0, 500), after_late_answers(2000, 1)], [SLICE_BYTES; 2]);
     }
 
     #[test]
