@@ -41,7 +41,7 @@ class Client(ABC):
         self.seed = seed
         self.record = site.run_record(seed)
         self.random = Random(seed)
-        self.lock = threading.RLock()
+        self._saving = threading.RLock()
         site.run_folder(seed).mkdir(exist_ok=True)
         os.chdir(site.run_folder(seed))
         saved = self.record / CHECKPOINT
@@ -113,7 +113,7 @@ class Client(ABC):
         self.history.faults.append(Fault(kind, began, len(self.history.roots) - 1, began))
 
     def save(self) -> None:
-        with self.lock:
+        with self._saving:
             _replace(self.record / CHECKPOINT, self.history)
 
     def _draw_workload(self) -> tuple[str, Workload]:

@@ -36,7 +36,7 @@ def main(default_binary: Path) -> bool:
     lab.add_argument("--seconds", type=float, default=60, help="how long runs start and faults hit")
     lab.add_argument("--outages", nargs="*", default=list(OUTAGES), choices=OUTAGES, metavar="KIND")
     lab.add_argument("--outage-every", type=float, default=6.0, metavar="SECONDS")
-    lab.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
+    lab.add_argument("--folder", type=Path, help=argparse.SUPPRESS)
     lab.set_defaults(act=_lab)
 
     machine = commands.add_parser("machine", parents=[shared], help="be one machine of a deployment")
@@ -70,19 +70,23 @@ def _absolute(path: str) -> Path:
 
 
 def _lab(arguments: argparse.Namespace) -> bool:
-    if not arguments.is_isolated:
-        if obstacle := network.why_unavailable():
-            sys.exit(f"The lab's machines can't be made: {obstacle}.")
-        return subprocess.call([*network.ISOLATE, "--mount", sys.executable, *sys.argv, "--is-isolated"]) == 0
+    if arguments.folder:
+        return _lab_in_namespaces(arguments)
+    if obstacle := network.why_unavailable():
+        sys.exit(f"The lab's machines can't be made: {obstacle}.")
     folder = Path(tempfile.mkdtemp(prefix="offshoot-history-")).resolve()
-    options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
-    options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
-    lab = Lab(folder, arguments.seed, arguments.seconds, arguments.outages, arguments.outage_every, options)
-    if not verify(lab.run()):
-        print(f"The records are in {folder}")
+    if subprocess.call([*network.ISOLATE, "--mount", sys.executable, *sys.argv, f"--folder={folder}"]):
+        print(f"The records and the disks are in {folder}")
         return False
     shutil.rmtree(folder)
     return True
+
+
+def _lab_in_namespaces(arguments: argparse.Namespace) -> bool:
+    options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
+    options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
+    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, arguments.outages, arguments.outage_every, options)
+    return verify(lab.run())
 
 
 def _machine(arguments: argparse.Namespace) -> bool:
