@@ -48,3 +48,14 @@ freed place to the essential want. It stays for the throughput.
   unless an earlier item holds the place, or a holder finishes or reports progress. A hopeless run therefore fails at
   the deadline and not at once.
 - Each event costs the broker a pass over the kinds of engine in use. That suits hundreds of kinds, not many thousands.
+
+## Found later
+
+| Trouble | Cause | Now |
+|---|---|---|
+| A run waited past its deadline beside an idle pool engine | Pools shed idle engines only for essential wants. The want stood behind the idle engine's own claim, so it wasn't one | They shed for any want that isn't optional |
+| A step that `hand-off` had moved was given back with its whole subtree | A move's want is optional, and its claim stayed so | It is required from when its engine arrives |
+| Two engines that vanished on their way cost 45 s and then 90 s | Until one arrives, the patience doubles, in case starts take minutes | The batch still doubles, and one more engine is asked for every 45 s |
+
+Not doubling at all was the obvious cure for the last. But overdue requests are trimmed to the number that is missing,
+so with starts of 100 s and one lost engine, every replacement would be dropped before it arrived.

@@ -26,3 +26,24 @@ which is one bit in each credit message. At the quota the slow reader's data is 
 | A window should grow whenever credit runs out | On loopback it grew to 28 MiB a hop, and a kill redid up to 243 MB | It grows only as far as the measured round trip needs: 124 MB at worst in the same test |
 
 The figures are the root's peak resident size in single runs on a heavily loaded 32-core machine.
+
+## What still grew
+
+A second pass looked for anything that grows with the size of a run. Figures are the root's peak, in single runs on a
+heavily loaded machine.
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 3,000 items on one engine | Workers that waited for the core's lock looked blocked, so more were made. Each step kept 80 marks, and a slow turn made all of them mark again | Waiting for the lock doesn't count. Past 256 steps each keeps 8 marks, spaced by their distance from the newest | 283 MiB, 2,378 threads | 177 MiB, 29 threads |
+| A slow disk | A retained stream was held back only by its readers, so what they had passed piled up. One simulated seed in a million showed it, 10% over the bound | It waits while the buffer is full and pages are being written | No bound | Under 64 MiB with a disk that hangs |
+| A long stream through `each` | An item ran ahead into the spool even when only a slow reader held up the ones before it. The peak was the unluckiest of all items, so it rose with their number. It looked like a leak, but live memory was flat | Only items behind a running one run ahead, and twice the width may wait for a reader | 67 MiB at 200 GB, 50 at 2 GB | See `long-stream` |
+| 300 waiting pieces of one stream | The tail of each was a slice of a whole read, three times what was counted. The first guesses, the allocator's slack and pages queued for the disk, explained little | The more engines are awaited, the less stays in memory | 70 MiB | 43 MiB, after 57 in the first second |
+| Millions of files | 18 bytes for each written path and up to 8 for each match of a glob | They go to sorted runs on disk | 49 MiB at a million | 27 MiB, flat to 2.1 million |
+| Items that each save a file, with their results read | Each is remembered, at up to 3 KiB, in case the results are needed again | A limit, and `over_limit` | 102 MiB at 33,000 under `--memory 64MiB` | Refused past 8,192 |
+
+Forgetting those items was tried where they hold only built-ins, since a finished sink can compare what it is given
+again. It stayed at 27 MiB for 36,000 items. But a sink then starts below what it has acknowledged, which the simulator
+forbids and caught in 10 of 10,000 seeds. Lifting the limit properly needs a store of marks that can page to disk.
+
+An engine that ran short of disk used to move its work every time. Work that fills any disk it gets moved six times in
+one test, and restarted its command each time. Now it moves once.

@@ -37,6 +37,13 @@ class Cost:
     engine_seconds: float
 
 
+@dataclass(frozen=True)
+class Half:
+    seconds: float
+    replaced_after: float
+    """Seconds from the kill until the last new engine was at work."""
+
+
 def slow_starts(trial: Trial, seed: int) -> list[str]:
     return ["--delay", trial.scaled("0.5..20", "0.1..4"), "--refuse", "0.1", "--seed", str(seed)]
 
@@ -131,7 +138,7 @@ def policies(trial: Trial, program: str) -> Samples:
     }
 
 
-def second_half(trial: Trial, commands: bool, victim_depth: int | None, flags: list[str]) -> float:
+def second_half(trial: Trial, commands: bool, victim_depth: int | None, flags: list[str]) -> Half:
     """Feeds every leaf half of its stream, kills the last engine to start at a depth, and times the rest.
 
     Holding the stream puts the kill mid-stream for certain, and keeps the first wait for engines out of the figure.
@@ -143,7 +150,7 @@ def second_half(trial: Trial, commands: bool, victim_depth: int | None, flags: l
         run.stdin.flush()
         run.wait_for("all its leaves started", lambda: len(run.engines(4)) >= LEAVES)
         time.sleep(SETTLE_SECONDS)
-        resumed = time.monotonic()
+        resumed, killed_at = time.monotonic(), time.time()
         if victim_depth:
             run.signal_engine(run.engines(victim_depth)[-1], signal.SIGKILL)
         run.stdin.write(data[LEAF_BYTES // 2 :])
@@ -151,13 +158,16 @@ def second_half(trial: Trial, commands: bool, victim_depth: int | None, flags: l
         run.finish(losses=1 if victim_depth else 0)
         digests = (trial.once(checks.file_sha256, source, mask) for mask in range(LEAVES))
         checks.check_bytes(run.out, checks.as_lines(digests))
-        return run.began + run.seconds - resumed
+        return Half(run.began + run.seconds - resumed, run.events("engine_started")[-1]["time"] - killed_at)
 
 
 def death(trial: Trial, commands: bool, depth: int) -> Samples:
-    unharmed = median(second_half(trial, commands, None, []) for _ in range(3))
+    unharmed = median(second_half(trial, commands, None, []).seconds for _ in range(3))
     harmed = over_seeds(trial, partial(second_half, trial, commands, depth), 2 * unharmed, LEAF_BYTES)
-    return {"s added": [seconds - unharmed for seconds in harmed]}
+    return {
+        "s added": [half.seconds - unharmed for half in harmed],
+        "s until replaced": [half.replaced_after for half in harmed],
+    }
 
 
 PAID_ONCE = [Figure("s with no delay"), limit("s added", ONE_WAIT_SECONDS)]
@@ -182,9 +192,10 @@ def rows(commands: bool) -> list[Row]:
     table = [
         ("nested", "nested.flow, 256 MiB", partial(paid_once, program=nested, size=GIB // 4), PAID_ONCE),
         ("tree", "tree.flow, 1.5 GiB", partial(paid_once, program=tree, size=FULL_TREE_BYTES), PAID_ONCE),
-        ("leaf-death", "One leaf of 48 killed", partial(death, commands=commands, depth=4), [limit("s added", 2)]),
+        ("leaf-death", "One leaf of 48 killed", partial(death, commands=commands, depth=4),
+         [limit("s added", 2), Figure("s until replaced")]),
         ("branch-death", "A level-2 engine killed, with 18 below it", partial(death, commands=commands, depth=2),
-         [limit("s added", ONE_WAIT_SECONDS)]),
+         [limit("s added", ONE_WAIT_SECONDS), Figure("s until replaced")]),
         ("main-job", f"tree.flow, 20 GB, {DEATHS} random deaths", partial(main_job, program=tree), MAIN_JOB),
         ("policies", "tree.flow, 20 GB, four ways to ask", partial(policies, program=tree), POLICIES),
     ]  # fmt: skip

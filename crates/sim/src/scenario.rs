@@ -183,6 +183,7 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
         page_bytes: dice.magnitude(chunk / 2..=chunk * 8),
         mark_every_bytes: dice.magnitude(chunk / 2..=chunk * 32),
         whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
+        saved_items_max: u64::MAX,
     };
     // The cost of a run follows the number of chunks, not of bytes.
     let input_bytes_max = (chunk.min(window_bytes_min * 2) * dice.magnitude(2..=100)).min(INPUT_BYTES_MAX);

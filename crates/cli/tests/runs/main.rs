@@ -42,6 +42,7 @@ mod limits {
     mod deadlock;
     mod disk;
     mod engines;
+    mod items;
     mod memory;
     mod spool;
     mod status;

@@ -49,6 +49,8 @@ pub struct Limits {
     pub mark_every_bytes: u64,
     /// A complete connection up to this size travels inside control messages and marks.
     pub whole_bytes_max: u64,
+    /// How many finished items one `each` may have to remember, because they saved output. A count, not a size.
+    pub saved_items_max: u64,
 }
 
 impl Limits {
@@ -69,6 +71,8 @@ impl Limits {
             page_bytes: (buffer_bytes / 32).min(2 * MIB),
             mark_every_bytes: 4 * MIB,
             whole_bytes_max: 4 * KIB,
+            // An item with a command and a sink takes 3 KiB while the journal is being rewritten.
+            saved_items_max: memory.saturating_sub(32 * MIB) / (4 * KIB),
         }
     }
 }

@@ -244,13 +244,26 @@ impl Engine {
 
     /// Drops the marks inside joined items, unless they record acknowledged work and the items may be gone over again.
     pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
-        let node = &self.nodes[id];
-        let State::Each(each) = &node.state else { return None };
-
-        let may_repeat = !node.outs.is_empty() || node.step().tainted;
+        let State::Each(each) = &self.nodes[id].state else { return None };
         let below = if each.has_failed() { each.marked } else { each.head };
-        (below > 0 && !(node.step().acknowledges && may_repeat))
-            .then(|| Update::ForgetItems { each: self.body_path(id), below })
+        (below > 0 && !self.remembers_items(id)).then(|| Update::ForgetItems { each: self.body_path(id), below })
+    }
+
+    fn remembers_items(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        node.step().acknowledges && (!node.outs.is_empty() || node.step().tainted)
+    }
+
+    /// Ends the run if it must remember more items than the memory limit has room for.
+    fn check_remembered_items(&mut self, id: NodeId) {
+        let most = self.settings.limits.saved_items_max;
+        if self.each(id).head > most && self.remembers_items(id) {
+            let message = format!(
+                "each of its items saves output and must be remembered, and --memory has room for {most}. Resume with \
+                 more memory, or have the items give files to one `write_files`"
+            );
+            self.fail(Outcome::of(&self.node_name(id), Status::OverLimit, &message));
+        }
     }
 
     /// Whether a retraction of the stream of items leaves those that were joined alone.

@@ -121,6 +121,7 @@ impl Engine {
             self.mark_each(id);
         }
         self.note_dirty(id);
+        self.check_remembered_items(id);
         agrees
     }
 
