@@ -13,6 +13,8 @@ pub const PODS: &str = "api/v1/namespaces/offshoot/pods";
 pub const SECRETS: &str = "api/v1/namespaces/offshoot/secrets";
 const ADMIN_TOKEN: &str = "the-administrator";
 const START_TIME_MAX: Duration = Duration::from_secs(120);
+/// Below those of outgoing connections, one of which could take a port before its server has bound it.
+const PORTS: std::ops::Range<u16> = 10_000..20_000;
 
 pub struct Cluster {
     pub admin: Admin,
@@ -69,13 +71,14 @@ impl Cluster {
             std::fs::write(folder.path().join(kind), pem).unwrap();
         }
         std::fs::write(folder.path().join("tokens"), format!("{ADMIN_TOKEN},admin,admin,system:masters\n")).unwrap();
-        let sockets = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut free = std::iter::repeat_with(|| std::net::TcpListener::bind(("127.0.0.1", fastrand::u16(PORTS))));
+        let sockets = [(); 3].map(|()| free.find_map(Result::ok).unwrap());
         let [port, store, peer] = sockets.map(|socket| socket.local_addr().unwrap().port());
         let [store, peer] = [store, peer].map(|port| format!("http://127.0.0.1:{port}"));
         let serve = |line: &str| {
             let mut words = line.split_whitespace();
             let mut command = Command::new(words.next().unwrap());
-            command.args(words).current_dir(folder.path()).stdout(Stdio::null()).stderr(Stdio::null());
+            command.args(words).current_dir(folder.path()).stdout(Stdio::null());
             command.kill_on_drop(true).spawn().expect("etcd and kube-apiserver must be on the PATH")
         };
         let servers = [

@@ -11,6 +11,8 @@ use tempfile::TempDir;
 const KEY: &str = "test-key";
 const SECRET: &str = "test-secret";
 const START_TIME_MAX: Duration = Duration::from_secs(120);
+/// Below those of outgoing connections, one of which could take a port before the server has bound it.
+const PORTS: std::ops::Range<u16> = 10_000..20_000;
 
 struct Server {
     process: Child,
@@ -33,11 +35,11 @@ impl Server {
         command.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
         let flags =
             ["s3", "master", "volume", "filer"].map(|part| [format!("-{part}.port"), format!("-{part}.port.grpc")]);
-        let listeners: Vec<_> =
-            flags.as_flattened().iter().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        let free = std::iter::repeat_with(|| TcpListener::bind(("127.0.0.1", fastrand::u16(PORTS)))).flatten();
+        let listeners: Vec<_> = free.take(flags.as_flattened().len()).collect();
         let ports: Vec<_> = listeners.into_iter().map(|listener| listener.local_addr().unwrap().port()).collect();
         command.args(flags.as_flattened().iter().zip(&ports).map(|(flag, port)| format!("{flag}={port}")));
-        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("`weed` is on PATH");
+        let process = command.stdout(Stdio::null()).spawn().expect("`weed` is on PATH");
         let server = Self { process, endpoint: format!("http://127.0.0.1:{}", ports[0]), _folder: folder };
         // An administrator's first put makes the bucket.
         let (client, started) = (client_for(&server.endpoint), Instant::now());
