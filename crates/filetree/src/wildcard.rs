@@ -93,6 +93,31 @@ fn next_character(text: &[u8]) -> Option<(&[u8], &[u8])> {
 mod tests {
     use super::*;
 
+    fn matches_by_trying_all(pattern: &[u8], name: &[u8]) -> bool {
+        match (next_token(pattern), next_character(name)) {
+            (Some((Token::Star, rest)), next) => {
+                matches_by_trying_all(rest, name)
+                    || next.is_some_and(|(_, others)| matches_by_trying_all(pattern, others))
+            }
+            (Some((token, rest)), Some((first, others))) => token.accepts(first) && matches_by_trying_all(rest, others),
+            (token, character) => token.is_none() && character.is_none(),
+        }
+    }
+
+    #[test]
+    fn random_patterns_match_as_a_full_search_does() {
+        let (mut random, mut matched) = (fastrand::Rng::with_seed(1), 0);
+        let mut text =
+            |letters: &[u8]| (0..random.usize(..8)).map(|_| letters[random.usize(..letters.len())]).collect();
+        for _ in 0..200_000 {
+            let (pattern, name): (Vec<u8>, Vec<u8>) = (text(b"aab***?[]!-\\\xc3\xa9"), text(b"aab[-\xc3\xa9"));
+            let expected = pattern == name || matches_by_trying_all(&pattern, &name);
+            assert_eq!(matches(&pattern, &name), expected, "{pattern:?} on {name:?}");
+            matched += usize::from(expected);
+        }
+        assert!(matched > 5000, "only {matched} matched");
+    }
+
     #[test]
     fn wildcards_match_whole_names() {
         for (pattern, name, expected) in [

@@ -23,3 +23,22 @@ pub fn take(buffer: &mut Vec<u8>) -> Option<Frame> {
     buffer.drain(..start + length);
     Some(Frame { handles, payload })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_taken_only_when_whole_whatever_its_header_claims() {
+        let sound = encode(b"payload", &[7, 8]);
+        assert!((0..sound.len()).all(|length| take(&mut sound[..length].to_vec()).is_none()));
+        for (place, byte) in (0..8).flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
+            let mut bytes = sound.clone();
+            bytes[place] = byte;
+            let mut rest = bytes.clone();
+            let taken = take(&mut rest).map(|frame| encode(&frame.payload, &frame.handles));
+            assert!(taken.is_some() || bytes != sound);
+            assert_eq!([taken.unwrap_or_default(), rest].concat(), bytes);
+        }
+    }
+}
