@@ -42,7 +42,9 @@ fn check(folder: &Folder, fault: impl FnOnce(&Engine), heal: impl FnOnce(&mut Ru
     let (last_write, next_attempt) = handover(folder);
     assert!(last_write < fault_time + LEASE_SECONDS + SLACK_SECONDS, "it wrote for {} s", last_write - fault_time);
     assert!(next_attempt.is_some());
-    let started = ended.events.started();
+    let mut started = ended.events.started();
+    // Each parent reports over a connection of its own, so the root may hear of a level before the one above it.
+    started[4..].sort_by_key(|engine| engine.depth);
     let redone: Vec<_> = started[4..].iter().map(|engine| (engine.depth, engine.parent)).collect();
     assert_eq!(redone, [(2, parent.engine), (3, started[4].engine), (4, started[5].engine)]);
 }
