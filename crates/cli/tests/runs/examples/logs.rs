@@ -29,12 +29,17 @@ fn totals_and_failures_are_right_after_two_engines_die() {
     }
     shell(&folder, "gzip -1 logs/0.jsonl logs/5.jsonl");
 
-    let mut run = folder.start(&example("logs"), "logs=logs out=out engines=1");
-    for subgraph in ["scans[0]/scan", "scans[2]/scan"] {
+    // A scan can't reach the end of these two files until it is released.
+    let held = r#"concat(plain, sh('''case $N in [02].*) hold "$N" ;; esac''', env: { N: name }, repeatable: true))"#;
+    let text = example("logs").replace("plain | parse_json", &format!("{held} | parse_json"));
+    let mut run = folder.start(&text, "logs=logs out=out engines=1");
+    for (subgraph, file) in [("scans[0]/scan", "0.jsonl.gz"), ("scans[2]/scan", "2.jsonl")] {
+        run.until_held(file, 1);
         let engine = run.engine(subgraph, 1);
         run.lose(&engine);
+        folder.release(file);
     }
-    run.succeeds();
+    assert_eq!(run.succeeds().events.restarted(), ["scans[0]/scan", "scans[2]/scan"]);
 
     let mut totals = Vec::from_iter(totals);
     totals.sort_by_key(|(_, [requests, ..])| std::cmp::Reverse(*requests));

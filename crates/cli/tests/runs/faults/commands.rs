@@ -7,10 +7,11 @@ use crate::support::*;
 fn an_unrepeatable_build_and_its_checksum_come_from_one_attempt() {
     for (victim, builds_again) in [("artifact/sh", true), ("sha256", false)] {
         let folder = Folder::new();
-        let mut run = folder.start(&program("unrepeatable"), "out=out");
+        let mut run = folder.start(&held_build(), "out=out");
         run.until("the build gave output", |events| events.received("out/artifact") > MIB);
         let engine = run.engine(victim, 1);
         run.lose(&engine);
+        folder.release("build");
         let restarted = run.succeeds().events.restarted();
         assert_one_build(&folder);
         assert!(restarted.contains(&victim.into()));

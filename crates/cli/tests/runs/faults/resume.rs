@@ -78,9 +78,11 @@ fn a_failed_run_resumes_without_its_finished_steps_and_with_new_options() {
 #[test]
 fn an_unrepeatable_build_is_not_joined_across_roots() {
     let folder = Folder::new();
-    let mut run = folder.start(&program("unrepeatable"), "out=out --lease 3s");
+    let mut run = folder.start(&held_build(), "out=out --lease 3s");
     run.until("the build gave output", |events| events.received("out/artifact") > MIB);
-    folder.resume(&run.crash().0, "").succeeds();
+    let (state, _) = run.crash();
+    folder.release("build");
+    folder.resume(&state, "").succeeds();
     assert_one_build(&folder);
 }
 

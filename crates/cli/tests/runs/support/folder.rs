@@ -29,6 +29,11 @@ pub fn piped_program(name: &str) -> String {
     program(name).replace("read(source)", "stdin()").replace("source: String", "source: String = \"\"")
 }
 
+/// `unrepeatable.flow`, whose build can't end until `build` is released.
+pub fn held_build() -> String {
+    program("unrepeatable").replace("sleep 0.1; done", "sleep 0.1; done; hold build")
+}
+
 /// What a body of `main` prints, which must be the same with and without its hand-offs.
 #[track_caller]
 pub fn printed(body: &str) -> String {

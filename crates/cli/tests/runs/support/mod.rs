@@ -14,7 +14,7 @@ mod story;
 
 pub use data::{MIB, NESTED_MASK, assert_same, noise, sha256, xor};
 pub use events::{Engine, Events};
-pub use folder::{Folder, piped_program, printed, printing_program, program};
+pub use folder::{Folder, held_build, piped_program, printed, printing_program, program};
 pub use run::{Ended, Run};
 
 use std::time::{Duration, Instant, SystemTime};
