@@ -12,6 +12,7 @@ mod session;
 mod signals;
 mod socket;
 mod staging;
+mod stdio;
 pub mod supervise;
 
 pub use clock::now;
@@ -26,4 +27,5 @@ pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
 pub use signals::{StopSignal, StopSignals};
 pub use socket::{PathReport, limit_unsent_bytes, path_report, send_unpaced};
-pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, stdout_file, sync_disk_of, write_at};
+pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, write_at};
+pub use stdio::{grow_stdin_pipe, stdout_file};

@@ -7,15 +7,6 @@ use std::path::Path;
 /// Whether [`sync_disk_of`] works here.
 pub const CAN_SYNC_DISK: bool = cfg!(target_os = "linux");
 
-/// Standard output, if it is a regular file.
-pub fn stdout_file() -> Option<File> {
-    #[cfg(unix)]
-    let own = std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned();
-    #[cfg(windows)]
-    let own = std::os::windows::io::AsHandle::as_handle(&io::stdout()).try_clone_to_owned();
-    own.ok().map(File::from).filter(|file| file.metadata().is_ok_and(|metadata| metadata.is_file()))
-}
-
 /// Makes everything durable on the file system that holds `path`.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn sync_disk_of(path: &Path) -> io::Result<()> {

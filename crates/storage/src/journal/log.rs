@@ -9,21 +9,19 @@ use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 pub struct Log {
     folder: Arc<Folder>,
     path: PathBuf,
     file: File,
-    tail: Mutex<Tail>,
+    /// Held while appending. After a failed sync the system may have dropped any write, so nothing more is accepted.
+    fault: Mutex<Option<Fault>>,
+    /// Outside that lock, so that a reader never waits for a write.
+    len: AtomicU64,
+    durable: AtomicU64,
     /// Held while syncing. It says whether the file's name is durable.
     named: Mutex<bool>,
-}
-
-struct Tail {
-    len: u64,
-    durable: u64,
-    /// After a failed sync the system may have dropped any write, so nothing more is accepted.
-    fault: Option<Fault>,
 }
 
 impl Log {
@@ -44,24 +42,24 @@ impl Log {
             write_at(&file, 0, frames::MAGIC).cant("write", &path)?;
             len = frames::MAGIC.len() as u64;
         }
-        let tail = Mutex::new(Tail { len, durable, fault: None });
-        Ok(Self { folder: folder.clone(), path, file, tail, named: Mutex::new(false) })
+        let (len, durable, fault) = (len.into(), durable.into(), Mutex::new(None));
+        Ok(Self { folder: folder.clone(), path, file, fault, len, durable, named: Mutex::new(false) })
     }
 
     pub fn len(&self) -> u64 {
-        self.tail.lock().len
+        self.len.load(SeqCst)
     }
 
     pub fn durable_len(&self) -> u64 {
-        self.tail.lock().durable
+        self.durable.load(SeqCst)
     }
 
     pub fn append(&self, payload: &[u8]) -> Result<()> {
-        let mut tail = self.tail.lock();
-        tail.fault.clone().map_or(Ok(()), Err)?;
-        let frame = frames::encode(tail.len, tail.durable, payload)?;
-        write_at(&self.file, tail.len, &frame).cant("write", &self.path)?;
-        tail.len += frame.len() as u64;
+        let fault = self.fault.lock();
+        fault.clone().map_or(Ok(()), Err)?;
+        let frame = frames::encode(self.len(), self.durable_len(), payload)?;
+        write_at(&self.file, self.len(), &frame).cant("write", &self.path)?;
+        self.len.fetch_add(frame.len() as u64, SeqCst);
         Ok(())
     }
 
@@ -78,11 +76,8 @@ impl Log {
     /// Makes all that has been appended durable, and the file's name too.
     pub fn sync(&self) -> Result<()> {
         let mut named = self.named.lock();
-        let (durable, len) = {
-            let tail = self.tail.lock();
-            tail.fault.clone().map_or(Ok(()), Err)?;
-            (tail.durable, tail.len)
-        };
+        self.fault.lock().clone().map_or(Ok(()), Err)?;
+        let (durable, len) = (self.durable_len(), self.len());
         if durable == len && *named {
             return Ok(());
         }
@@ -92,10 +87,9 @@ impl Log {
             false => self.sync_locally(*named).cant("sync", &self.path),
         };
         *named = true;
-        let mut tail = self.tail.lock();
         match &outcome {
-            Ok(()) => tail.durable = len,
-            Err(fault) => tail.fault = Some(fault.clone()),
+            Ok(()) => self.durable.store(len, SeqCst),
+            Err(fault) => *self.fault.lock() = Some(fault.clone()),
         }
         outcome
     }
@@ -118,6 +112,6 @@ impl Log {
 
     /// Refuses all further writes.
     pub fn close(&self) {
-        self.tail.lock().fault = fail::<()>("the journal is closed").err();
+        *self.fault.lock() = fail::<()>("the journal is closed").err();
     }
 }

@@ -7,6 +7,7 @@ use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, Folder};
 use crate::journal::{Journal, Log, frames};
 use crate::root::Root;
+use bytes::{Buf, Bytes};
 use offshoot_os::create_private_dir;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex};
@@ -43,7 +44,7 @@ struct State {
 
 pub enum Arrival {
     /// With the offset of the next frame.
-    Data(Vec<u8>, u64),
+    Data(Bytes, u64),
     NothingYet,
     End,
 }
@@ -57,6 +58,8 @@ impl Intake {
 
     pub fn stop(&self) {
         self.fail(Fault::Failed("the run has ended".into()));
+        // The copier may be waiting for input, and mustn't write once the folder has been given up.
+        self.state.lock().log.iter().for_each(|log| log.close());
     }
 
     fn fail(&self, fault: Fault) {
@@ -78,7 +81,10 @@ impl Intake {
         };
         let log = Arc::new(Log::open(&root.folder, &format!("{DATA}/stdin"), u64::MAX, note)?);
         if last_tag != Some(END) {
-            let input = state.input.take().unwrap_or_else(|| Box::new(io::stdin()));
+            let input = state.input.take().unwrap_or_else(|| {
+                offshoot_os::grow_stdin_pipe(FRAME_BYTES_MAX * 2);
+                Box::new(io::stdin())
+            });
             let (folder, journal) = (root.folder.clone(), root.journal.clone());
             let copier = Copier { intake: self.clone(), log: log.clone(), folder, journal, input };
             let (intake, is_resumed) = (self.clone(), root.incarnation > 1);
@@ -104,9 +110,9 @@ impl Intake {
         if log.durable_len() <= offset {
             log.sync()?;
         }
-        let mut frame = log.read(offset)?;
+        let mut frame = Bytes::from(log.read(offset)?);
         let next = offset + (frames::HEADER_BYTES + frame.len()) as u64;
-        Ok(if frame.remove(0) == END { Arrival::End } else { Arrival::Data(frame, next) })
+        Ok(if frame.get_u8() == END { Arrival::End } else { Arrival::Data(frame, next) })
     }
 }
 
@@ -142,9 +148,9 @@ impl Copier {
             let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
             self.folder.quota.wait_for_room(|| "`stdin`".into(), is_wanted)?;
             self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
-            let state = self.intake.state.lock();
-            state.fault.clone().map_or(Ok(()), Err)?;
             self.log.append(if length == 0 { &[END] } else { &frame[..=length] })?;
+            // A reader that has just found nothing is waiting by the time that this lock is free.
+            drop(self.intake.state.lock());
             self.intake.changed.notify_all();
             if length == 0 {
                 return Ok(());
