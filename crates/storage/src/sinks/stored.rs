@@ -1,6 +1,7 @@
 //! `_store`: keeps any stream in the state folder, for `_stored` to replay.
 //!
-//! Each piece is a tag, its length (8 bytes), its CRC-64/NVME (8 bytes) and its bytes. The journal has where they end.
+//! Each piece is a tag, its length (8 bytes), its CRC-64/NVME (8 bytes), the low half of the CRC of those fields, and its
+//! bytes. The journal has where they end.
 
 use super::{Publisher, SinkState, Stager, not_staged};
 use crate::encoding::key_of;
@@ -13,28 +14,31 @@ use bytes::Buf;
 use offshoot_graph::Piece;
 use std::path::Path;
 
-const HEADER_BYTES: usize = 17;
-const DATA: u8 = 1;
-const FILE_START: u8 = 2;
-const FILE_END: u8 = 3;
+const FIELD_BYTES: usize = 17;
+const HEADER_BYTES: usize = FIELD_BYTES + 4;
 
 pub fn id(key: &[u8]) -> u64 {
     key_of(&("stored", key))
 }
 
-/// The piece at `offset` of a stream that is `len` long, and the offset of the next.
-pub fn read_piece(segments: &mut Segments, offset: u64, len: u64) -> Result<(Piece, u64)> {
+fn seal(fields: &[u8]) -> [u8; 4] {
+    (checksum(fields) as u32).to_le_bytes()
+}
+
+/// The piece at `offset`, and the offset of the next.
+pub fn read_piece(segments: &mut Segments, offset: u64) -> Result<(Piece, u64)> {
     let header = segments.read(offset, HEADER_BYTES)?;
-    if header.len() == HEADER_BYTES {
-        let mut header = &header[..];
-        let (tag, length, crc) = (header.get_u8(), header.get_u64_le().min(len), header.get_u64_le());
+    // A damaged length must not bring the whole stream into memory.
+    if let Some((mut fields, _)) =
+        header.split_at_checked(FIELD_BYTES).filter(|(fields, check)| seal(fields) == **check)
+    {
+        let (tag, length, crc) = (fields.get_u8(), fields.get_u64_le(), fields.get_u64_le());
         let start = offset + HEADER_BYTES as u64;
         let content = segments.read(start, length as usize)?;
-        match (checksum(&content) == crc).then_some(tag) {
-            Some(DATA) => return Ok((Piece::Data(content.into()), start + length)),
-            Some(FILE_START) => return Ok((Piece::FileStart(content.into()), start + length)),
-            Some(FILE_END) => return Ok((Piece::FileEnd, start)),
-            _ => {}
+        if checksum(&content) == crc
+            && let Some(piece) = Piece::from_parts(tag, content.into())
+        {
+            return Ok((piece, start + length));
         }
     }
     fail(format!("the stored output of a command, in `{}`, is damaged or missing", segments.path.display()))
@@ -56,13 +60,10 @@ impl Stager for Stored {
     }
 
     fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
-        let (tag, content): (u8, &[u8]) = match piece {
-            Piece::Data(data) => (DATA, data),
-            Piece::FileStart(header) => (FILE_START, header),
-            Piece::FileEnd => (FILE_END, &[]),
-        };
-        let header = [&[tag][..], &(content.len() as u64).to_le_bytes(), &checksum(content).to_le_bytes()].concat();
-        for part in [&header, content] {
+        let (tag, content) = piece.parts();
+        let fields = [&[tag][..], &(content.len() as u64).to_le_bytes(), &checksum(content).to_le_bytes()].concat();
+        let header = [&fields[..], &seal(&fields)].concat();
+        for part in [&header[..], content] {
             self.segmented.write(state.log.len, part)?;
             state.log = state.log.then(part);
         }

@@ -31,7 +31,7 @@ impl Treatment for Replay {
     fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
         let end = self.len.min(self.offset.saturating_add(out.room() as u64));
         while self.offset < end {
-            let (piece, next) = read_piece(&mut self.segments, self.offset, self.len)?;
+            let (piece, next) = read_piece(&mut self.segments, self.offset)?;
             out.piece(piece);
             self.offset = next;
         }

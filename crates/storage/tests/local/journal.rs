@@ -172,3 +172,19 @@ fn losing_what_a_journalled_commit_had_staged_fails_the_run_itself() {
     fs::remove_file(base.path().join("out")).unwrap();
     assert_fails(Engine::resume_at(&base.path().join("state")), "Run(Failed(");
 }
+
+#[test]
+fn damage_to_any_byte_of_a_stored_stream_is_noticed() {
+    let base = tempdir().unwrap();
+    let (engine, pieces) = (Engine::create(base.path()), file("a", b"body"));
+    engine.save("_store", 1, "key", &pieces).unwrap();
+    assert_eq!(engine.read("_stored", &["key"]), Ok(pieces));
+    let path = files_below(&base.path().join("state/data")).remove(0);
+    let sound = fs::read(&path).unwrap();
+    for (place, bit) in (0..sound.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1 << bit;
+        fs::write(&path, damaged).unwrap();
+        assert_fails(engine.read("_stored", &["key"]), "damaged");
+    }
+}
