@@ -18,6 +18,15 @@ pub struct Needs {
     pub image: Option<String>,
 }
 
+impl Needs {
+    /// Of its tags, `os` and `image` together. Every request for an engine carries them.
+    pub const TEXT_BYTES_MAX: usize = 1024;
+
+    pub fn is_too_long(&self) -> bool {
+        self.tags.iter().chain(&self.os).chain(&self.image).map(String::len).sum::<usize>() > Self::TEXT_BYTES_MAX
+    }
+}
+
 /// As a program would write it.
 impl std::fmt::Display for Needs {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

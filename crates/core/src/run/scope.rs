@@ -70,7 +70,7 @@ fn evaluate_needs(needs: &NeedsExpr, values: &Evaluator) -> Result<Needs, Fault>
     let mut tags: Vec<String> = tags.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
     tags.sort();
     tags.dedup();
-    Ok(Needs {
+    let needs = Needs {
         tags,
         os: text(&needs.os)?,
         image: text(&needs.image)?,
@@ -78,7 +78,14 @@ fn evaluate_needs(needs: &NeedsExpr, values: &Evaluator) -> Result<Needs, Fault>
         memory: amount("memory", &needs.memory)?,
         disk: amount("disk", &needs.disk)?,
         gpus: amount("gpus", &needs.gpus)?,
-    })
+    };
+    if needs.is_too_long() {
+        return Err(Fault::OverLimit(format!(
+            "an engine's `tags`, `os` and `image` pass {} bytes",
+            Needs::TEXT_BYTES_MAX
+        )));
+    }
+    Ok(needs)
 }
 
 impl Engine {

@@ -44,7 +44,7 @@ impl Variables {
         let mut tags: Vec<_> = value(&needs.tags)?.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
         tags.sort();
         tags.dedup();
-        Some(Needs {
+        let needs = Needs {
             tags,
             os: value(&needs.os)?.map(|os| os.to_text()),
             cpus: amount(&needs.cpus)?,
@@ -52,7 +52,8 @@ impl Variables {
             disk: amount(&needs.disk)?,
             gpus: amount(&needs.gpus)?,
             image: value(&needs.image)?.map(|image| image.to_text()),
-        })
+        };
+        (!needs.is_too_long()).then_some(needs)
     }
 
     fn knows(&self, expr: &Expr) -> bool {
