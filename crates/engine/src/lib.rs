@@ -7,6 +7,7 @@ mod child;
 mod commands;
 mod driver;
 mod network;
+mod openings;
 mod process;
 mod root;
 mod spool;

@@ -1,5 +1,6 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
+use crate::openings::Openings;
 use bytes::Bytes;
 use offshoot_core::{Input, JournalOrder};
 use offshoot_storage::Store;
@@ -19,7 +20,7 @@ struct Group {
 }
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
-pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
+pub fn write(store: &Store, openings: &Openings, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
         let mut group = Group::default();
@@ -29,6 +30,9 @@ pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<I
             commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
+                if !acks.is_empty() {
+                    openings.wait();
+                }
                 health.and_then(|()| store.commit(&group.record, &acks))
             }
         };
@@ -71,7 +75,9 @@ mod tests {
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
-        write(store, queue, |inputs| answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect()));
+        write(store, &Openings::default(), queue, |inputs| {
+            answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect())
+        });
         answers.into_inner()
     }
 

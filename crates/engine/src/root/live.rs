@@ -134,7 +134,7 @@ impl Writers {
         let (store, events) = (root.store(), root.events.clone());
 
         let journal = spawn("journal", driver, move |driver| {
-            journal::write(&store, order_queue, |inputs| driver.hand_in(inputs));
+            journal::write(&store, driver.openings(), order_queue, |inputs| driver.hand_in(inputs));
         })?;
         let log = spawn("log", driver, move |driver| {
             let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
