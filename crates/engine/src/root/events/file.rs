@@ -14,6 +14,10 @@ pub struct EventFile(File);
 impl EventFile {
     /// With `append`, what a crash left unfinished is removed. Without, the file is emptied.
     pub fn open(path: &Path, append: bool) -> io::Result<Self> {
+        // In `run --events main.flow`, the option has taken the program for its value.
+        if path.extension().is_some_and(|extension| extension == "flow") {
+            return Err(io::Error::other("it is named like a program"));
+        }
         path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
         let file = File::options().append(true).create(true).open(path)?;
         if file.metadata()?.is_file() {

@@ -101,6 +101,14 @@ mod tests {
     use serde_json::{Value, json};
 
     #[test]
+    fn a_program_is_never_emptied() {
+        let program = tempfile::NamedTempFile::with_suffix(".flow").unwrap();
+        std::fs::write(&program, "treatment main() {}").unwrap();
+        assert!(EventFile::open(program.path(), false).is_err());
+        assert_eq!(std::fs::read_to_string(&program).unwrap(), "treatment main() {}");
+    }
+
+    #[test]
     fn a_resumed_run_appends_whole_lines_and_a_second_writer_is_refused() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "{\"event\":\"earlier\",\"time\":1.5}\n{\"to\0\0\0rn\":1}\n{\"to").unwrap();
