@@ -44,7 +44,8 @@ def merge(runs: list[Run], owners: dict[Path, Log]) -> None:
     strikes = [(log, line) for log in logs for line in log.of("strike")]
     outages = [(log, outage) for log in logs for outage in log.outages]
     for run in runs:
-        own = [*run.engines.values(), *roots[run.seed]]
+        names = {run.seed, *(run.history.served.ids if run.history.served else [])}
+        own = [*run.engines.values(), *(root for name in names for root in roots[name])]
         _join_events(run.history)
         _add_processes(run, own, guards)
         _add_traces(run, owners)

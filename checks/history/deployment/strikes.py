@@ -3,11 +3,12 @@
 import signal
 import threading
 import time
+from collections import Counter
 from random import Random
 
 import processes
 from deployment.site import Site
-from deployment.witness import Witness
+from deployment.witness import Witness, run_of
 
 # Longer than any lease that a client draws.
 _FREEZE_SECONDS = (3.5, 6.0)
@@ -35,6 +36,8 @@ STRIKES = {
 }
 # Draws are made against this total, so a machine with few kinds of victim is struck less often.
 _WEIGHT_OF_A_DRAW = 14
+# Without this limit, the longest runs would draw every strike, and never get the time to finish.
+_STRIKES_ON_A_RUNS_ROOTS_MAX = 3
 
 
 class Striker:
@@ -43,6 +46,7 @@ class Striker:
         self._witness = witness
         self._random = Random(f"{site.seed} {site.name} {time.time()}")
         self._thaws: dict[int, threading.Timer] = {}
+        self._struck_roots: Counter[str] = Counter()
 
     def strike(self) -> None:
         random = self._random
@@ -51,12 +55,16 @@ class Striker:
             return
         self._thaws = {pid: thaw for pid, thaw in self._thaws.items() if thaw.is_alive()}
         live = [process for process in self._witness.look() if process.pid not in self._thaws]
+        live = [process for process in live if self._struck_roots[run_of(process)] < _STRIKES_ON_A_RUNS_ROOTS_MAX]
         roles = {process.role for process in live}
         kinds = [kind for kind in self._site.strikes if STRIKES[kind][0] in roles]
         weights = [STRIKES[kind][2] for kind in kinds]
         if random.uniform(0, _WEIGHT_OF_A_DRAW) < sum(weights):
             kind = random.choices(kinds, weights)[0]
-            self._hit(kind, random.choice([process for process in live if process.role == STRIKES[kind][0]]).pid)
+            victim = random.choice([process for process in live if process.role == STRIKES[kind][0]])
+            if run := run_of(victim):
+                self._struck_roots[run] += 1
+            self._hit(kind, victim.pid)
 
     def _hit(self, kind: str, pid: int) -> None:
         number, seconds = STRIKES[kind][1], 0.0

@@ -37,7 +37,7 @@ class Witness:
         roles = {process.pid: process.role for process in live}
         live = [process for process in live if process.role == "command" or roles.get(process.parent) != process.role]
         rows = [
-            [process.pid, process.role, process.parent, process.peak_rss, _run_of(process)]
+            [process.pid, process.role, process.parent, process.peak_rss, run_of(process)]
             for process in live
             if process.role in ("root", "engine", "guard")
         ]
@@ -56,8 +56,8 @@ class Witness:
         self._site.log("beat", time.time(), heard=sorted(heard & self._others.keys()))
 
 
-def _run_of(process: processes.Live) -> str:
-    """A root works in its run's folder, which is named after the seed."""
+def run_of(process: processes.Live) -> str:
+    """A root works in its run's folder, which is named after the seed, or in the service's folder for its id."""
     with contextlib.suppress(OSError):
         if process.role == "root":
             return os.path.basename(os.readlink(f"/proc/{process.pid}/cwd"))
