@@ -25,6 +25,7 @@ RENDITIONS = 1080, 720, 360
 LOG_FILES = 40
 ROUTES = 2000
 SHARDS = 8
+FAILED_TEST = r"(?m)^ *(?:FAIL|TIMEOUT|SIG[A-Z]+) \[.* (\S+)$"
 PLAIN = "seconds with plain tools"
 # The same commands, as many at once, with nothing to recover from.
 PLAIN_HLS = """
@@ -99,7 +100,10 @@ def build(trial: Trial) -> Samples:
     program = trial.scaled("offshoot", "small")
     repository = trial.once(make_small_project, trial.disk / "small") if trial.settings.quick else REPOSITORY
     given = {"repository": repository, "program": program, "home": Path.home(), "shards": SHARDS}
-    with start(trial, EXAMPLES / "build.flow", on_disk=True, parameters=given) as run:
+    with start(trial, EXAMPLES / "build.flow", "--quiet", on_disk=True, parameters=given) as run:
+        run.ended.wait()
+        red = {name for log in run.out.glob("logs/*.log") for name in re.findall(FAILED_TEST, log.read_text())}
+        require(not red, f"tests failed: {', '.join(sorted(red))}")
         run.finish()
         logs = [(run.out / f"logs/shard-{n + 1}.log").read_text() for n in range(SHARDS)]
         summaries = [re.search(r"Summary \[ *([\d.]+)s\] (\d+) tests? run: \2 passed", log) for log in logs]
