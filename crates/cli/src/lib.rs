@@ -83,12 +83,13 @@ pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
     result.map_or_else(Error::report, |()| ExitCode::SUCCESS)
 }
 
-/// An engine passes the parser by, which would stay resident in each of hundreds.
+/// An engine and its guard pass the parser by, which would stay resident in each of hundreds.
 fn parse_command() -> std::result::Result<commands::Command, clap::Error> {
-    if std::env::args_os().skip(1).eq(["engine"]) {
-        return Ok(commands::Command::Engine(Default::default()));
+    match &Vec::from_iter(std::env::args_os().skip(1))[..] {
+        [role] if role == "engine" => Ok(commands::Command::Engine(Default::default())),
+        [role] if role == "guard" => Ok(commands::Command::Guard),
+        _ => Cli::try_parse().map(|cli| cli.command),
     }
-    Cli::try_parse().map(|cli| cli.command)
 }
 
 /// Prints a command's result. A reader that stops early is no error.

@@ -60,7 +60,7 @@ impl Limits {
     /// Limits that keep an engine's resident size under `memory`. What the buffer leaves is for the program's own
     /// code, values, connections, bookkeeping and the allocator's slack.
     pub fn new(memory: u64, spool: u64) -> Self {
-        let buffer_bytes = memory.saturating_sub(40 * MIB) / 2;
+        let buffer_bytes = memory.saturating_sub(48 * MIB) / 2;
         Self {
             buffer_bytes,
             spool_bytes: spool,
