@@ -6,7 +6,8 @@ use crate::Priority;
 use offshoot_graph::Needs;
 use std::time::Duration;
 
-/// A kind gets a spare for this many engines, which bounds what spares add to a run's cost.
+/// A kind gets a spare for this many engines, which bounds what spares add to a run's cost. Where kinds have
+/// this many on average, a small one gets a spare too: losing one of its engines usually stops many others.
 const ENGINES_PER_SPARE: usize = 8;
 /// Foreseen engines are let go when none has been wanted for this long plus the time of a start. By then, keeping
 /// them has cost as much as asking again would.
@@ -35,11 +36,14 @@ impl Broker {
         let hedging = self.stock.starts_are_slow() && !self.is_crowded(needs);
         let (waiting, probes) = (self.claims.queue(needs).order.len(), self.probes(needs));
         let largest_batch = self.stock.kinds.values().map(|kind| kind.missing_peak).max().unwrap_or(0);
+        let peaks = self.stock.kinds.values().filter(|kind| !kind.is_empty()).map(|kind| kind.peak);
+        let mean_peak = peaks.clone().sum::<usize>() / peaks.count().max(1);
         let kind = self.stock.kind(needs);
 
         let needed = kind.count(&[Stage::Working]) + waiting + kind.foreseen;
         kind.peak = kind.peak.max(needed);
-        let spares = (self.policy.spares as usize).min(kind.peak / ENGINES_PER_SPARE).min(needed);
+        let earned = (kind.peak / ENGINES_PER_SPARE).max(usize::from(mean_peak >= ENGINES_PER_SPARE));
+        let spares = (self.policy.spares as usize).min(earned).min(needed);
         let goal = waiting + kind.foreseen + if hedging { spares } else { 0 };
         let missing = goal.saturating_sub(kind.count(&[Stage::Idle]));
         kind.missing_peak = if missing == 0 { 0 } else { kind.missing_peak.max(missing) };

@@ -92,6 +92,14 @@ fn a_spare_replaces_a_leaf_and_a_subtree_costs_one_wait() {
 }
 
 #[test]
+fn a_small_kind_has_a_spare_in_a_large_run() {
+    let mut world = world(0, &long_tree(), &Policy::default());
+    world.run_to(seconds(60.0));
+    // One for each of the two top kinds, and two for each of the others.
+    assert_eq!(world.scheduler.engines_held(), 80 + 6);
+}
+
+#[test]
 fn extras_and_spares_add_at_most_a_fifth() {
     for program in [pooled_tree(), rigid_tree(), nested(4), nested(2), nested(1)] {
         let median = |policy| sample(30, |seed| engine_seconds(world(seed, &program, &policy), 0.0))[15];
