@@ -155,12 +155,14 @@ impl Processes {
         let line = launch.ticket(shared.folder(key), place.listen).to_line()?;
         let (mut child, _supervised) = self.chore(move || shared.spawn(key, launch.needs, place.devices)).await?;
         self.set_pid(key, child.id());
-        let input = child.stdin.take();
+        // It outlives `life`, or an engine that is about to be killed would complain of an empty ticket.
+        let mut input = child.stdin.take();
         let life = async {
-            if let Some(mut input) = input {
+            if let Some(input) = &mut input {
                 // If the engine has died already, its status says more than this error.
                 _ = input.write_all(&line).await;
             }
+            input = None;
             child.wait().await
         };
         tokio::select! {
