@@ -15,7 +15,7 @@ checked in Python.
 | The same with unrepeatable leaves, and without killing the orchestrator | Right in 165 s, with 12 lost. Another run lost power at the root, and was right after `resume`. |
 | 1,000 children of one root | Right. The root took 27 MiB, and 0.6 cores in its busiest second. |
 | 200 GB through 50 trees of 20 engines, losing 419 | Right in 206 s. The root took 45 MiB and 0.54 cores. |
-| 8 levels | Right, but at only 48 MB/s. Why wasn't found out. |
+| 8 levels | Right, but at only 48 MB/s. Why wasn't found out. Between network namespaces on one machine it later gave 260 to 370 MB/s, against 500 for one level, so depth alone isn't the cause. |
 | 500 runs while 5 of 46 hosts die silently | All ended as they should. The time added was 3.2 s at the median, and 62 s for the slowest 1%. |
 
 ## What failed
@@ -25,11 +25,14 @@ about twice what its link carries. Hardly any finished in two minutes. With no f
 to leases, runs used up their attempts, and 971 of 1,400 had failed or were unfinished at the deadline. The kernel held
 22,000 TCP sockets, 12,800 of them orphans, and had been under memory pressure. The likely cause is that a connection
 that is silent for 2.5 s is closed and replaced, so the kernel goes on sending its queue while its successor sends the
-same data again. Leases then wait behind all that. Not yet tried: resetting abandoned connections, more patience for bulk
-pipes, and admitting runs by load. 400 runs let go at 8 a second were all right.
+same data again. Leases then wait behind all that. [The fix](overload.md) came later, and hasn't run on separate machines.
+400 runs let go at 8 a second were all right.
 
 **The slowest 1% missed 2 s.** With 1,500 runs open and 5 new a second, it was 4.3 s on one service and 8.2 s on the
 other. One `tree.flow` at 2 GB takes 11 s alone, all of it through the service's link, and the others queue beside it.
+The mix itself asks for 65 MB a run each way, since a small run's three commands pass their data through the root. That
+is 325 MB/s at 5 runs a second, against links of about 300. On one crowded machine with no limit on the link, 160 timed
+runs beside 150 held ones had 1.7 s added at the slowest 1%, and 3.9 s at worst, for a `tree.flow`.
 
 **Object storage didn't scale, and nor did `curl`.** Two 200 MB streams on each machine, with SeaweedFS on 14 others:
 

@@ -35,6 +35,17 @@ still can't be told from a power loss.
 A root that gets SIGTERM ends as `cancelled`, and a machine's shutdown sends that to all of them. So `cancelled` counts
 only if the service was asked to cancel. Otherwise it is a death, and the run is resumed.
 
+## When the service's machine is gone
+
+A run whose state is in object storage can be resumed anywhere, but somebody has to decide to. A shared database for
+the queue would add a server to run. The orchestrator keeps nothing, and must never matter to a run. So services use the
+bucket that they already share: each rewrites a list of its running runs, and a standby that sees a list stay the same
+claims those runs with a write that only one can make. No clocks are compared, and a wrong guess is safe, because the
+run's state fences the older root. It is off by default, since a run with local paths would fail on another machine.
+
+With two services in network namespaces, SeaweedFS, and `--take-over-after 10s`, a run of 8 objects of 100 MB was right
+12 s after its service, root and data folder were destroyed (one run).
+
 ## The queue
 
 One thread owns SQLite, and jobs that arrive during a sync share the next transaction, each in a savepoint. Under

@@ -19,6 +19,7 @@ relay is too slow for the first need, and its two threads and buffers for each c
 - **Only a side that awaits an answer watches for silence**, and any bytes count as an answer. That leaves one hole: a
   flipped bit in a record's length looks like a slow link. So the reader reports where the record claims to end, and
   the sender knows whether it ever sent that much.
+- **Bulk data to another machine yields to control messages**: see [overload](overload.md).
 - **The relay joins two sockets and copies ciphertext.** It peeks, writes, and consumes only what was written, so a
   stalled tunnel costs it no memory, and sessions need no second kind of connection.
 

@@ -1,0 +1,68 @@
+# Keeping leases on a full link
+
+## The problem
+
+[On many machines](scale.md), 1,100 runs asked for twice what their service's link carried. 15,000 healthy engines lost
+their leases, and most runs failed. Overload should cost only time, and the lease must stay exact.
+
+The same happens between network namespaces, with a rate limit in a router between them. A limit on the sender's own
+device shows nothing, because the kernel then holds TCP back itself. Two things add up:
+
+- TCP keeps a few packets of every connection in flight, so enough connections overfill any queue. Lease messages then
+  wait for seconds, or are dropped with half of all packets.
+- A connection that was silent for a quarter lease was closed. The kernel went on sending its data, and its successor
+  needed a handshake through the same queue before sending that data again.
+
+## The design
+
+- **Bulk writes to another machine follow pings on the control pipe**, which meet what a lease meets. An answer that is
+  150 ms late halves the window, and nothing is written while one is overdue. Below 4 KiB the sender rests between
+  writes, down to 2.6 KB/s. Runs need no knowledge of each other.
+- **A silent control connection is kept** for a whole lease while another is dialled, and a bulk one to another machine
+  gets a lease too. An abandoned connection is reset.
+- **Each engine leads its own session.** This is for processors, not links: Linux shared them equally between sessions,
+  and each command had one. A busy tree 8 deep with a 2 s lease on two crowded cores lost 9 to 19 engines in each of four
+  runs, and none in two runs with the change.
+
+Leases and `--attempts` are unchanged. Admitting runs by load wasn't built: the runs that collapsed had long been
+admitted. Nor was counting other traffic as life, since only a grant can tell a child how long its parent will wait.
+
+## Measurements
+
+All are on one 32-core machine that other work kept at a load of 60 or more, one run each. The first row checks every
+output byte, and the others only how each run ended.
+
+| Case | Before | After |
+|---|---|---|
+| 300 runs of the `bench/scale` mix on 10 hosts, let go at 6 a second into 600 Mbit/s, about three times too much | 1,712 engines lost. 25 runs failed or were unfinished 200 s after the last was let go. | None lost, all right, over in 177 s. The link was 96% full. |
+| 100 runs of 2 engines, 10 Mbit/s, a 60 KB queue | 95 unfinished at 100 s, 17 lost | None lost. Median 66 s, last 115 s. |
+| 60 runs, 10 Mbit/s, a 20 MB queue | 73 lost. Median 80 s, last 86 s. | None lost. Median 51 s, last 81 s. |
+| 60 runs, 40 Mbit/s, a 100 MB queue, packets of 60 KB | 7 lost. Median 25 s, last 28 s. | None lost. Median 18 s, last 31 s. |
+
+The first row's "before" shared the machine with another test, at a load of up to 500. With one of the 10 hosts killed
+during that overload, "after" was again all right, in 183 s.
+
+The cost is in the tail: a stream that was slowed to the floor takes seconds to recover, while the link is partly idle.
+It doesn't show on a free link: 1 GB through 8 levels took 2.7 to 3.9 s, against 4.7 to 7.5 s before, three runs each in a
+changing load.
+
+## What failed on the way
+
+The figures are for the second row.
+
+| Try | Result |
+|---|---|
+| Pings alone, with slices of 16 KiB, then of 4 KiB | 3 and 10 lost, and 47,000 and 50,000 packets dropped |
+| Growth in proportion to the window, in case the steady share of late answers was too high | 5 lost, and 50,000 dropped. A wrong guess: a queue that is full in bytes still takes a small ping, so pings saw little of the loss. |
+| Also counting the kernel's resent bytes, above an eighth of those written | 5 lost, and 30,000 dropped |
+| Also a first window of 16 KiB instead of 64 | 1 lost, and 20,000 dropped |
+
+At a load of 500, one stream through 8 levels then took 140 s instead of 10. Starved engines answer pings late, so the
+likely cause is that it sat at the floor. Now a late answer doesn't shrink a window below 1 MiB while the kernel reports
+a quick path with no loss. That load wasn't tried again.
+
+## What is left
+
+- Batches under 16 KiB ride on the control pipe, and aren't slowed.
+- Only Linux reports losses and round trips, so other systems go by pings alone.
+- Streams yield to any other traffic that keeps a queue 150 ms longer than it was when they began.
