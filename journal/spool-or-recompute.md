@@ -33,5 +33,6 @@ on these runs, which do little else. Recomputing makes a loss cost a whole comma
 starts every later item of an `each` again, which the kill of the latest item mostly hid here. Chains of built-ins over a
 file are never spooled.
 
-Items of built-ins alone would be cheaper to recompute: `tree.flow` would save about a tenth of its CPU. That wasn't
-done, because a loss would then restart the other items' engines below it too.
+Items of built-ins alone would be cheaper to recompute. Tried on `tree.flow`, 4 GiB took 5.6 s and 59 CPU-s instead of 6.4
+and 68 (two runs each). It wasn't kept, because a loss would then start every later item again. Those with an engine of
+their own would have to wait for another, which costs the slowest runs more than the others gain.
