@@ -43,6 +43,7 @@ fn rare_seeds_still_pass() {
         (314_350, "a command retains its output faster than the disk takes it"),
         (804_136, "the first two engines vanish on their way"),
         (867_159, "the same after a resume"),
+        (3_123_912, "later items fill a pool, and data that can't be spooled fills the buffer"),
     ];
     for (seed, story) in seeds {
         assert_eq!(simulate(seed, &options, None).failure, None, "{story}");

@@ -50,8 +50,10 @@ impl Engine {
         let (pipe, buffer) = (&self.pipes[id], self.settings.limits.buffer_bytes);
         let whole_quota = pipe.stall.stuck && pipe.stall.starving;
         let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
-        // Others may fill the memory, but a starved reader can always be fed through the pipe's reserved share.
-        let reserved = pipe.stall.starving && pipe.buffer.unsaved_bytes() <= self.settings.limits.window_bytes_min;
+        // Others may fill the memory, but a starved reader can always be fed through the pipe's reserved share. So
+        // can a later item go on, if no write will make room: otherwise it holds a slot that an earlier one may need.
+        let urgent = pipe.stall.starving || (pipe.eager && self.spool.is_idle());
+        let reserved = urgent && pipe.buffer.unsaved_bytes() <= self.settings.limits.window_bytes_min;
         // What waits for an engine gains nothing by piling up in front of a busy disk.
         let piles_up = self.family.is_mostly_waiting() && self.spool.is_saturated();
         let fits = (self.usage.memory < self.run_ahead_memory() && !piles_up) || reserved;
