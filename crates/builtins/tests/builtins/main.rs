@@ -4,6 +4,7 @@ mod archives;
 mod formats;
 mod harness;
 mod keyed;
+mod mangled;
 mod properties;
 mod streams;
 mod typed;
