@@ -104,6 +104,8 @@ def drained_engines_leave(history: History) -> Iterator[str]:
     if history.faults_of(HARMFUL):
         return
     released = {event["engine"] for event in history.events("engine_finished")}
+    # `no_false_death` judges whether it was right to give it back.
+    released |= {event["engine"] for event in history.events("engine_lost") if "given back" in event["reason"]}
     for fault in history.faults_of(frozenset({"drain", "sigterm"})):
         for event in history.events("engine_started"):
             if event["engine"] in fault.engines and event["time"] > fault.time + KILL_SLACK_SECONDS:

@@ -217,6 +217,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
         [lambda h: h.traits.append("long"), lambda h: _strike(h, "kill"), lambda h: _end(h, 0, bytes_redone=1 << 28)],
     ),
     ("drained_engines_leave", [lambda h: _strike(h, "drain")]),
+    ("drained_engines_leave", [lambda h: _strike(h, "drain", 2), lambda h: _lose(h, 2, 4)]),
     ("no_hang", [lambda h: setattr(h.roots[0], "hung", True)]),
     ("survives", [lambda h: _strike(h, "kill"), lambda h: _end(h, 1, status="failed")]),
     ("survives", [lambda h: h.traits.append("once"), lambda h: _end(h, 1, message="a once command was lost")]),
