@@ -8,7 +8,7 @@ use crate::record::Record;
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::{EventFile, Root};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "The run keeps its program, parameters and options. An option that is given again replaces \
 the stored one.
@@ -34,8 +34,15 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         let finish = |path: &Path| EventFile::open(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
-    let outcome = resume(state, args.options, treatments).map_err(|error| reject(events.as_deref(), true, error))?;
+    let outcome = resume(state, args.options, treatments)
+        .map_err(|error| reject(events.or_else(|| stored_events_path(state)).as_deref(), true, error))?;
     conclude(outcome, state)
+}
+
+/// It can be read even from a state folder that can't be recovered.
+fn stored_events_path(state: &Path) -> Option<PathBuf> {
+    let record = Record::decode(&offshoot_storage::recorded_run(state).ok()??).ok()?;
+    record.latest_options(state).ok()?.parse().ok()?.events
 }
 
 fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Result<Outcome> {

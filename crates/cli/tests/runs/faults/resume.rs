@@ -45,6 +45,16 @@ fn resume_carries_on_from_what_was_acknowledged() {
 }
 
 #[test]
+fn a_resume_that_cannot_begin_ends_the_events_that_the_run_was_given() {
+    let folder = Folder::new();
+    let (state, _) = crash_half_done(&folder, "write");
+    let is_ended = |name: &&String| folder.text(name).contains("run_finished");
+    assert_eq!(folder.offshoot(&format!("resume {state} --keep-going")).status.code(), Some(2));
+    let names = folder.files("");
+    assert_eq!(names.iter().filter(|name| name.starts_with("events")).filter(is_ended).count(), 1);
+}
+
+#[test]
 fn acknowledged_items_never_run_again() {
     let folder = Folder::new();
     let body = r#"
