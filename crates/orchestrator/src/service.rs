@@ -139,6 +139,6 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // On Unix this lets a restart bind at once. On Windows it would let another process share the port.
     socket.set_reuseaddr(cfg!(unix))?;
-    socket.bind(address)?;
+    offshoot_os::bind_after_predecessor(|| socket.bind(address))?;
     socket.listen(BACKLOG)
 }

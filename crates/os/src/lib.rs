@@ -7,6 +7,7 @@ mod files;
 mod machine;
 mod memory;
 mod names;
+mod predecessor;
 mod process;
 mod session;
 mod signals;
@@ -23,6 +24,7 @@ pub use files::{
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{peak_rss_bytes, tune_allocator};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
+pub use predecessor::{bind_after_predecessor, lock_after_predecessor};
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
 pub use signals::{StopSignal, StopSignals};

@@ -73,7 +73,7 @@ fn lock_data(data: &Path) -> Result<(PathBuf, File)> {
         Ok((data.canonicalize()?, File::create(data.join("lock"))?))
     };
     let (data, lock) = open().map_err(Error::cannot(format!("use `{}`", data.display())))?;
-    match lock.try_lock() {
+    match offshoot_os::lock_after_predecessor(&lock) {
         _ if data.to_str().is_none() => Err(Error::Invalid(format!("the path `{}` isn't UTF-8", data.display()))),
         Ok(()) => Ok((data, lock)),
         Err(TryLockError::WouldBlock) => Err(Error::Invalid(format!("another service is using `{}`", data.display()))),

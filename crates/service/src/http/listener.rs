@@ -47,7 +47,7 @@ impl Listener {
             socket.set_reuseaddr(cfg!(unix))?;
             // Accepted sockets inherit it, so a follower whose machine is gone is noticed in the end.
             socket.set_keepalive(true)?;
-            socket.bind(address)?;
+            offshoot_os::bind_after_predecessor(|| socket.bind(address))?;
             Ok(Self { address: socket.local_addr()?, socket: socket.listen(BACKLOG)?, tls })
         };
         listen().map_err(Error::cannot(format!("listen on {address}")))
