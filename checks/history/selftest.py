@@ -1,5 +1,6 @@
 """Shows that each checker passes a sound history, and fails one that is doctored against it."""
 
+import signal
 import zlib
 from collections.abc import Callable
 from random import Random
@@ -154,12 +155,20 @@ def _lose_empty_file(history: History) -> None:
     history.samples[:0] = [_sample(0.2, MASKED, b""), Sample(1, MASKED, -1, 0)]
 
 
+def _replace_staged(history: History, time: float) -> None:
+    """Other bytes were staged at `time`, and then the root was killed and its folder rewound."""
+    history.samples.insert(0, _sample(time, ARTIFACT, b"other", 5))
+    history.faults += [Fault(kind, time + 0.1, 0) for kind in ("kill_root", "older_state")]
+    history.roots[0].exit_code = -signal.SIGKILL
+
+
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
     [lambda h: _lose_once(h, 5.5)],
+    [lambda h: _replace_staged(h, 7)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
     [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
 ]
@@ -185,6 +194,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ),
     ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, h.found[ARTIFACT][:9], 10))]),
     ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, b"other", 5))]),
+    ("staged_bytes_are_saved", [lambda h: _replace_staged(h, 8.5)]),
     ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "length", 9)]),
     ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "visible", -1)]),
     ("acknowledgements_stand", [lambda h: h.acknowledgements.append(Acknowledgement(8.5, MASKED, 9, False, 9))]),
