@@ -44,6 +44,8 @@ fn rare_seeds_still_pass() {
         (804_136, "the first two engines vanish on their way"),
         (867_159, "the same after a resume"),
         (3_123_912, "later items fill a pool, and data that can't be spooled fills the buffer"),
+        (5_511_552, "one engine vanishes before any has arrived, and another after"),
+        (5_725_128, "an engine is frozen past its lease just as it is to start a command"),
     ];
     for (seed, story) in seeds {
         assert_eq!(simulate(seed, &options, None).failure, None, "{story}");

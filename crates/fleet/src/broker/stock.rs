@@ -175,7 +175,10 @@ impl Stock {
             record.since = now;
         }
         if stage == Stage::Idle {
-            self.any_arrived = true;
+            // Patience grew while nothing was known of how long a start takes.
+            if !std::mem::replace(&mut self.any_arrived, true) {
+                self.overdue_after = OVERDUE_FIRST;
+            }
             self.overdue_after = self.overdue_after.max(2 * (now - record.since)).min(self.overdue_after_max);
             self.start_time_max = self.start_time_max.max(now - record.since);
             self.quick_starts += u64::from(now - record.since < SLOW_START);
