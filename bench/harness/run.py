@@ -91,7 +91,8 @@ class Run:
     def events(self, kind: str) -> list[Event]:
         with self.events_path.open("rb") as file:
             file.seek(self.events_offset)
-            whole_lines = [line for line in file if line.endswith(b"\n")]
+            # In one read, or the rest of a line that was being written would pass for a whole one.
+            whole_lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
         self.events_offset += sum(map(len, whole_lines))
         self.seen += map(json.loads, whole_lines)
         return [event for event in self.seen if event["event"] == kind]
