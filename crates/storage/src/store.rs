@@ -147,7 +147,8 @@ impl Store {
         root.stdin.stop();
         let drained = root.stdout.drain(root, succeeded);
         root.stdout.stop();
-        let is_final = succeeded && drained.is_ok();
+        // After a power loss, a journal that lacked its last records would want the data again.
+        let is_final = succeeded && drained.is_ok() && root.journal.sync().is_ok();
         Sinks::close(root, is_final);
         if is_final {
             root.folder.remove_data();
