@@ -10,7 +10,6 @@ use tokio::runtime::Handle;
 
 use crate::driver::{self, Hub};
 use crate::protocol::{CONTROL, Message};
-use crate::wire::socket;
 use crate::{Lane, MESSAGE_BYTES_MAX, Options, Peer, Receiver, RunKeys};
 
 /// One engine's end of all its sessions. Dropping it closes the listener and every connection.
@@ -28,7 +27,7 @@ impl Network {
         receiver: Arc<dyn Receiver>,
     ) -> io::Result<Network> {
         let _in_runtime = runtime.enter();
-        let listener = options.listen.map(socket::listen).transpose()?;
+        let listener = options.listen.map(offshoot_os::listen).transpose()?;
         let mut address = match &listener {
             Some(listener) => listener.local_addr()?,
             None => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),

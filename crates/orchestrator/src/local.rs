@@ -21,15 +21,14 @@ impl Local {
     /// The runtime needs its I/O and time drivers.
     pub fn start(runtime: &Handle, options: LocalOptions) -> io::Result<Self> {
         let _context = runtime.enter();
-        let socket = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        socket.set_nonblocking(true)?;
-        let url = format!("tcp://{}", socket.local_addr()?);
+        let listener = offshoot_os::listen((Ipv4Addr::LOCALHOST, 0).into())?;
+        let url = format!("tcp://{}", listener.local_addr()?);
         let token = format!("{:016x}{:016x}", transport::random()?, transport::random()?);
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), None, sender)?;
         let server = Server::new(Scheduler::new(&options, LocalBackend(processes)), true);
         let gate = Gate { token: token.clone(), tls: None, hosts: None };
-        let server = runtime.spawn(server.run(tokio::net::TcpListener::from_std(socket)?, reports, gate));
+        let server = runtime.spawn(server.run(listener, reports, gate));
         Ok(Self { url, token, server })
     }
 

@@ -13,13 +13,10 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 /// The TLS key comes from the token, and anybody can fetch its public half and guess at leisure.
 const TOKEN_BYTES_MIN: usize = 16;
-/// After a restart, every run and host connects within a second.
-const BACKLOG: u32 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum BackendKind {
@@ -76,7 +73,7 @@ impl Service {
                 format!("a token needs at least {TOKEN_BYTES_MIN} characters: `openssl rand -hex 24` makes one");
             return Err(io::Error::other(advice));
         }
-        let listener = listen(options.listen)
+        let listener = offshoot_os::listen(options.listen)
             .map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", options.listen)))?;
         let mut service = Self { address: listener.local_addr()?, tasks: JoinSet::new() };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
@@ -133,12 +130,4 @@ fn parse_period(text: &str) -> Result<Duration, String> {
 /// A machine's address isn't known before it exists.
 fn engine_address(options: &ServiceOptions) -> Option<IpAddr> {
     (!options.dial_out).then_some(Ipv4Addr::UNSPECIFIED.into())
-}
-
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // On Unix this lets a restart bind at once. On Windows it would let another process share the port.
-    socket.set_reuseaddr(cfg!(unix))?;
-    offshoot_os::bind_after_predecessor(|| socket.bind(address))?;
-    socket.listen(BACKLOG)
 }

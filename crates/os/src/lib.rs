@@ -24,10 +24,10 @@ pub use files::{
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{peak_rss_bytes, tune_allocator};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
-pub use predecessor::{bind_after_predecessor, lock_after_predecessor};
+pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
-pub use signals::{StopSignal, StopSignals};
-pub use socket::{PathReport, limit_unsent_bytes, path_report, send_unpaced};
+pub use signals::StopSignals;
+pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, write_at};
 pub use stdio::{grow_stdin_pipe, stdout_file};

@@ -17,7 +17,7 @@ pub fn lock_after_predecessor(file: &File) -> Result<(), TryLockError> {
 }
 
 /// Repeats `bind` for a moment, if its address is in use.
-pub fn bind_after_predecessor(bind: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+pub(crate) fn bind_after_predecessor(bind: impl FnMut() -> io::Result<()>) -> io::Result<()> {
     outwait(bind, |error| error.kind() == io::ErrorKind::AddrInUse)
 }
 

@@ -17,7 +17,7 @@ mod system {
         send_signal(pid, Signal::TERM)
     }
 
-    pub(crate) fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
+    fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
         // Zero and negative numbers would name whole groups.
         let pid = i32::try_from(pid).ok().and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidInput)?;
         Ok(rustix::process::kill_process(pid, signal)?)

@@ -2,15 +2,7 @@
 
 use std::io;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StopSignal {
-    /// SIGTERM, or a system shutdown on Windows.
-    Terminate,
-    /// Ctrl-C.
-    Interrupt,
-}
-
-/// Once one of these is made, neither signal ends the process by itself.
+/// Ctrl-C, and SIGTERM or a shutdown of Windows. Once one of these is made, neither ends the process by itself.
 pub struct StopSignals {
     #[cfg(unix)]
     streams: (tokio::signal::unix::Signal, tokio::signal::unix::Signal),
@@ -32,10 +24,10 @@ impl StopSignals {
     }
 
     /// Cancelling this loses no signal.
-    pub async fn next(&mut self) -> StopSignal {
+    pub async fn next(&mut self) {
         tokio::select! {
-            _ = self.streams.0.recv() => StopSignal::Terminate,
-            _ = self.streams.1.recv() => StopSignal::Interrupt,
+            _ = self.streams.0.recv() => {}
+            _ = self.streams.1.recv() => {}
         }
     }
 }

@@ -1,8 +1,24 @@
-//! Options of TCP sockets that only some systems have.
+//! Options of TCP sockets that differ between systems.
 
+use crate::predecessor::bind_after_predecessor;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Room for every engine of a large run, or every client of a restarted server, to connect at once.
+const BACKLOG: u32 = 4096;
+
+/// Also takes the port of a process that has just ended. It must be called within a tokio runtime.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On Unix this lets a restart bind at once. On Windows it would let another process share the port.
+    socket.set_reuseaddr(cfg!(unix))?;
+    // Accepted sockets inherit it, so a quiet peer whose machine is gone is noticed in the end.
+    socket.set_keepalive(true)?;
+    bind_after_predecessor(|| socket.bind(address))?;
+    socket.listen(BACKLOG)
+}
 
 /// Makes the socket take no more while this much of what it has taken is unsent.
 pub fn limit_unsent_bytes(stream: &TcpStream, bytes: u32) -> io::Result<()> {

@@ -46,5 +46,15 @@ fn a_process_is_measured_and_killed_by_its_id() {
 async fn sigterm_is_received_instead_of_ending_the_process() {
     let mut signals = StopSignals::listen().unwrap();
     terminate_process(std::process::id()).unwrap();
-    assert_eq!(signals.next().await, StopSignal::Terminate);
+    tokio::time::timeout(std::time::Duration::from_secs(60), signals.next()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_port_can_be_taken_again_at_once_but_never_shared() {
+    let first = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = first.local_addr().unwrap();
+    assert_eq!(listen(address).unwrap_err().kind(), std::io::ErrorKind::AddrInUse);
+    let _client = std::net::TcpStream::connect(address).unwrap();
+    drop((first.accept().await.unwrap(), first));
+    listen(address).unwrap();
 }

@@ -169,10 +169,12 @@ impl PipeTask {
         let budget = if connection.is_blocked() { 0 } else { slice_bytes };
         let Transmitted { wake_at, wake } =
             state.session.poll_transmit(now, self.pipe, budget, connection.awaiting(), &mut pieces);
-        if wake.contains(&CONTROL) {
-            state.session.handle_path(connection.take_path());
-        }
         drop(state);
+        if wake.contains(&CONTROL) {
+            // Not under the lock, which every sender needs: the kernel makes this call wait while the socket is busy.
+            let path = connection.take_path();
+            self.contact.lock().session.handle_path(path);
+        }
         wake.for_each(|pipe| self.contact.wake(&self.hub, pipe));
         if let Some(Action::Dial { patience }) = action {
             self.hub.spawn(dial::dial(self.clone(), patience));

@@ -1,24 +1,15 @@
 //! Sockets, and the options that they are given.
 
 use std::io::{self, Read};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use socket2::SockRef;
 use tokio::io::Interest;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 
-/// Room for every engine of a large run to dial at once.
-const LISTEN_BACKLOG: u32 = 4096;
 /// Data that waits in the kernel can't move to another pipe, and goes cold in the cache.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 const LOCAL_UNSENT_BYTES_MAX: u32 = 32 << 10;
-
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
 
 pub fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;

@@ -12,14 +12,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 /// Room for thousands of `submit --wait`, which take two each. Others wait in the backlog.
 const CONNECTIONS_MAX: usize = 16_384;
-const BACKLOG: u32 = 4096;
 /// For a TLS handshake, and for a request's headers. An idle connection is closed after it too.
 const GREETING_TIME_MAX: Duration = Duration::from_secs(20);
 /// Of a connection's buffers, and so of a request's headers.
@@ -42,13 +41,8 @@ impl Listener {
         }
         let tls = identity.map(|(certificate, key)| acceptor(certificate, key)).transpose()?;
         let listen = || -> io::Result<Self> {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            // On Unix this lets a restart bind at once. On Windows it would let another process share the port.
-            socket.set_reuseaddr(cfg!(unix))?;
-            // Accepted sockets inherit it, so a follower whose machine is gone is noticed in the end.
-            socket.set_keepalive(true)?;
-            offshoot_os::bind_after_predecessor(|| socket.bind(address))?;
-            Ok(Self { address: socket.local_addr()?, socket: socket.listen(BACKLOG)?, tls })
+            let socket = offshoot_os::listen(address)?;
+            Ok(Self { address: socket.local_addr()?, socket, tls })
         };
         listen().map_err(Error::cannot(format!("listen on {address}")))
     }
