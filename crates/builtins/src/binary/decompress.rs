@@ -18,13 +18,16 @@ pub const UNZSTD: Entry = Entry {
 
 pub const GUNZIP: Entry = Entry {
     signature: "gunzip(data: Stream<Byte>) -> Stream<Byte>",
-    doc: "Decompresses gzip, with any number of members. Input that is empty, damaged or cut short fails the run.",
+    doc: "Decompresses gzip, with any number of members, and zeros after them. Input that is empty, damaged or cut short\n\
+          fails the run.",
     cost: Cost::Heavy,
     start: |start| decompress(start, Gzip::default()),
 };
 
 trait Decoder: Send + 'static {
     const FORMAT: &str;
+    /// Whether zeros may follow a frame.
+    const MAY_BE_PADDED: bool = false;
 
     /// Takes from `input` and fills `output`'s spare capacity. It stops at the end of a frame, and says if it did.
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault>;
@@ -87,6 +90,8 @@ struct Gzip(Option<Decompress>);
 
 impl Decoder for Gzip {
     const FORMAT: &str = "gzip";
+    /// Some archivers fill their last block, and the `gzip` tool accepts that.
+    const MAY_BE_PADDED: bool = true;
 
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
         const WINDOW_BITS: u8 = 15;
@@ -121,6 +126,12 @@ impl<D: Decoder> Stage for Decompressor<D> {
     type State = bool;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        if D::MAY_BE_PADDED && self.place == Place::AfterFrame {
+            data.advance(data.iter().take_while(|&&byte| byte == 0).count());
+            if data.is_empty() {
+                return Ok(());
+            }
+        }
         let mut output = Vec::with_capacity(room(out));
         self.place = match self.decoder.decode(data, &mut output) {
             Err(fault) => return emit_and_fail(output, out, fault),

@@ -11,7 +11,7 @@ use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_treatment::{Cost, Fault, Output};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use tar::{EntryType, Header, PaxExtensions};
+use tar::{EntryType, Header};
 
 /// The most that a long name, or the extended attributes of one entry, may take.
 const EXTENSION_BYTES_MAX: u64 = 1 << 20;
@@ -69,6 +69,43 @@ struct Extended {
     size: Option<u64>,
 }
 
+impl Extended {
+    fn read_attributes(&mut self, mut content: &[u8]) -> Result<(), Fault> {
+        while content.first().is_some_and(|&byte| byte != 0) {
+            let (key, value) = take_attribute(&mut content).ok_or_else(|| damaged("a pax attribute is malformed"))?;
+            match key {
+                b"path" => self.path = Some(Bytes::copy_from_slice(value)),
+                b"linkpath" => self.target = Some(Bytes::copy_from_slice(value)),
+                b"size" => self.size = Some(str::from_utf8(value).map_err(damaged)?.parse().map_err(damaged)?),
+                _ if key.starts_with(b"GNU.sparse.") => {
+                    return Err(Fault::Failed("the archive has a sparse file: make it without --sparse".into()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Takes `LENGTH KEY=VALUE\n`, whose length counts all of it. The library cuts at every line end, even in a value.
+fn take_attribute<'a>(content: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let space = memchr::memchr(b' ', content)?;
+    let length = str::from_utf8(&content[..space]).ok()?.parse().ok()?;
+    let pair = content.split_off(..length)?.get(space + 1..)?.strip_suffix(b"\n")?;
+    let equals = memchr::memchr(b'=', pair)?;
+    Some((&pair[..equals], &pair[equals + 1..]))
+}
+
+/// The fault for bytes that stand in place of a header, if they start as compressed data does.
+fn compressed(start: &[u8]) -> Option<Fault> {
+    let unpack = match start {
+        [0x1F, 0x8B, ..] => "gunzip",
+        [0x28, 0xB5, 0x2F, 0xFD, ..] => "unzstd",
+        _ => return None,
+    };
+    Some(Fault::Failed(format!("the archive is compressed: put `{unpack}()` before `untar`")))
+}
+
 fn damaged(reason: impl std::fmt::Display) -> Fault {
     Fault::Failed(format!("the input is damaged, or isn't a tar archive: {reason}"))
 }
@@ -117,7 +154,7 @@ impl Reader {
         let mut summed = header.clone();
         summed.set_cksum();
         if header.cksum().ok() != summed.cksum().ok() {
-            return Err(damaged("a header's checksum is wrong"));
+            return Err(compressed(header.as_bytes()).unwrap_or_else(|| damaged("a header's checksum is wrong")));
         }
         let (kind, size) = (header.entry_type(), header.entry_size().map_err(damaged)?);
         match kind {
@@ -140,25 +177,7 @@ impl Reader {
         match kind {
             EntryType::GNULongName => self.extended.path = name(),
             EntryType::GNULongLink => self.extended.target = name(),
-            EntryType::XHeader => {
-                for attribute in PaxExtensions::new(content) {
-                    let attribute = attribute.map_err(damaged)?;
-                    let value = || Some(Bytes::copy_from_slice(attribute.value_bytes()));
-                    match attribute.key_bytes() {
-                        b"path" => self.extended.path = value(),
-                        b"linkpath" => self.extended.target = value(),
-                        b"size" => {
-                            self.extended.size = Some(attribute.value().map_err(damaged)?.parse().map_err(damaged)?)
-                        }
-                        key if key.starts_with(b"GNU.sparse.") => {
-                            return Err(Fault::Failed(
-                                "the archive has a sparse file: make it without --sparse".into(),
-                            ));
-                        }
-                        _ => {}
-                    }
-                }
-            }
+            EntryType::XHeader => self.extended.read_attributes(content)?,
             _ => {}
         }
         Ok(())
@@ -192,7 +211,10 @@ impl Reader {
                 let target = [to_top.as_bytes(), &paths::normalize(&target)?].concat();
                 self.link(path, target.into(), 0o777, limit, out)?;
             }
-            other => return Err(refuse(&path, format_args!("isn't a file, link or folder (its type is {other:?})"))),
+            other => {
+                let flag = other.as_byte().escape_ascii();
+                return Err(refuse(&path, format_args!("isn't a file, link or folder (its type flag is `{flag}`)")));
+            }
         }
         Ok(())
     }
@@ -230,7 +252,10 @@ impl Stage for Untar {
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
         let Reader { at_end, held, extended, .. } = &self.reader;
         let is_whole = *at_end && held.iter().all(|&byte| byte == 0) && *extended == Extended::default();
-        if is_whole { Ok(()) } else { Err(Fault::Failed("the tar archive is cut short".into())) }
+        if is_whole {
+            return Ok(());
+        }
+        Err(compressed(held).unwrap_or_else(|| Fault::Failed("the tar archive is cut short".into())))
     }
 
     fn save(&self) -> Option<Reader> {

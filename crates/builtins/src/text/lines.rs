@@ -8,7 +8,8 @@ use offshoot_treatment::{Cost, Fault, Output, Start};
 
 pub const LINES: Entry = Entry {
     signature: "lines(data: Stream<Byte>) -> Stream<String>",
-    doc: "Splits at `\\n`, and keeps a last unfinished line. A `\\r` stays in its line, where `trim_end` removes it.",
+    doc: "Splits at `\\n`, and keeps a last unfinished line. A `\\r` stays in its line, where `trim_end` removes it.\n\
+          So does a byte order mark, which `strip_prefix(line, \"\\xEF\\xBB\\xBF\")` removes.",
     cost: Cost::Heavy,
     start: |start| {
         per_line(start, |line, _, out| {

@@ -82,8 +82,12 @@ data!(
     |map| list(map.into_iter().map(|(key, value)| list([key.into_value(), value.into_value()])))
 );
 
+/// Adding zero turns `-0.0` into `0.0`, so that equal values have equal bytes.
 fn finite(number: f64) -> Result<Value, Fault> {
-    number.is_finite().then_some(Value::Float(number)).ok_or_else(|| Fault::Failed(format!("{number} isn't a Float")))
+    number
+        .is_finite()
+        .then_some(Value::Float(number + 0.0))
+        .ok_or_else(|| Fault::Failed(format!("{number} isn't a Float")))
 }
 
 fn text(bytes: &[u8]) -> Result<String, Fault> {
@@ -98,6 +102,12 @@ fn list(items: impl IntoIterator<Item = Result<Value, Fault>>) -> Result<Value, 
     items.into_iter().collect::<Result<_, _>>().map(Value::List)
 }
 
+/// A field that is named like a Rust keyword is declared as `r#type`.
+#[doc(hidden)]
+pub const fn field_name(identifier: &str) -> &str {
+    if let [b'r', b'#', ..] = identifier.as_bytes() { identifier.split_at(2).1 } else { identifier }
+}
+
 /// Where a record keeps a field: after those whose names sort before its own.
 #[doc(hidden)]
 pub const fn field_place(names: &[&str], name: &str) -> usize {
@@ -109,7 +119,9 @@ pub const fn field_place(names: &[&str], name: &str) -> usize {
         }
     }
     match names {
-        [first, rest @ ..] => is_before(first.as_bytes(), name.as_bytes()) as usize + field_place(rest, name),
+        [first, rest @ ..] => {
+            is_before(field_name(first).as_bytes(), field_name(name).as_bytes()) as usize + field_place(rest, name)
+        }
         [] => 0,
     }
 }
@@ -151,7 +163,7 @@ macro_rules! record {
 
             impl typed::Parameters for $name {
                 fn fields() -> Vec<(&'static str, String)> {
-                    vec![$((stringify!($field), <$ty as typed::Data>::type_name())),+]
+                    vec![$((typed::field_name(stringify!($field)), <$ty as typed::Data>::type_name())),+]
                 }
 
                 fn from_arguments(arguments: &[typed::Value]) -> ::core::result::Result<Self, typed::Fault> {

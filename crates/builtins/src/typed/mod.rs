@@ -4,7 +4,7 @@ mod data;
 
 use crate::support::{Encoding, Limit, Stage, Started, drive, emit, room, state};
 use bytes::{Buf, Bytes};
-pub use data::{Data, Parameters, field_place};
+pub use data::{Data, Parameters, field_name, field_place};
 use offshoot_graph::Arena;
 #[doc(hidden)]
 pub use offshoot_graph::{Value, View};

@@ -84,3 +84,22 @@ fn damaged_or_short_archives_fail() {
     untar(&[b"x", &whole[1..]].concat()).fails_with("checksum");
     untar(&[b'x'; 2000]).fails_with("isn't a tar archive");
 }
+
+/// Binary attributes, such as those that macOS adds, may hold any byte.
+#[test]
+#[cfg(target_os = "linux")]
+fn pax_attributes_may_hold_line_ends() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = "printf x > 'é\n20 path=other'; tar --format=pax --pax-option='note:=a\n\nb' -cf - é*";
+    let files = untar(&shell(folder.path(), script, b"")).run().files();
+    assert_eq!(files.iter().map(|file| &file.0.path[..]).collect::<Vec<_>>(), ["é\n20 path=other".as_bytes()]);
+}
+
+#[test]
+fn a_compressed_archive_is_named_as_such() {
+    for (pack, advice) in [("gzip", "`gunzip()`"), ("zstd", "`unzstd()`")] {
+        for files in [Vec::new(), tree()] {
+            untar(&builtin(pack, [&Stream::of_bytes(tar(&files))], BYTES).arg(int(1)).run().bytes()).fails_with(advice);
+        }
+    }
+}

@@ -88,6 +88,19 @@ fn damaged_or_short_compressed_input_fails() {
     }
 }
 
+/// As the `tar` of macOS, Windows and the BSDs leaves them, when it writes to a pipe.
+#[test]
+fn zeros_after_a_gzip_member_are_padding() {
+    let member = builtin("gzip", [&Stream::of_bytes(&b"text"[..])], BYTES).arg(int(1)).run().bytes();
+    let unpacked = |parts: &[&[u8]]| builtin("gunzip", [&Stream::of_bytes(parts.concat())], BYTES);
+    let padded = unpacked(&[&member, &[0; 10_000], &member, &[0]]);
+    for output in [padded.run(), padded.run_roughly(&mut Rng::with_seed(0)).unwrap().0] {
+        assert_eq!(output.bytes(), b"texttext");
+    }
+    unpacked(&[&[0; 100]]).fails_with("isn't gzip");
+    unpacked(&[&member, &[0; 100], b"other"]).fails_with("isn't gzip");
+}
+
 #[test]
 fn a_window_larger_than_the_limit_is_refused() {
     let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();

@@ -3,7 +3,7 @@
 use crate::harness::{Call, builtin};
 use crate::values::*;
 use fastrand::Rng;
-use offshoot_builtins::typed::{Emitter, Fault, Transform, transform};
+use offshoot_builtins::typed::{Data, Emitter, Fault, Transform, transform};
 use offshoot_graph::{Shape, Value};
 use offshoot_treatment::Registry;
 use std::collections::BTreeMap;
@@ -91,4 +91,18 @@ fn records_convert_both_ways_and_what_cannot_fails_the_run() {
     invert(everything(b"\xFF", 4.0, true)).fails_with("UTF-8");
     invert(everything(b"x", 0.0, true)).fails_with("inf isn't a Float");
     invert(everything(&[b'x'; 2000], 4.0, true)).limit(1000).is_over_limit("the output for one item");
+}
+
+#[test]
+fn a_raw_identifier_names_its_field_without_the_prefix() {
+    offshoot_builtins::record! {
+        struct Event { r#type: i64, source: bool }
+    }
+    assert_eq!(Event::type_name(), "{ type: Int, source: Bool }");
+    assert_eq!(Event { r#type: 1, source: true }.into_value().unwrap(), record([Value::Bool(true), int(1)]));
+}
+
+#[test]
+fn zero_has_no_sign() {
+    assert!(matches!((-0.0).into_value(), Ok(Value::Float(zero)) if zero.is_sign_positive()));
 }
