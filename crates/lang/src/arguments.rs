@@ -75,7 +75,8 @@ fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
             .parse()
             .ok()
             .filter(|x: &f64| x.is_finite())
-            .map(Value::Float)
+            // Adding zero turns `-0.0` into `0.0`, so that equal values have equal bytes.
+            .map(|x| Value::Float(x + 0.0))
             .ok_or_else(|| format!("`{text}` is not a number")),
         Type::Duration => parse_duration(text).map(Value::Duration),
         Type::Option(item) => Ok(Value::List([from_text(text, item)?].into())),

@@ -17,11 +17,7 @@ const UNFINISHED: [&str; 16] =
     ["=", "=>", "|", "&&", "||", "??", "+", "-", "*", "/", "%", "==", "!=", "<=", ">=", "->"];
 
 /// Formats one file, which needs only to parse. The result has `\n` line ends and no byte order mark.
-pub fn format(source: &str) -> Result<String, Diagnostics> {
-    format_named("<program>", source)
-}
-
-/// Like [`format`], with `path` in its errors.
+/// `path` is only for errors.
 pub fn format_named(path: &str, source: &str) -> Result<String, Diagnostics> {
     let mut diagnostics = Diagnostics::default();
     if let Err(problem) = check_size(source.len()).and_then(|()| check_line_ends(source.as_bytes())) {

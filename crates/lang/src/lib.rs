@@ -16,7 +16,7 @@ mod units;
 
 pub use arguments::bind_arguments;
 pub use diagnostics::Diagnostics;
-pub use format::{format, format_named};
+pub use format::format_named;
 use offshoot_graph::Program;
 use offshoot_treatment::Registry;
 use std::io;

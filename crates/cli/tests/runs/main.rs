@@ -12,6 +12,7 @@ mod contract {
     mod commands;
     mod events;
     mod failures;
+    mod fallbacks;
     mod generated;
     mod isolation;
     mod items;

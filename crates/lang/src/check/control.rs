@@ -13,10 +13,10 @@ use offshoot_graph::{Expr, Op, Place};
 /// The label of a `{ ... }` that is handed off.
 pub const BLOCK_LABEL: &str = "block";
 
-struct Branch {
-    draft: Draft,
-    result: Operand,
-    span: Span,
+pub struct Branch {
+    pub draft: Draft,
+    pub result: Operand,
+    pub span: Span,
 }
 
 impl Checker<'_> {
@@ -102,7 +102,12 @@ impl Checker<'_> {
         let condition = self.expr_of(condition, &Ty::Bool);
         let empty = || Some(Branch { draft: Draft::default(), result: Operand::Nothing, span });
         let (then, otherwise) = (self.branch(then, used), otherwise.map_or_else(empty, |expr| self.branch(expr, used)));
-        let (condition, [then, otherwise]) = (condition?, self.agree(then?, otherwise?)?);
+        let (condition, branches) = (condition?, self.agree(then?, otherwise?)?);
+        self.choose(condition, branches)
+    }
+
+    /// Runs one of two branches, whose results have one type.
+    pub fn choose(&mut self, condition: Expr, [then, otherwise]: [Branch; 2]) -> Option<Operand> {
         match (then.result, otherwise.result) {
             (Operand::Value(ty, a), Operand::Value(_, b)) if then.draft.is_pure() && otherwise.draft.is_pure() => {
                 let (a, b) = (self.inline(then.draft, a, then.span)?, self.inline(otherwise.draft, b, otherwise.span)?);

@@ -72,6 +72,7 @@ impl Checker<'_> {
         let [message, after] = self.assign_fixed(call, piped.input, ["message", "after"], 1, 0)?;
         let (message, after) =
             (self.setting(message, &Ty::String), after.map_or(Some(Vec::new()), |it| self.after(it)));
+        self.fail_calls += 1;
         let op = Op::Builtin { name: "_fail".into(), lambdas: Vec::new() };
         let fail = Node { blocks: after?, ..node("fail", op, vec![message??], Vec::new()) };
         let like = self.new_parameter(&Ty::Never, &mut std::iter::empty());

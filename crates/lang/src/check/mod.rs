@@ -62,6 +62,8 @@ struct Checker<'a> {
     /// The type parameters in scope.
     generics: Vec<(std::rc::Rc<str>, Ty)>,
     context: Context,
+    /// How many calls of `fail` have been checked.
+    fail_calls: usize,
     /// See [`WORK_MAX`].
     work: usize,
 }
@@ -79,6 +81,7 @@ pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: 
         names: Names::default(),
         generics: Vec::new(),
         context: Context::default(),
+        fail_calls: 0,
         work: 0,
     };
     checker.declare(files);

@@ -1,9 +1,11 @@
 //! Which types each operator takes and gives.
 
 use super::Checker;
+use super::control::Branch;
 use super::operand::{Operand, convert};
 use super::types::Ty;
 use crate::diagnostics::Diagnostic;
+use crate::emit::{Draft, can_fail};
 use crate::syntax::ast::{self, Operator};
 use offshoot_graph::{BinaryOp, Expr, Function, Value};
 
@@ -18,25 +20,58 @@ impl Checker<'_> {
     }
 
     pub fn binary(&mut self, operator: Operator, left: &ast::Expr, right: &ast::Expr) -> Option<Operand> {
-        let (a, b) = (self.expr_value(left), self.expr_value(right));
+        let (a, fail_calls) = (self.expr_value(left), self.fail_calls);
+        let (mut draft, b) = self.drafting(|checker| checker.expr_value(right));
         let (a, b) = (a?, b?);
-        let types = (a.0.clone(), b.0.clone());
+        let (types, span) = ((a.0.clone(), b.0.clone()), left.span.to(right.span));
+        // All that is in a graph starts at once, so a `fail` that may not be needed gets a branch of its own.
+        let holds_fail = self.fail_calls > fail_calls;
+        let is_branch = match operator {
+            Operator::Plain(op) => holds_fail && matches!(op, BinaryOp::And | BinaryOp::Or),
+            Operator::OrElse => holds_fail || can_fail(&b.1),
+        };
+        if !(is_branch && holds_fail) {
+            self.draft.append(std::mem::take(&mut draft));
+        }
         let result = match operator {
             Operator::Plain(op) => apply(op, a, b),
             Operator::OrElse => or_else(a, b),
         };
-        result.or_else(|| {
+        let Some((ty, expr)) = result else {
             let title = format!("`{}` can't be used on `{}` and `{}`", operator.symbol(), types.0, types.1);
             let joins_text = operator == Operator::Plain(BinaryOp::Add) && [&types.0, &types.1].contains(&&Ty::String);
             let help = joins_text.then(|| "interpolation joins text and other values, as in \"part {n}\"".into());
-            self.fail(Diagnostic::at(left.span.to(right.span), title).maybe_help(help))
-        })
+            return self.fail(Diagnostic::at(span, title).maybe_help(help));
+        };
+        if !is_branch {
+            return Some(Operand::Value(ty, expr));
+        }
+        let [condition, known, right] = as_choice(expr);
+        let branch = |draft, expr| Branch { draft, result: Operand::Value(ty.clone(), expr), span };
+        self.choose(condition, [branch(Draft::default(), known), branch(draft, right)])
     }
 }
 
-fn apply(op: BinaryOp, (left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<Operand> {
+/// `||`, `&&` or `??` as an `if`: whether the left side settles it, the result if so, and the right side.
+fn as_choice(expr: Expr) -> [Expr; 3] {
+    let of = |function, option: &Expr| Expr::Call(function, vec![option.clone()]);
+    match expr {
+        Expr::Binary(BinaryOp::Or, left, right) => [*left, Expr::Const(Value::Bool(true)), *right],
+        Expr::Binary(BinaryOp::And, left, right) => [Expr::Not(left), Expr::Const(Value::Bool(false)), *right],
+        Expr::Call(Function::UnwrapOr, mut both) => {
+            [of(Function::IsSome, &both[0]), of(Function::Unwrap, &both[0]), both.remove(1)]
+        }
+        Expr::Call(Function::At, mut args) => {
+            let Expr::Binary(_, left, right) = args.swap_remove(0) else { unreachable!("`or_else` joins the two") };
+            [of(Function::IsSome, &left), *left, *right]
+        }
+        _ => unreachable!("no other operator can do without its right side"),
+    }
+}
+
+fn apply(op: BinaryOp, (left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<(Ty, Expr)> {
     use BinaryOp::{Add, And, Divide, Equal, Multiply, NotEqual, Or, Remainder, Subtract};
-    let result = |ty, left: Expr, right: Expr| Some(Operand::Value(ty, Expr::Binary(op, left.into(), right.into())));
+    let result = |ty, left: Expr, right: Expr| Some((ty, Expr::Binary(op, left.into(), right.into())));
     let number = |ty: &Ty| matches!(ty, Ty::Int | Ty::Byte | Ty::Float);
     match (op, &left_ty, &right_ty) {
         (Multiply | Divide, Ty::Duration, factor) | (Multiply, factor, Ty::Duration) if number(factor) => {
@@ -58,14 +93,14 @@ fn apply(op: BinaryOp, (left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr
 }
 
 /// `optional ?? fallback`. With an optional fallback the result is optional too, so that they can be chained.
-fn or_else((left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<Operand> {
+fn or_else((left_ty, left): (Ty, Expr), (right_ty, right): (Ty, Expr)) -> Option<(Ty, Expr)> {
     let Ty::Option(item) = &left_ty else { return None };
     if let Some(ty) = left_ty.join(&right_ty).filter(|_| right_ty != Ty::Never) {
         // An optional value is stored as a list of at most one.
         let both = Expr::Binary(BinaryOp::Add, left.into(), right.into());
-        return Some(Operand::Value(ty, Expr::Call(Function::At, vec![both, Expr::Const(Value::Int(0))])));
+        return Some((ty, Expr::Call(Function::At, vec![both, Expr::Const(Value::Int(0))])));
     }
     let ty = item.join(&right_ty).unwrap_or_else(|| (**item).clone());
     let fallback = convert(right, &right_ty, &ty)?;
-    Some(Operand::Value(ty, Expr::Call(Function::UnwrapOr, vec![left, fallback])))
+    Some((ty, Expr::Call(Function::UnwrapOr, vec![left, fallback])))
 }

@@ -16,8 +16,8 @@ pub fn lookout(op: &Op, registry: &Registry) -> Option<&'static str> {
     Some(registry.get(&format!("_missing_{name}"))?.name())
 }
 
-fn can_fail(lambda: &Expr) -> bool {
-    let mut pending = vec![lambda];
+pub fn can_fail(expr: &Expr) -> bool {
+    let mut pending = vec![expr];
     while let Some(expr) = pending.pop() {
         if can_fail_itself(expr) {
             return true;

@@ -24,7 +24,7 @@ fn drop_unread_outputs(graphs: &mut [Graph], owners: &[Owner], id: usize) {
     let readers = graph.nodes.iter().flat_map(|node| node.blocks.iter().chain(&node.inputs));
     let read: HashSet<_> = readers.chain(&graph.outputs).copied().collect();
     for node in &mut graph.nodes {
-        let bodies: Vec<_> = walk::bodies(&mut node.op).into_iter().map(|body| *body as usize).collect();
+        let bodies: Vec<_> = walk::bodies(&node.op).into_iter().map(|body| body as usize).collect();
         if bodies.is_empty() || owners[bodies[0]] == Owner::Treatment {
             continue;
         }
@@ -59,15 +59,13 @@ fn number_labels(graphs: &mut [Graph], owners: &[Owner], id: usize, labelled: &m
 }
 
 /// Finds the labelled nodes of a graph, and those inside its nodes that add nothing to a name.
-fn siblings(graphs: &mut [Graph], id: usize, labelled: &mut [bool], found: &mut Vec<(usize, usize)>) {
+fn siblings(graphs: &[Graph], id: usize, labelled: &mut [bool], found: &mut Vec<(usize, usize)>) {
     labelled[id] = true;
-    for index in 0..graphs[id].nodes.len() {
-        let node = &mut graphs[id].nodes[index];
+    for (index, node) in graphs[id].nodes.iter().enumerate() {
         if !node.label.is_empty() {
             found.push((id, index));
         } else if !matches!(node.op, Op::Each { .. }) {
-            let bodies: Vec<_> = walk::bodies(&mut node.op).into_iter().map(|body| *body as usize).collect();
-            bodies.into_iter().for_each(|body| siblings(graphs, body, labelled, found));
+            walk::bodies(&node.op).into_iter().for_each(|body| siblings(graphs, body as usize, labelled, found));
         }
     }
 }

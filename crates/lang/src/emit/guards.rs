@@ -32,14 +32,6 @@ pub fn apply(originals: &[(Graph, Owner)], entries: &[GraphId], registry: &Regis
     (graphs, owners)
 }
 
-pub fn bodies(op: &Op) -> Vec<GraphId> {
-    match *op {
-        Op::Value | Op::Builtin { .. } | Op::Command(_) => Vec::new(),
-        Op::Scope { body, .. } | Op::Each { body, .. } => vec![body],
-        Op::If { then, otherwise, .. } => vec![then, otherwise],
-    }
-}
-
 pub fn is_sink(op: &Op, registry: &Registry) -> bool {
     let Op::Builtin { name, .. } = op else { return false };
     registry.get(name).is_some_and(|builtin| matches!(builtin.role, Role::Sink { .. }))
@@ -80,7 +72,7 @@ impl Copier<'_> {
         let (mut users, mut found) = (vec![Vec::new(); self.originals.len()], Vec::new());
         for (id, (graph, _)) in self.originals.iter().enumerate() {
             for op in graph.nodes.iter().map(|node| &node.op) {
-                bodies(op).into_iter().for_each(|body| users[body as usize].push(id));
+                walk::bodies(op).into_iter().for_each(|body| users[body as usize].push(id));
                 let reports = self.can_fail(op) || lookout(op, self.registry).is_some() || is_sink(op, self.registry);
                 found.extend(reports.then_some(id));
             }
@@ -109,7 +101,7 @@ impl Copier<'_> {
         // The streams of failures, and what else must have ended.
         let (mut failures, mut awaited) = (Vec::new(), Vec::new());
         for mut node in std::mem::take(&mut graph.nodes) {
-            let inner = bodies(&node.op);
+            let inner = walk::bodies(&node.op);
             let owner = inner.first().map(|&body| self.originals[body as usize].1);
             let inner_reports = mode == OnFailure::Catch && inner.iter().any(|&body| self.reports[body as usize]);
             let (inner_mode, inner_reports) = match owner {
@@ -117,7 +109,9 @@ impl Copier<'_> {
                 Some(Owner::KeepGoing) => (mode.max(OnFailure::KeepGoing), inner_reports),
                 _ => (mode, inner_reports),
             };
-            walk::bodies(&mut node.op).into_iter().for_each(|body| *body = self.id(*body, inner_mode, inner_reports));
+            walk::bodies_mut(&mut node.op)
+                .into_iter()
+                .for_each(|body| *body = self.id(*body, inner_mode, inner_reports));
             if let Op::Command(command) = &mut node.op {
                 command.on_failure = mode;
                 // One attempt may fail and the next pass.

@@ -9,6 +9,7 @@ mod finish;
 mod guards;
 pub mod walk;
 
+pub use fallible::can_fail;
 pub use finish::finish;
 pub use guards::is_sink;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape};
@@ -57,6 +58,11 @@ impl Draft {
     /// Whether it only computes values, so that it could be an expression instead.
     pub fn is_pure(&self) -> bool {
         self.nodes.iter().all(|node| node.op == Op::Value)
+    }
+
+    pub fn append(&mut self, mut other: Draft) {
+        self.values.append(&mut other.values);
+        self.nodes.append(&mut other.nodes);
     }
 
     pub fn defined(&self) -> HashSet<Symbol> {
@@ -117,7 +123,7 @@ impl Builder {
                 if wanted(&node.op) {
                     return true;
                 }
-                pending.extend(guards::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));
+                pending.extend(walk::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));
             }
         }
         false

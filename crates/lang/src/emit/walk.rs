@@ -70,7 +70,15 @@ pub fn wires(node: &mut Node) -> impl Iterator<Item = &mut WireId> {
     node.blocks.iter_mut().chain(&mut node.inputs).chain(&mut node.outputs)
 }
 
-pub fn bodies(op: &mut Op) -> Vec<&mut GraphId> {
+pub fn bodies(op: &Op) -> Vec<GraphId> {
+    match *op {
+        Op::Value | Op::Builtin { .. } | Op::Command(_) => Vec::new(),
+        Op::Scope { body, .. } | Op::Each { body, .. } => vec![body],
+        Op::If { then, otherwise, .. } => vec![then, otherwise],
+    }
+}
+
+pub fn bodies_mut(op: &mut Op) -> Vec<&mut GraphId> {
     match op {
         Op::Value | Op::Builtin { .. } | Op::Command(_) => Vec::new(),
         Op::Scope { body, .. } | Op::Each { body, .. } => vec![body],

@@ -136,6 +136,16 @@ impl Parser<'_> {
         self.fail(Diagnostic::at(block.span, "this `{` is never closed"))
     }
 
+    /// A line such as `- 3` would be a statement of its own, and the line above would silently go without it.
+    fn refuse_dangling_minus(&mut self) -> Option<()> {
+        let minus = self.peek();
+        if !minus.is("-") || self.ahead(1).span.start == minus.span.end {
+            return Some(());
+        }
+        let help = "to subtract, end the line above with the `-`; to negate, leave no space after it";
+        self.fail(Diagnostic::at(minus.span, "a line that starts with `-` doesn't continue the one above").help(help))
+    }
+
     fn statement(&mut self) -> Statement {
         let (start, span) = (self.position, self.peek().span);
         let (mut name, mut ty) = (None, None);
@@ -148,6 +158,7 @@ impl Parser<'_> {
                 self.expect("=")?;
             }
             let value = self.expr()?;
+            self.refuse_dangling_minus()?;
             let ended = self.eat(";") || self.peek().newlines > 0 || self.peek().is("}") || self.at_item();
             if ended { Some(value) } else { self.expected("the end of the line") }
         };

@@ -17,7 +17,7 @@ mod listing;
 mod rules;
 
 use offshoot_graph::{Program, View};
-use offshoot_lang::{Diagnostics, bind_arguments, compile, format, render};
+use offshoot_lang::{Diagnostics, bind_arguments, compile, render};
 use offshoot_treatment::{Builtin, Cost, Fault, Registry, Role};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -51,6 +51,10 @@ fn build_with(files: &[(&str, &[u8])], registry: &Registry) -> Result<Program, D
 
 fn build(source: &str) -> Result<Program, Diagnostics> {
     build_with(&[("main.flow", source.as_bytes())], &registry())
+}
+
+fn format(source: &str) -> Result<String, Diagnostics> {
+    offshoot_lang::format_named("<program>", source)
 }
 
 /// Asserts that formatting changes neither a formatted file nor what a program means.
