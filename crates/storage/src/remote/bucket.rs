@@ -1,5 +1,6 @@
 //! `s3://` URLs, and the clients for them.
 
+use super::answers::Connector;
 use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain};
 use crate::error::{Result, fail};
 use bytes::Bytes;
@@ -23,6 +24,8 @@ const SIGNATURE_TIME: Duration = Duration::from_secs(600);
 const TIMEOUTS_MAX: u32 = 2;
 /// Long enough for the largest part on a slow link.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(600);
+
+pub const UPLOAD_IS_GONE: &str = "its staged upload has expired or been aborted. Start a new run";
 
 pub struct Bucket {
     name: String,
@@ -75,6 +78,7 @@ fn connect(bucket: &str, silence_max: Duration) -> Result<AmazonS3> {
         .with_access_key_id(id)
         .with_secret_access_key(secret)
         .with_client_options(options)
+        .with_http_connector(Connector)
         .with_retry(RetryConfig {
             max_retries: RETRIES_MAX,
             retry_timeout: TIMEOUTS_MAX * silence_max,
@@ -136,9 +140,11 @@ impl Location {
     }
 
     pub fn cant(&self, verb: &str, error: &object_store::Error) -> Fault {
+        let cause = explain(error);
         let cause = match error {
-            object_store::Error::NotFound { .. } => "there is no such object or bucket".into(),
-            _ => explain(error),
+            object_store::Error::NotFound { .. } if cause.contains("NoSuchUpload") => UPLOAD_IS_GONE,
+            object_store::Error::NotFound { .. } => "there is no such object or bucket",
+            _ => &cause,
         };
         Fault::Failed(format!("can't {verb} `{self}`: {cause}"))
     }

@@ -1,7 +1,7 @@
 //! The root's half of a sink on object storage: it completes the uploads that an acknowledged state names.
 
 use super::batch::{STAMP, Upload};
-use super::bucket::Location;
+use super::bucket::{Location, UPLOAD_IS_GONE};
 use super::{REQUESTS_MAX, wait, web};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
@@ -111,9 +111,9 @@ async fn check_staged(location: &Location, upload: &Upload) -> Result<()> {
     let Ok(answer) = web::client()?.get(url).send().await else { return Ok(()) };
     let status = answer.status();
     // Some servers list an upload that is gone as having no parts.
-    let has_no_parts = answer.text().await.is_ok_and(|parts| !parts.contains("<Part>"));
+    let has_no_parts = answer.text().await.is_ok_and(|list| list.contains("</ListParts") && !list.contains("<Part>"));
     if status == StatusCode::NOT_FOUND || status == StatusCode::OK && has_no_parts {
-        return fail(format!("the staged upload of `{location}` has expired or been aborted. Start a new run"));
+        return fail(format!("can't write `{location}`: {UPLOAD_IS_GONE}"));
     }
     Ok(())
 }

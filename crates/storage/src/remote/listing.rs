@@ -90,6 +90,10 @@ impl ObjectListing {
                 continue;
             }
             if path <= self.last.as_str() {
+                // The marker `a/` rightly comes after every `a-1` and `a.txt`.
+                if meta.size == 0 && self.base.below(path)?.head().await?.is_none() {
+                    continue;
+                }
                 return fail(format!("can't read `{}` in order: the server lists `{key}` far too late", self.base));
             }
             // The marker `a/` is listed as `a`, and mustn't hide an object of that name.

@@ -14,7 +14,6 @@ use crate::journal::{already_a_run, no_run};
 use crate::prefix::Prefix;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{GetOptions, ObjectStore, PutMode, PutPayload};
 use offshoot_os::{create_private_dir, path_bytes, write_at};
 use parking_lot::Mutex;
@@ -28,7 +27,6 @@ const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
 const TRIES_MAX: usize = 50;
 const DOWNLOADS_MAX: usize = 4;
-const PUT_TRIES_MAX: usize = 3;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
 #[derive(Serialize, Deserialize)]
@@ -156,15 +154,7 @@ impl Mirror {
         let header = Header { version: VERSION, writer, name: name.into(), offset, crc: seal(name, offset, &data) };
         let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
         let payload: PutPayload = [header.clone(), data].into_iter().collect();
-        let put = || object.sender().put_opts(&object.key, payload.clone(), PutMode::Create.into());
-        let mut answer = put().await;
-        // The library doesn't repeat a conditional put that may have arrived.
-        for _ in 1..PUT_TRIES_MAX {
-            if answer.as_ref().is_err_and(may_have_arrived) {
-                answer = put().await;
-            }
-        }
-        match answer {
+        match object.sender().put_opts(&object.key, payload, PutMode::Create.into()).await {
             Ok(_) => Ok(true),
             // It may be this same put, whose first answer was lost.
             Err(object_store::Error::AlreadyExists { .. }) => {
@@ -231,11 +221,6 @@ impl Mirror {
 
 fn seal(name: &str, offset: u64, data: &[u8]) -> u64 {
     Prefix::default().then(&encode(&(name, offset))).then(data).crc
-}
-
-fn may_have_arrived(error: &object_store::Error) -> bool {
-    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
-    causes.any(|cause| cause.downcast_ref::<HttpError>().is_some_and(|lost| lost.kind() != HttpErrorKind::Connect))
 }
 
 fn only_header() -> GetOptions {

@@ -3,6 +3,7 @@
 //! These sources and sinks need no state folder, so they run on any engine. Nothing here is set up before the first
 //! URL is used.
 
+mod answers;
 mod batch;
 mod bucket;
 mod completion;

@@ -22,8 +22,10 @@ pub fn write_if_new(url: &str, content: Vec<u8>) -> Result<(), Error> {
 fn put(url: &str, content: Vec<u8>, mode: PutMode) -> Result<(), Error> {
     let note = Location::parse_object(url.as_bytes())?;
     Ok(wait(async {
-        match note.client().put_opts(&note.key, content.into(), mode.into()).await {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+        match note.client().put_opts(&note.key, content.into(), mode.clone().into()).await {
+            Ok(_) => Ok(()),
+            // The library gives this error for any status of 409 too.
+            Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(()),
             Err(error) => Err(note.cant("write", &error)),
         }
     })?)

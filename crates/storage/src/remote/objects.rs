@@ -1,5 +1,6 @@
 //! `read` on object storage. Every request names the ETag that the first one saw.
 
+use super::answers::NO_REASON;
 use super::bucket::Location;
 use super::{REQUESTS_MAX, Task, wait};
 use crate::encoding::{decode_state, encode, key_of};
@@ -7,8 +8,8 @@ use crate::error::{Result, fail};
 use crate::sources::{READ_BYTES_MAX, changed};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
-use object_store::{GetOptions, ObjectStore};
-use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use object_store::{GetOptions, GetResult, ObjectStore};
+use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
@@ -82,10 +83,21 @@ async fn fetch(location: Location, etag: Option<String>, range: Range<u64>) -> R
     }
 }
 
+/// The refusal of a `HEAD` has no body, so only another request tells expired keys from a wrong clock or a missing right.
+async fn head_or_reason(location: &Location) -> Result<Option<GetResult>> {
+    match location.head().await {
+        Err(Fault::Failed(why)) if why.contains(NO_REASON) => {
+            let first_byte = GetOptions { range: Some((0..1).into()), ..Default::default() };
+            location.get(first_byte).await.and_then(|_| fail(why))
+        }
+        head => head,
+    }
+}
+
 pub fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let location = Location::parse_object(start.args[0].as_bytes())?;
     let name = location.to_string();
-    let Some(head) = wait(location.head())? else {
+    let Some(head) = wait(head_or_reason(&location))? else {
         return fail(format!("can't read `{name}`: there is no such object or bucket"));
     };
     let object = Object::new(location, head.meta.e_tag, head.meta.size, start.value_bytes_max);

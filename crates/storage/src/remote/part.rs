@@ -3,15 +3,16 @@
 //! An object's length isn't known ahead, and it can't have over [`PARTS_MAX`] parts. So the last parts grow beyond what
 //! memory holds. Those wait in a scratch file, and are sent without the library, which takes a body only from memory.
 
+use super::answers::Refusal;
 use super::bucket::Location;
 use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain};
 use crate::error::{Context, Result, fail};
 use crate::prefix::{Prefix, block_length};
 use bytes::Bytes;
 use futures::{Stream, stream};
+use object_store::PutPayloadMut;
 use object_store::multipart::MultipartStore;
 use object_store::signer::Method;
-use object_store::{PutPayload, PutPayloadMut};
 use offshoot_os::{read_at, write_at};
 use offshoot_treatment::Fault;
 use reqwest::header::{CONTENT_LENGTH, ETAG};
@@ -90,46 +91,41 @@ impl Part {
     pub async fn send(self, location: &Location, upload: &String) -> Result<String> {
         match self.content {
             Content::Memory(payload) => {
-                let payload = payload.freeze();
-                with_retries(location, || send_memory(location, upload, self.index, payload.clone())).await
+                let sent = location.sender().put_part(&location.key, upload, self.index, payload.freeze()).await;
+                sent.map(|part| part.content_id).map_err(|error| location.cant("write", &error))
             }
-            Content::File(file, written) => {
-                let file = Arc::new(file);
-                with_retries(location, || send_file(location, upload, self.index, file.clone(), written)).await
-            }
+            Content::File(file, written) => send_file(location, upload, self.index, Arc::new(file), written).await,
         }
     }
 }
 
-/// The inner error is worth another try.
-type Answer = Result<Result<String, String>>;
-
-async fn with_retries<F: Future<Output = Answer>>(location: &Location, send: impl Fn() -> F) -> Result<String> {
+async fn send_file(
+    location: &Location,
+    upload: &str,
+    index: usize,
+    file: Arc<File>,
+    written: Prefix,
+) -> Result<String> {
     let mut tries = 1;
     loop {
-        match send().await? {
+        match try_file(location, upload, index, file.clone(), written).await? {
             Ok(etag) => return Ok(etag),
-            Err(why) if tries == TRIES_MAX => return fail(format!("can't write `{location}`: {why}")),
-            Err(_) => tokio::time::sleep(FIRST_PAUSE * (1 << (tries - 1))).await,
+            Err(refusal) if refusal.is_passing && tries < TRIES_MAX => {
+                tokio::time::sleep(FIRST_PAUSE * (1 << (tries - 1))).await;
+            }
+            Err(refusal) => return fail(format!("can't write `{location}`: {}", refusal.reason)),
         }
         tries += 1;
     }
 }
 
-/// Amazon's answer to a body that stalled. Its status is 400, which the library takes as final.
-fn is_stalled(answer: &str) -> bool {
-    answer.contains("<Code>RequestTimeout</Code>")
-}
-
-async fn send_memory(location: &Location, upload: &String, index: usize, payload: PutPayload) -> Answer {
-    match location.sender().put_part(&location.key, upload, index, payload).await {
-        Ok(part) => Ok(Ok(part.content_id)),
-        Err(error) if is_stalled(&explain(&error)) => Ok(Err(explain(&error))),
-        Err(error) => Err(location.cant("write", &error)),
-    }
-}
-
-async fn send_file(location: &Location, upload: &str, index: usize, file: Arc<File>, written: Prefix) -> Answer {
+async fn try_file(
+    location: &Location,
+    upload: &str,
+    index: usize,
+    file: Arc<File>,
+    written: Prefix,
+) -> Result<Result<String, Refusal>> {
     static CLIENT: LazyLock<reqwest::Result<Client>> = LazyLock::new(|| {
         Client::builder().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_TIMEOUT).build()
     });
@@ -139,21 +135,14 @@ async fn send_file(location: &Location, upload: &str, index: usize, file: Arc<Fi
     let answer = match request.timeout(SILENCE_MAX + Duration::from_secs(written.len / BYTES_A_SECOND_MIN)).send().await
     {
         Ok(answer) => answer,
-        Err(error) => return Ok(Err(explain(&error.without_url()))),
+        Err(error) => return Ok(Err(Refusal { reason: explain(&error.without_url()), is_passing: true })),
     };
     let status = answer.status();
     if let (StatusCode::OK, Some(Ok(etag))) = (status, answer.headers().get(ETAG).map(|etag| etag.to_str())) {
         return Ok(Ok(etag.into()));
     }
-    let text = answer.text().await.unwrap_or_default();
-    // The rest of a refusal may quote the signed request.
-    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
-    let why = format!("the server answers {status} {code:.100}");
-    if super::is_passing(status) || is_stalled(&text) {
-        Ok(Err(why))
-    } else {
-        fail(format!("can't write `{location}`: {why}"))
-    }
+    let refusal = Refusal::read(status, &answer.text().await.unwrap_or_default());
+    Ok(Err(Refusal { reason: format!("the server answers {status}: {}", refusal.reason), ..refusal }))
 }
 
 /// The last block is held back if the file isn't what was written, so that the server drops the part.

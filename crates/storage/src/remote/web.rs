@@ -1,7 +1,7 @@
 //! `read` of an `https://` URL.
 //!
 //! It carries on after a break with a range request that names the first answer's ETag. From a server without those,
-//! it reads again from the start, and compares the part that it has already given.
+//! or whose range is of no use, it reads again from the start, and compares the part that it has already given.
 
 use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain, is_passing, wait};
 use crate::encoding::{decode_state, encode, key_of};
@@ -11,12 +11,14 @@ use crate::sources::changed;
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
-use reqwest::header::{CONTENT_RANGE, ETAG, IF_MATCH, RANGE, RETRY_AFTER, TRANSFER_ENCODING};
+use reqwest::header::{
+    ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
+};
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// Tries in a row that bring no new byte. The pause doubles after each.
 const TRIES_MAX: u32 = 6;
@@ -44,9 +46,24 @@ pub(super) fn client() -> Result<&'static Client> {
 #[derive(Default, Serialize, Deserialize)]
 struct State {
     given: Prefix,
-    /// The strong ETag and the length of the first answer.
-    version: Option<(Option<String>, Option<u64>)>,
+    version: Option<Edition>,
     has_ended: bool,
+}
+
+/// What tells one content of a URL from another. A server may give the length in one answer and not in the next.
+#[derive(Clone, Serialize, Deserialize)]
+struct Edition {
+    /// Only a strong one.
+    etag: Option<String>,
+    len: Option<u64>,
+}
+
+impl Edition {
+    /// Gives whether `later` can be the same content, and keeps its length.
+    fn absorb(&mut self, later: &Self) -> bool {
+        self.len = self.len.or(later.len);
+        self.etag == later.etag && later.len.is_none_or(|len| self.len == Some(len))
+    }
 }
 
 pub fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
@@ -55,7 +72,15 @@ pub fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     // A password or a query may be a secret.
     let name = format!("{}{}", url.origin().ascii_serialization(), url.path());
     let state = decode_state(start.state)?.unwrap_or_default();
-    Ok(Box::new(Download { store: store.clone(), url, name, state, answer: None, held: Bytes::new() }))
+    Ok(Box::new(Download {
+        store: store.clone(),
+        url,
+        name,
+        state,
+        asks_for_ranges: true,
+        answer: None,
+        held: Bytes::new(),
+    }))
 }
 
 struct Download {
@@ -63,6 +88,8 @@ struct Download {
     url: Url,
     name: String,
     state: State,
+    /// Until the server gives one that is of no use.
+    asks_for_ranges: bool,
     answer: Option<Response>,
     /// What follows `given`.
     held: Bytes,
@@ -88,54 +115,71 @@ impl From<reqwest::Error> for Trouble {
 
 impl Download {
     async fn connect(&mut self) -> Result<Response, Trouble> {
-        let (offset, mut request) = (self.state.given.len, client()?.get(self.url.clone()));
-        if let Some((Some(etag), _)) = self.state.version.as_ref().filter(|_| offset > 0) {
-            // One byte early, since a range that starts at the very end is refused.
-            request = request.header(RANGE, format!("bytes={}-", offset - 1)).header(IF_MATCH, etag);
+        // Without this header a server may compress as it likes.
+        let mut request = client()?.get(self.url.clone()).header(ACCEPT_ENCODING, "identity");
+        // One byte early, since a range that starts at the very end is refused.
+        let from = self.state.given.len.checked_sub(1).filter(|_| self.asks_for_ranges);
+        let range = from.zip(self.state.version.as_ref().and_then(|edition| edition.etag.clone()));
+        if let Some((from, etag)) = &range {
+            request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }
         let mut answer = request.send().await?;
-        let header = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
-        let etag = header(ETAG).filter(|etag| etag.starts_with('"')).map(String::from);
-        let has_clear_end = answer.content_length().is_some() || header(TRANSFER_ENCODING).is_some();
-        let is_rest =
-            header(CONTENT_RANGE).is_some_and(|range| range.starts_with(&format!("bytes {}-", offset.max(1) - 1)));
-        match answer.status() {
-            StatusCode::OK if !has_clear_end && answer.version() < Version::HTTP_2 && self.url.scheme() == "http" => {
-                fail(format!("can't read `{}`: it has no length, so a broken download would look whole", self.name))?;
-            }
-            StatusCode::OK => {
-                self.pin((etag, answer.content_length()))?;
-                if self.skip(&mut answer, offset).await? != self.state.given {
+        let etag = header(&answer, ETAG).filter(|etag| etag.starts_with('"')).map(String::from);
+        match (answer.status(), range) {
+            (StatusCode::OK, _) => {
+                self.check_framing(&answer)?;
+                self.pin(Edition { etag, len: answer.content_length() })?;
+                if self.skip(&mut answer, self.state.given.len).await? != self.state.given {
                     changed(&self.name)?;
                 }
             }
-            StatusCode::PARTIAL_CONTENT
-                if is_rest && self.state.version.as_ref().is_some_and(|first| first.0 == etag) =>
-            {
+            (StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE, Some((from, _))) => {
+                let Some(len) = whole_len(&answer, from) else {
+                    self.asks_for_ranges = false;
+                    return Err(Trouble::Passing("the server gives another range".into(), None));
+                };
+                self.pin(Edition { etag, len: Some(len) })?;
                 self.skip(&mut answer, 1).await?;
             }
-            StatusCode::PARTIAL_CONTENT | StatusCode::PRECONDITION_FAILED => changed(&self.name)?,
-            status if is_passing(status) => {
-                let pause = header(RETRY_AFTER).and_then(|seconds| seconds.parse().ok()).map(Duration::from_secs);
-                return Err(Trouble::Passing(format!("the server answers {status}"), pause));
+            (StatusCode::PRECONDITION_FAILED, Some(_)) => changed(&self.name)?,
+            (status, _) if is_passing(status) => {
+                return Err(Trouble::Passing(format!("the server answers {status}"), asked_pause(&answer)));
             }
-            status => fail(format!("can't read `{}`: the server answers {status}", self.name))?,
+            (status, _) => fail(format!("can't read `{}`: the server answers {status}", self.name))?,
         }
         Ok(answer)
     }
 
-    fn pin(&mut self, version: (Option<String>, Option<u64>)) -> Result<()> {
-        let is_known = match self.store.root() {
-            Ok(root) => {
-                root.identities.lock().is_unchanged(&root.journal, key_of(&self.url.as_str()), key_of(&version))?
+    /// Refuses a body that isn't the content as it stands, or whose end looks like a broken connection.
+    fn check_framing(&self, answer: &Response) -> Result<()> {
+        let ends_by_closing = answer.content_length().is_none() && answer.version() < Version::HTTP_2;
+        let fault = match header(answer, TRANSFER_ENCODING) {
+            Some(coding) if coding.eq_ignore_ascii_case("chunked") => return Ok(()),
+            Some(_) => "it comes in a transfer coding that wasn't asked for",
+            None if ends_by_closing && answer.url().scheme() == "http" => {
+                "it has no length, so a broken download would look whole"
             }
-            Err(_) => true,
+            None => return Ok(()),
         };
-        if is_known && *self.state.version.get_or_insert(version.clone()) == version {
-            Ok(())
-        } else {
-            changed(&self.name)
-        }
+        fail(format!("can't read `{}`: {fault}", self.name))
+    }
+
+    fn pin(&mut self, edition: Edition) -> Result<()> {
+        let is_same = match &mut self.state.version {
+            Some(first) => first.absorb(&edition),
+            None => true,
+        };
+        let edition = self.state.version.get_or_insert(edition).clone();
+        if is_same && self.agrees_with_journal(&edition)? { Ok(()) } else { changed(&self.name) }
+    }
+
+    /// A strong ETag is enough for the journal. It may hold the edition with or without its length.
+    fn agrees_with_journal(&self, edition: &Edition) -> Result<bool> {
+        let Ok(root) = self.store.root() else { return Ok(true) };
+        let [with_len, without] = [edition.len, None].map(|len| key_of(&(&edition.etag, len)));
+        let own = if edition.etag.is_some() { without } else { with_len };
+        let first = root.identities.lock().first_seen(&root.journal, key_of(&self.url.as_str()), own)?;
+        Ok(first == with_len || first == without)
     }
 
     /// Reads up to `count` bytes, and holds what came with the last of them.
@@ -158,7 +202,7 @@ impl Download {
         };
         while self.held.is_empty() {
             let Some(chunk) = answer.chunk().await? else {
-                let len = self.state.version.as_ref().and_then(|version| version.1);
+                let len = self.state.version.as_ref().and_then(|edition| edition.len);
                 self.state.has_ended = len.is_none_or(|len| len == self.state.given.len);
                 return if self.state.has_ended {
                     Ok(())
@@ -189,6 +233,23 @@ impl Download {
             tries += 1;
         }
     }
+}
+
+fn header(answer: &Response, name: HeaderName) -> Option<&str> {
+    answer.headers().get(name)?.to_str().ok()
+}
+
+/// The length of the whole content, if the answer gives it and starts at `from`. The answer may stop before the end.
+fn whole_len(answer: &Response, from: u64) -> Option<u64> {
+    let rest = header(answer, CONTENT_RANGE)?.strip_prefix(&format!("bytes {from}-"))?;
+    rest.split_once('/')?.1.parse().ok()
+}
+
+/// `Retry-After` is a number of seconds or a date.
+fn asked_pause(answer: &Response) -> Option<Duration> {
+    let text = header(answer, RETRY_AFTER)?;
+    let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    text.parse().ok().map(Duration::from_secs).or_else(until_date)
 }
 
 impl Treatment for Download {

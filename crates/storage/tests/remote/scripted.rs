@@ -2,13 +2,57 @@
 
 use crate::harness::*;
 use crate::in_own_process;
-use offshoot_storage::Store;
+use offshoot_storage::{Store, notes};
+use std::fmt::Display;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
-/// `answer` gets a request's first line and its body. It gives a status and a body, or `None` to reset the connection.
-fn with_script(mut answer: impl FnMut(&str, Vec<u8>) -> Option<(u16, Vec<u8>)> + Send + 'static, test: impl FnOnce()) {
+#[derive(Default)]
+struct Reply {
+    status: u16,
+    /// Whole lines.
+    headers: &'static str,
+    body: Vec<u8>,
+    /// The connection ends before the length that was announced.
+    is_cut: bool,
+}
+
+fn reply(status: u16, body: impl Into<Vec<u8>>) -> Option<Reply> {
+    Some(Reply { status, body: body.into(), ..Reply::default() })
+}
+
+fn error(status: u16, code: &str) -> Option<Reply> {
+    reply(status, format!("<Error><Code>{code}</Code><Message>Why.</Message><Token-0>the-token</Token-0></Error>"))
+}
+
+fn cut(whole: Option<Reply>) -> Option<Reply> {
+    whole.map(|reply| Reply { is_cut: true, ..reply })
+}
+
+fn page<K: Display>(keys: impl IntoIterator<Item = (K, usize)>, ending: &str) -> Option<Reply> {
+    let time = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
+    let item = |(key, size)| format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}<ETag>1</ETag></Contents>");
+    let items: String = keys.into_iter().map(item).collect();
+    reply(200, format!("<ListBucketResult>{items}{ending}</ListBucketResult>"))
+}
+
+fn upload_begins() -> Option<Reply> {
+    reply(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+}
+
+/// Gives these replies in order, each to a request with that method.
+fn with_replies<const N: usize>(replies: [(&'static str, Option<Reply>); N], test: impl FnOnce()) {
+    let mut replies = replies.into_iter();
+    let answer = move |request: &str, _| match replies.next() {
+        Some((method, reply)) if request.starts_with(method) => reply,
+        _ => error(403, "OffScript"),
+    };
+    with_script(answer, test);
+}
+
+/// `answer` gets a request's first line and its body. It gives `None` to reset the connection.
+fn with_script(mut answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static, test: impl FnOnce()) {
     let set_up = || {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = ("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
@@ -18,34 +62,98 @@ fn with_script(mut answer: impl FnMut(&str, Vec<u8>) -> Option<(u16, Vec<u8>)> +
     in_own_process(set_up, test);
 }
 
-fn serve(mut socket: TcpStream, answer: &mut impl FnMut(&str, Vec<u8>) -> Option<(u16, Vec<u8>)>) {
+fn serve(mut socket: TcpStream, answer: &mut impl FnMut(&str, Vec<u8>) -> Option<Reply>) {
     let mut reader = BufReader::new(&socket);
     let head: Vec<_> = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     let mut body = vec![0; length.unwrap_or(0)];
     let (Some(request), Ok(())) = (head.first(), reader.read_exact(&mut body)) else { return };
-    let Some((status, body)) = answer(request, body) else {
+    let Some(Reply { status, headers, body, is_cut }) = answer(request, body) else {
         return socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
     };
-    let length = body.len();
+    let length = body.len() + usize::from(is_cut);
     let range = format!("content-range: bytes 0-{}/{length}", length.saturating_sub(1));
     let fixed = "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nconnection: close";
-    let head = format!("HTTP/1.1 {status} Scripted\r\n{fixed}\r\n{range}\r\ncontent-length: {length}\r\n\r\n");
+    let head = format!("HTTP/1.1 {status} Scripted\r\n{headers}{fixed}\r\n{range}\r\ncontent-length: {length}\r\n\r\n");
     let _ = socket.write_all(&[head.as_bytes(), if request.starts_with("HEAD") { &[] } else { &body }].concat());
 }
 
 #[test]
 fn the_marker_of_a_folder_does_not_empty_an_object_of_the_same_name() {
-    let answer = |request: &str, _| {
-        if !request.contains("list-type") {
-            return Some((206, b"abc".to_vec()));
+    with_replies([("GET", page([("in/a", 3), ("in/a/", 0)], "")), ("GET", reply(206, "abc"))], || {
+        assert_eq!(Engine::detached().read("read_files", &["s3://test/in/*"]), Ok(file("a", b"abc")));
+    });
+}
+
+#[test]
+fn the_marker_of_a_folder_may_follow_any_number_of_keys_that_start_with_its_name() {
+    let answer = |request: &str, _| match request {
+        _ if request.contains("list-type") => {
+            page((0..9000).map(|index| (format!("in/a-{index:04}"), 1)).chain([("in/a/".into(), 0)]), "")
         }
-        let time = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
-        let item = |key, size| format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}<ETag>1</ETag></Contents>");
-        Some((200, format!("<ListBucketResult>{}{}</ListBucketResult>", item("in/a", 3), item("in/a/", 0)).into()))
+        _ if request.starts_with("HEAD") => reply(404, ""),
+        _ => reply(206, "x"),
     };
     with_script(answer, || {
-        assert_eq!(Engine::detached().read("read_files", &["s3://test/in/*"]), Ok(file("a", b"abc")));
+        let files = Engine::detached().read("read_files", &["s3://test/in/*"]).unwrap();
+        assert_eq!(bytes_of(&files).len(), 9000);
+    });
+}
+
+#[test]
+fn a_page_that_is_an_error_or_is_cut_does_not_end_a_listing() {
+    let more = "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>";
+    let replies = [
+        ("GET", page([("in/a", 1)], more)),
+        ("GET", error(200, "InternalError")),
+        ("GET", reply(200, "<html><body>Please wait</body></html>")),
+        ("GET", cut(reply(200, "<ListBucketResult>"))),
+        ("GET", page([("in/b", 1)], "")),
+        ("GET", reply(206, "x")),
+        ("GET", reply(206, "x")),
+    ];
+    with_replies(replies, || {
+        let expected = [file("a", b"x"), file("b", b"x")].concat();
+        assert_eq!(Engine::detached().read("read_files", &["s3://test/in/*"]), Ok(expected));
+    });
+}
+
+#[test]
+fn a_listing_that_cannot_go_on_is_a_failure() {
+    with_replies([("GET", page([("in/a", 1)], "<IsTruncated>true</IsTruncated>")), ("GET", reply(206, "x"))], || {
+        assert_fails(Engine::detached().read("read_files", &["s3://test/in/*"]), "lists only some keys");
+    });
+}
+
+#[test]
+fn a_refusal_gives_its_reason_and_not_the_token() {
+    with_script(
+        |_, _| error(400, "ExpiredToken"),
+        || {
+            let engine = Engine::detached();
+            let reads = ["read_files", "read"].map(|name| engine.read(name, &["s3://test/a"]));
+            for fault in reads.into_iter().chain([engine.stage("write", 1, "s3://test/a", &[]).map(|_| Vec::new())]) {
+                let message = format!("{fault:?}");
+                assert!(message.contains("ExpiredToken: Why.") && !message.contains("the-token"), "{message}");
+            }
+        },
+    );
+}
+
+#[test]
+fn a_bucket_in_another_region_says_which() {
+    let moved = Reply { status: 301, headers: "x-amz-bucket-region: eu-west-3\r\n", ..Reply::default() };
+    with_replies([("HEAD", Some(moved))], || {
+        assert_fails(Engine::detached().read("read", &["s3://test/a"]), "eu-west-3")
+    });
+}
+
+#[test]
+fn an_object_may_have_accents_in_its_metadata() {
+    let headers = "content-disposition: attachment; filename=\"été.txt\"\r\nx-amz-meta-author: Zoë\r\n";
+    let object = |status| Some(Reply { status, headers, body: b"abc".into(), is_cut: false });
+    with_replies([("HEAD", object(200)), ("GET", object(206))], || {
+        assert_eq!(Engine::detached().read("read", &["s3://test/a"]), Ok(data(b"abc")));
     });
 }
 
@@ -56,10 +164,9 @@ fn a_record_whose_answer_was_lost_is_put_again() {
         let path = request.split(' ').nth(1)?.to_owned();
         match (request.starts_with("PUT"), objects.get(&path)) {
             (true, None) => objects.insert(path, body).and(None),
-            (true, Some(_)) => Some((412, Vec::new())),
-            (false, found) => {
-                Some(found.map_or((404, Vec::new()), |object| (206, object[..object.len().min(256)].to_vec())))
-            }
+            (true, Some(_)) => reply(412, ""),
+            (false, Some(object)) => reply(206, &object[..object.len().min(256)]),
+            (false, None) => reply(404, ""),
         }
     };
     with_script(answer, || {
@@ -69,11 +176,50 @@ fn a_record_whose_answer_was_lost_is_put_again() {
 }
 
 #[test]
+fn a_note_is_put_until_it_is_saved_or_refused() {
+    let replies = [
+        ("PUT", None),
+        ("PUT", error(400, "RequestTimeout")),
+        ("PUT", error(409, "ConditionalRequestConflict")),
+        ("PUT", error(412, "PreconditionFailed")),
+        ("PUT", error(409, "OperationAborted")),
+        ("PUT", error(409, "InvalidBucketState")),
+    ];
+    with_replies(replies, || {
+        assert_eq!(notes::write_if_new("s3://test/note", Vec::new()), Ok(()));
+        assert_fails(notes::write("s3://test/note", Vec::new()), "InvalidBucketState");
+    });
+}
+
+#[test]
 fn a_server_that_ignores_conditions_cannot_hold_a_run() {
     with_script(
-        |_, _| Some((200, Vec::new())),
+        |_, _| reply(200, ""),
         || assert_fails(Store::create("s3://test/state".as_ref(), b"", ".".as_ref(), observer().0), "If-None-Match"),
     );
+}
+
+#[test]
+fn a_completion_that_breaks_after_its_status_is_repeated() {
+    let replies = [
+        ("POST", cut(upload_begins())),
+        ("POST", upload_begins()),
+        ("PUT", reply(200, "")),
+        ("GET", error(200, "InternalError")),
+        ("POST", cut(reply(200, "   "))),
+        ("POST", reply(200, " <CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>")),
+    ];
+    with_replies(replies, || {
+        let base = tempfile::tempdir().unwrap();
+        assert_eq!(Engine::create(base.path()).save("write", 1, "s3://test/a", &data(b"a")), Ok(()));
+    });
+}
+
+#[test]
+fn an_upload_that_is_aborted_while_it_is_sent_says_so() {
+    with_replies([("POST", upload_begins()), ("PUT", error(404, "NoSuchUpload"))], || {
+        assert_fails(Engine::detached().stage("write", 1, "s3://test/a", &data(b"a")), "expired or been aborted");
+    });
 }
 
 #[test]
@@ -87,26 +233,19 @@ fn a_part_in_a_file_outlasts_passing_errors() {
 }
 
 fn upload_through_errors(value_bytes_max: usize) {
-    let error = |status, code| Some((status, format!("<Error><Code>{code}</Code></Error>").into_bytes()));
-    let ok = |xml: &str| Some((200, xml.into()));
-    let mut script = [
+    let replies = [
         ("POST", error(500, "InternalError")),
-        ("POST", ok("<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")),
+        ("POST", upload_begins()),
         ("PUT", error(503, "SlowDown")),
         ("PUT", error(400, "RequestTimeout")),
         ("PUT", None),
-        ("PUT", ok("")),
-        ("GET", ok("<Part>")),
+        ("PUT", reply(200, "")),
+        ("GET", reply(200, "<Part>")),
         ("POST", error(200, "InternalError")),
         ("POST", error(200, "InvalidPart")),
         ("HEAD", error(404, "")),
-    ]
-    .into_iter();
-    let answer = move |request: &str, _| match script.next() {
-        Some((method, answer)) if request.starts_with(method) => answer,
-        _ => error(403, "OffScript"),
-    };
-    with_script(answer, || {
+    ];
+    with_replies(replies, || {
         let base = tempfile::tempdir().unwrap();
         let mut engine = Engine::create(base.path());
         engine.value_bytes_max = value_bytes_max;

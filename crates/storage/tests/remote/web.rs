@@ -8,6 +8,7 @@ use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
 
 const LEN: usize = 300_000;
 
@@ -20,20 +21,39 @@ fn answer(mut stream: impl Read + Write, count: usize) -> std::io::Result<()> {
     let version = if has("changing") { count as u64 } else { 0 };
     let (body, etag) = (random(version, LEN), format!("\"{version}\""));
     let from = header("range: bytes=").map_or(0, |range| range.trim_end_matches('-').parse().unwrap());
+    let to = if has("stingy") && from > 0 { LEN.min(from + 50_000) } else { LEN };
+    let whole = if has("vague") { "*".into() } else { LEN.to_string() };
+    let from = if has("early") && from > 0 { from / 1024 * 1024 } else { from };
     let status = match () {
+        _ if has("packed") && header("accept-encoding: ") != Some("identity") => {
+            "200 OK\r\ncontent-encoding: br".into()
+        }
+        _ if has("coded") => "200 OK\r\ntransfer-encoding: gzip".into(),
+        _ if has("closed") && count == 0 => {
+            let date = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(3));
+            format!("503 Service Unavailable\r\nretry-after: {date}")
+        }
         _ if has("missing") => "404 Not Found".into(),
         _ if header("referer: ").is_some() => "403 Forbidden".into(),
         _ if has("elsewhere") => "302 Found\r\nlocation: /plain".into(),
         _ if has("busy") && count == 0 => "429 Too Many Requests\r\nretry-after: 1".into(),
         _ if has("moved") => format!("302 Found\r\nlocation: http://{}/", header("host: ").unwrap()),
         _ if header("if-match: ").is_some_and(|wanted| wanted != etag) => "412 Precondition Failed".into(),
-        _ if from > 0 => format!("206 Partial Content\r\ncontent-range: bytes {from}-{}/{LEN}", LEN - 1),
+        _ if from > 0 => format!("206 Partial Content\r\ncontent-range: bytes {from}-{}/{whole}", to - 1),
         _ => "200 OK".to_owned(),
     };
     let etag = if has("tagged") { format!("etag: {etag}\r\n") } else { String::new() };
-    write!(stream, "HTTP/1.1 {status}\r\n{etag}connection: close\r\ncontent-length: {}\r\n\r\n", LEN - from)?;
-    let is_cut = has("cut") || has("breaking") && count.is_multiple_of(2);
-    stream.write_all(&body[from..if is_cut { from.max(LEN * 6 / 10) } else { LEN }])?;
+    let is_cut = has("cut") || has("breaking") && count.is_multiple_of(2) || has("stingy") && count == 0;
+    let sent = if status.contains("content-encoding") { &[0; LEN] } else { &body[..] };
+    let sent = &sent[from..if is_cut { from.max(LEN * 6 / 10) } else { to }];
+    write!(stream, "HTTP/1.1 {status}\r\n{etag}connection: close\r\n")?;
+    if has("chunked-first") && count == 0 || has("chunked-later") && count > 0 {
+        write!(stream, "transfer-encoding: chunked\r\n\r\n{:x}\r\n", sent.len())?;
+        stream.write_all(&[sent, if is_cut { b"" } else { b"\r\n0\r\n\r\n" }].concat())?;
+    } else {
+        write!(stream, "content-length: {}\r\n\r\n", to - from)?;
+        stream.write_all(sent)?;
+    }
     stream.flush()
 }
 
@@ -101,11 +121,61 @@ fn a_redirect_does_not_pass_the_query_on() {
     });
 }
 
+/// Reads the whole content at `path` as a root does, this many times, which must take at least `time_min`.
+fn assert_whole(path: &str, times: usize, time_min: Duration) {
+    with_server(true, |server| {
+        let (base, began) = (tempfile::tempdir().unwrap(), Instant::now());
+        let root = Engine::create(base.path());
+        for _ in 0..times {
+            assert!(bytes_of(&root.read("read", &[&format!("{server}/{path}")]).unwrap()) == random(0, LEN));
+        }
+        assert!(began.elapsed() >= time_min);
+    });
+}
+
 #[test]
 fn a_busy_server_gets_the_pause_that_it_asks_for() {
+    assert_whole("busy", 1, Duration::from_secs(1));
+}
+
+#[test]
+fn a_pause_may_be_asked_for_by_its_end() {
+    assert_whole("closed", 1, Duration::from_secs(2));
+}
+
+#[test]
+fn a_server_is_told_not_to_compress() {
+    assert_whole("packed", 1, Duration::ZERO);
+}
+
+#[test]
+fn a_range_that_stops_short_is_not_the_end() {
+    assert_whole("stingy-tagged-chunked-first", 1, Duration::ZERO);
+}
+
+#[test]
+fn a_range_of_an_unknown_whole_is_not_used() {
+    assert_whole("stingy-vague-tagged-chunked-first", 1, Duration::ZERO);
+}
+
+#[test]
+fn a_range_that_starts_elsewhere_is_not_used() {
+    assert_whole("stingy-early-tagged", 1, Duration::ZERO);
+}
+
+#[test]
+fn a_length_that_is_given_only_later_is_no_change() {
+    assert_whole("breaking-chunked-first", 2, Duration::ZERO);
+}
+
+#[test]
+fn a_length_that_is_given_only_at_first_is_no_change() {
+    assert_whole("tagged-chunked-later", 2, Duration::ZERO);
+}
+
+#[test]
+fn a_transfer_coding_is_not_taken_for_the_content() {
     with_server(true, |server| {
-        let began = std::time::Instant::now();
-        assert!(bytes_of(&Engine::detached().read("read", &[&format!("{server}/busy")]).unwrap()) == random(0, LEN));
-        assert!(began.elapsed().as_secs() >= 1);
+        assert_fails(Engine::detached().read("read", &[&format!("{server}/coded")]), "transfer coding");
     });
 }
