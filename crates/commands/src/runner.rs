@@ -114,6 +114,12 @@ impl Runner {
         }
     }
 
+    /// Ends the command as [`Self::kill`] does, but its `Log` events go on, and `Finished` follows with an outcome
+    /// that means nothing.
+    pub fn stop(&self, id: u64) {
+        lock(&self.state).commands.get_mut(&id).map(Controls::stop);
+    }
+
     /// Lets commands run until this time on [`offshoot_os::now`]. Before the first call they may run for ever.
     pub fn extend_lease(&self, until: Duration) {
         self.lease.send_modify(|lease| *lease = (*lease).max(Some(until)));

@@ -4,6 +4,7 @@ use crate::agenda::{Agenda, Errand, Task};
 use crate::flow::{Pipe, PipeId, Reader, ReaderId, Spool, Usage};
 use crate::marks::MarkStore;
 use crate::message::{Body, ToRoot};
+use crate::parting::{self, Parting};
 use crate::plan::{Plan, PlanId};
 use crate::root::Root;
 use crate::run::{Flush, Frame, FrameId, Node, NodeId};
@@ -47,6 +48,8 @@ pub(crate) enum Life {
     Running,
     /// It has told the root of a failure, and only keeps its lease.
     Failed,
+    /// The run is over, and it only carries what its stopped commands still print.
+    Parting,
     Over,
 }
 
@@ -98,6 +101,7 @@ pub struct Engine {
     pub(crate) working: bool,
 
     pub(crate) family: Family,
+    pub(crate) parting: Parting,
     pub(crate) root: Option<Box<Root>>,
 }
 
@@ -148,6 +152,7 @@ impl Engine {
             spool: Spool::default(),
             redone: 0,
             working: false,
+            parting: Parting::default(),
             root: None,
         }
     }
@@ -161,6 +166,7 @@ impl Engine {
         if self.life == Life::Over {
             return;
         }
+        let Some(input) = self.handle_parting(input) else { return };
         match input {
             Input::Tick => self.tick(),
             Input::Message { from, message } => self.on_message(from, message.0),
@@ -178,7 +184,7 @@ impl Engine {
     }
 
     fn on_message(&mut self, from: Peer, body: Body) {
-        if self.is_fenced_off(from, &body) {
+        if self.is_fenced_off(from, &body) || self.life == Life::Parting && !parting::concerns_log(&body) {
             return;
         }
         self.family.note_peer(from);
@@ -207,7 +213,7 @@ impl Engine {
 
     /// Does a bounded amount of work and gives the next action. Call it until it gives `None`.
     pub fn poll_action(&mut self) -> Option<Action> {
-        while self.actions.is_empty() && self.life == Life::Running && self.work() {}
+        while self.actions.is_empty() && matches!(self.life, Life::Running | Life::Parting) && self.work() {}
         self.actions.pop_front()
     }
 
@@ -216,6 +222,8 @@ impl Engine {
         self.follow_ending();
         if let Some(body) = self.inbox.pop_front() {
             self.on_message(self.me, body);
+        } else if self.life == Life::Parting {
+            return self.end_if_parted();
         } else if let Some(task) = self.agenda.next_task() {
             match task {
                 Task::Node(node) => self.run_node(node),
@@ -241,10 +249,11 @@ impl Engine {
     pub fn poll_timeout(&self) -> Time {
         match self.life {
             Life::Over => Time::MAX,
+            Life::Parting => self.parting.poll_timeout().unwrap_or(self.now),
             Life::Running if !self.agenda.is_empty() => self.now,
             _ => {
                 let root = self.root.as_ref().and_then(|root| root.poll_timeout());
-                [root, self.timers.stalls, self.timers.flush]
+                [root, self.parting.poll_timeout(), self.timers.stalls, self.timers.flush]
                     .into_iter()
                     .flatten()
                     .fold(self.family.poll_timeout(), Ord::min)
@@ -273,8 +282,10 @@ impl Engine {
     }
 
     pub(crate) fn act(&mut self, action: Action) {
-        if self.life != Life::Over {
-            self.actions.push_back(action);
+        match self.life {
+            Life::Over => {}
+            Life::Parting if !parting::serves_log(&action) => {}
+            _ => self.actions.push_back(action),
         }
     }
 

@@ -16,6 +16,7 @@ mod flow;
 mod io;
 mod marks;
 mod message;
+mod parting;
 mod plan;
 mod root;
 mod run;

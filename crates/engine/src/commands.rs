@@ -24,5 +24,6 @@ pub fn carry_out(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::Read { output, bytes_max } => runner.read(id, output, bytes_max),
         CommandOrder::LogSaved => runner.log_saved(id),
         CommandOrder::Kill => runner.kill(id),
+        CommandOrder::Stop => runner.stop(id),
     }
 }

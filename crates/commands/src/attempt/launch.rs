@@ -78,7 +78,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize) -> Step<Lau
         named.push(created.map_err(|error| failure(&format!("its pipe `{name}` could not be made"), error))?);
     }
     let _turn = attempt.guard.turn_to_start().await;
-    if attempt.killed.initialized() {
+    if attempt.abandoned.initialized() {
         return Err(KILLED);
     }
     let mut timer = Timer::new(spec.timeout);

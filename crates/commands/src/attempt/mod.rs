@@ -38,7 +38,7 @@ pub enum Feed {
 pub struct Controls {
     attempt: Arc<Attempt>,
     feeds: Vec<mpsc::UnboundedSender<Feed>>,
-    reads: [mpsc::UnboundedSender<usize>; 3],
+    reads: Vec<mpsc::UnboundedSender<usize>>,
 }
 
 pub struct Inbox {
@@ -80,9 +80,15 @@ impl Controls {
         self.attempt.log_is_free.notify_one();
     }
 
-    pub fn kill(self) {
-        self.attempt.killed.set(()).ok();
+    pub fn stop(&mut self) {
         self.attempt.abandoned.set(()).ok();
+        self.feeds.clear();
+        self.reads.clear();
+    }
+
+    pub fn kill(mut self) {
+        self.attempt.killed.set(()).ok();
+        self.stop();
     }
 
     pub fn are_for(&self, attempt: &Arc<Attempt>) -> bool {
@@ -106,7 +112,7 @@ impl Attempt {
         let log_is_free = Notify::new();
         log_is_free.notify_one();
         let attempt = Arc::new(Self { id, spec, guard, resources, events, log_is_free, killed, abandoned, exited });
-        let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: [stdout.0, stderr.0, files.0] };
+        let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox { feeds: feeds.into_iter().enumerate().collect(), reads: [stdout.1, stderr.1, files.1] };
         (attempt, controls, inbox)
     }

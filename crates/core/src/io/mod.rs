@@ -132,11 +132,22 @@ pub enum Action {
 #[derive(Debug)]
 pub enum CommandOrder {
     Spawn(CommandSpec),
-    Feed { input: usize, pieces: Vec<Piece> },
-    EndInput { input: usize },
-    Read { output: CommandOutput, bytes_max: usize },
+    Feed {
+        input: usize,
+        pieces: Vec<Piece>,
+    },
+    EndInput {
+        input: usize,
+    },
+    Read {
+        output: CommandOutput,
+        bytes_max: usize,
+    },
     LogSaved,
+    /// No event follows.
     Kill,
+    /// As `Kill`, but `Log` and `Finished` still follow.
+    Stop,
 }
 
 #[derive(Debug)]

@@ -248,6 +248,8 @@ pub(crate) enum ToRoot {
         name: String,
         text: Bytes,
     },
+    /// Answers [`FromRoot::Part`], after the last of its log.
+    Parted,
     Redone(u64),
     /// Which of these engines are gone?
     WhoIsGone(Vec<EngineId>),
@@ -309,6 +311,8 @@ pub(crate) enum FromRoot {
     Shutdown {
         orphaned: Option<String>,
     },
+    /// Stop your commands, send what they still print, and exit.
+    Part,
     /// Let go of idle engines: the run needs their places.
     Shed,
 }

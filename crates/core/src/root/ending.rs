@@ -4,7 +4,7 @@ use crate::engine::Life;
 use crate::marks::Path;
 use crate::plan::PlanId;
 use crate::run::Parent;
-use crate::{Action, Engine, Outcome, Status, Time};
+use crate::{Engine, Outcome, Status, Time};
 use offshoot_graph::Value;
 
 const FINALLY_PLAN: PlanId = 1;
@@ -44,7 +44,7 @@ impl Engine {
     }
 
     pub(crate) fn end_run(&mut self, outcome: Outcome) {
-        if self.life == Life::Over {
+        if self.life != Life::Running {
             return;
         }
         let stage = &mut self.as_root().ending.stage;
@@ -59,12 +59,21 @@ impl Engine {
             Stage::Main { .. } | Stage::Finally(_) => outcome,
         };
         self.flush_marks();
+        self.hear_out_unless_succeeded(outcome.status);
         self.dismiss_all();
         let (now, redone) = (self.now, self.redone);
         let root = self.as_root();
         let (engine_seconds, bytes_redone) = (root.broker.engine_seconds(now), root.bytes_redone.max(redone));
-        self.act(Action::Finish(Outcome { engine_seconds, bytes_redone, ..outcome }));
-        self.life = Life::Over;
+        self.part(Some(Outcome { engine_seconds, bytes_redone, ..outcome }));
+    }
+
+    /// After a success, no command is running.
+    fn hear_out_unless_succeeded(&mut self, status: Status) {
+        if status != Status::Succeeded {
+            let at_work = self.as_root().members.iter().filter(|(_, member)| member.parent.is_some());
+            let at_work = at_work.map(|(&engine, _)| engine).collect();
+            self.hear_out(at_work);
+        }
     }
 
     /// Puts `finally` in the place of a `main` that has ended.
@@ -73,6 +82,7 @@ impl Engine {
             return;
         };
         let (stage, deadline) = (Stage::Finally(outcome.clone()), self.now.checked_add(self.settings.finally_timeout));
+        self.hear_out_unless_succeeded(outcome.status);
         self.stop_main();
         self.as_root().ending = Ending { stage, deadline };
         self.start_main();

@@ -234,12 +234,13 @@ impl Engine {
     pub(super) fn stop_main(&mut self) {
         let (main, me) = (self.as_root().main, self.me.id);
         self.flush_marks();
-        self.drop_frame(main, Producer::Node(NodeId::default()));
+        // The engines go first, so that they stop their commands before they hear that their work is dropped.
         let children = self.as_root().members.iter().filter(|(_, member)| member.parent == Some(me));
         children
             .map(|(&engine, _)| engine)
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|child| self.release_engine(child));
+        self.drop_frame(main, Producer::Node(NodeId::default()));
     }
 }

@@ -10,6 +10,7 @@ mod requests;
 mod roster;
 
 use crate::message::{Body, FromRoot, ToRoot};
+use crate::parting;
 use crate::run::FrameId;
 use crate::{Action, Engine, Event, Peer, Run, Secrets, Time};
 use bytes::Bytes;
@@ -104,7 +105,8 @@ impl Engine {
     }
 
     pub(crate) fn is_fenced_off(&self, from: Peer, body: &Body) -> bool {
-        let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_)));
+        let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_)))
+            || self.parting.awaits(from.id) && parting::concerns_log(body);
         match &self.root {
             Some(root) => !harmless && !root.members.contains_key(&from.id),
             None => matches!(body, Body::ToRoot(_)),
@@ -141,6 +143,7 @@ impl Engine {
                 self.tell(from, FromRoot::Secrets { id, values });
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
+            ToRoot::Parted => self.on_parted(from.id),
             ToRoot::Redone(bytes) => self.as_root().bytes_redone = self.as_root().bytes_redone.max(bytes),
             ToRoot::WhoIsGone(mut engines) => {
                 engines.retain(|engine| !self.as_root().members.contains_key(engine));
@@ -164,8 +167,9 @@ impl Engine {
     }
 
     pub(crate) fn on_saved(&mut self, id: u64) {
-        let root = self.as_root();
-        if let Some((to, receipt)) = root.receipts.remove(&id).filter(|(to, _)| root.members.contains_key(&to.id)) {
+        if let Some((to, receipt)) = self.as_root().receipts.remove(&id)
+            && (self.as_root().members.contains_key(&to.id) || self.parting.awaits(to.id))
+        {
             self.tell(to, receipt);
         }
     }

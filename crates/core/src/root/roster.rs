@@ -200,6 +200,9 @@ impl Engine {
                 None => Event::EngineFinished { engine },
             }));
         }
+        if self.parting.awaits(engine) {
+            return self.tell(member.peer, FromRoot::Part);
+        }
         self.tell(member.peer, FromRoot::Shutdown { orphaned: lost });
         self.forget(engine);
     }

@@ -12,14 +12,14 @@ const ASKS_A_LEASE: u32 = 4;
 
 impl Engine {
     pub(crate) fn check_own_lease(&mut self) {
-        if self.life != Life::Over && self.now >= self.own_expiry() {
+        if matches!(self.life, Life::Running | Life::Failed) && self.now >= self.own_expiry() {
             // It may have been frozen between deciding on these and carrying them out.
             self.actions.clear();
             self.exit(Some("its lease ran out".into()));
         }
     }
 
-    fn own_expiry(&self) -> Time {
+    pub(crate) fn own_expiry(&self) -> Time {
         self.family.lease.as_ref().map_or(Time::MAX, Held::expiry)
     }
 

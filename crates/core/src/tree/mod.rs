@@ -112,6 +112,7 @@ impl Engine {
             FromRoot::Assigned { want, engine } => self.on_assigned(want, engine),
             FromRoot::Revoked { engine, reason, charged } => self.lose_child(engine, reason, charged),
             FromRoot::Vacate { engine } => self.vacate(engine),
+            FromRoot::Granted { id } if self.confirm_last_log(id) => {}
             FromRoot::Granted { id } => match (self.commands.get(&id), self.family.freezes.get(&id)) {
                 (Some(&command), _) => self.on_command_granted(command),
                 (_, Some(&scope)) => self.complete_move(scope),
@@ -131,6 +132,10 @@ impl Engine {
             }
             FromRoot::Shed => self.shed_idle_members(),
             FromRoot::Shutdown { orphaned } => self.exit(orphaned),
+            FromRoot::Part => {
+                self.hear_out(Vec::new());
+                self.part(None);
+            }
         }
     }
 

@@ -15,6 +15,10 @@ impl World<'_> {
         match (order, commands.get_mut(&id)) {
             (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
             (CommandOrder::Kill, _) => drop(commands.remove(&id)),
+            (CommandOrder::Stop, Some(_)) => {
+                let mut command = commands.remove(&id).expect("it is running");
+                self.report(engine, id, &mut command, CommandEvent::Finished(CommandOutcome::Lost));
+            }
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;

@@ -13,7 +13,6 @@ fn ctrl_c_sigterm_or_cancel_ends_everything_and_the_run_can_be_resumed() {
         let mut run = folder.start_body(body, "");
         run.until_held("go", 1);
         let is_logged = |state: &str| folder.ask(&format!("logs {state}")).contains("started");
-        wait_until("the line was logged", || is_logged(&run.state));
         match signal {
             Some(signal) => folder.signal(run.pid(), signal),
             None => _ = folder.ask(&format!("cancel {}", run.state)),
@@ -24,6 +23,36 @@ fn ctrl_c_sigterm_or_cancel_ends_everything_and_the_run_can_be_resumed() {
         folder.release("go");
         folder.resume(&state, "").succeeds();
         assert_eq!(folder.text("out"), "done\n");
+    }
+}
+
+#[test]
+fn what_commands_print_as_the_run_ends_is_logged() {
+    let main = r#"
+        treatment tidy() {
+            sh('''trap 'seq 50000 >&2; echo tidied >&2; exit' TERM; hold never & wait''')
+        }
+        treatment main() {
+            let here = tidy()
+            let deep = { tidy() on engine() } on engine()
+            sh('''hold fail; false''') on engine()
+        }"#;
+    let expected = (1..=50000).map(|n| format!("{n}\n")).collect::<String>() + "tidied\n";
+    for finally in ["", "treatment finally() { exec([\"true\"]) }"] {
+        for status in ["cancelled", "failed"] {
+            let folder = Folder::new();
+            let mut run = folder.start(&format!("{main}\n{finally}"), "--lease 60s --grace 60s");
+            run.until_held("never", 2);
+            if status == "failed" {
+                folder.release("fail")
+            } else {
+                folder.signal(run.pid(), Signal::INT)
+            }
+            let state = run.ends(status).state;
+            for name in ["here", "deep"] {
+                assert!(folder.ask(&format!("logs {state} {name}")).ends_with(&expected), "{name} {status} {finally}");
+            }
+        }
     }
 }
 
