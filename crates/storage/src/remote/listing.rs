@@ -4,6 +4,7 @@
 //! a window that sorts them, and a restart lists from the beginning, since "after this key" could skip some.
 
 use super::bucket::{Location, split};
+use super::mirror::RecordFinder;
 use super::objects::Object;
 use super::{REQUESTS_MAX, wait};
 use crate::encoding::key_of;
@@ -48,6 +49,7 @@ pub fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>
             base,
             glob,
             is_literal: pattern.is_literal(),
+            records: RecordFinder::default(),
             has_any: false,
             window: BTreeMap::new(),
             last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
@@ -64,6 +66,7 @@ struct ObjectListing {
     base: Location,
     glob: Glob,
     is_literal: bool,
+    records: RecordFinder,
     /// Whether anything at all is below the base.
     has_any: bool,
     /// The ETag and size of each match that is waiting, by path.
@@ -86,7 +89,8 @@ impl ObjectListing {
             let key = meta.location.as_ref();
             let path = key.strip_prefix(self.base.key.as_ref()).unwrap_or(key).trim_start_matches('/');
             self.has_any = true;
-            if path.as_bytes() <= &self.after[..] || !self.glob.matches(path.as_bytes()) {
+            let is_wanted = path.as_bytes() > &self.after[..] && self.glob.matches(path.as_bytes());
+            if !is_wanted || self.records.is_record(&self.base, key).await? {
                 continue;
             }
             if path <= self.last.as_str() {

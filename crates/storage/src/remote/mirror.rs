@@ -22,6 +22,8 @@ use std::path::Path;
 use tempfile::TempDir;
 
 const VERSION: u8 = 1;
+const SERIES_NAME: &str = "record";
+const NUMBER_DIGITS: usize = 20;
 /// Enough of an object to hold its header.
 const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
@@ -56,7 +58,7 @@ struct State {
 
 impl Mirror {
     fn new(url: &Path) -> Result<Self> {
-        let series = Location::parse(path_bytes(url))?.below("record")?;
+        let series = Location::parse(path_bytes(url))?.below(SERIES_NAME)?;
         let copy = tempfile::Builder::new().prefix("offshoot-state-").tempdir().cant("make a local copy of", url)?;
         Ok(Self { series, writer: fastrand::u64(..), copy, state: Mutex::default() })
     }
@@ -142,7 +144,7 @@ impl Mirror {
     }
 
     fn object(&self, number: u64) -> Result<Location> {
-        self.series.below(&format!("{number:020}"))
+        numbered(&self.series, number)
     }
 
     /// Returns false if another root has the number.
@@ -217,6 +219,39 @@ impl Mirror {
         }
         Ok(())
     }
+}
+
+/// Tells the objects of any run's record from others. It is asked about keys in their order.
+#[derive(Default)]
+pub(super) struct RecordFinder {
+    /// The last folder that was looked into, and whether it is a series.
+    last: Option<(String, bool)>,
+}
+
+impl RecordFinder {
+    pub async fn is_record(&mut self, bucket: &Location, key: &str) -> Result<bool> {
+        let Some((folder, name)) = key.rsplit_once('/') else { return Ok(false) };
+        let is_number = name.len() == NUMBER_DIGITS && name.bytes().all(|byte| byte.is_ascii_digit());
+        if !is_number || folder.rsplit('/').next() != Some(SERIES_NAME) {
+            return Ok(false);
+        }
+        if self.last.as_ref().is_none_or(|(last, _)| last != folder) {
+            self.last = Some((folder.into(), is_fence(&numbered(&bucket.with_key(folder)?, 0)?).await?));
+        }
+        Ok(matches!(self.last, Some((_, true))))
+    }
+}
+
+async fn is_fence(object: &Location) -> Result<bool> {
+    if object.head().await?.is_none_or(|head| head.meta.size > HEADER_BYTES_MAX) {
+        return Ok(false);
+    }
+    let content = object.content(Default::default()).await?.unwrap_or_default();
+    Ok(decode::<Header>(&content).is_ok_and(|header| header.crc == seal("", 0, &[])))
+}
+
+fn numbered(series: &Location, number: u64) -> Result<Location> {
+    series.below(&format!("{number:0NUMBER_DIGITS$}"))
 }
 
 fn seal(name: &str, offset: u64, data: &[u8]) -> u64 {

@@ -47,6 +47,19 @@ fn any_machine_resumes_and_the_old_root_is_fenced() {
 
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_glob_passes_over_a_record_but_not_over_objects_that_are_named_like_one() {
+    with_bucket(|| {
+        let root = Engine::create_at("s3://test/among/state".as_ref(), ".".as_ref());
+        root.store.append(b"record", true).unwrap();
+        let others = [("a/record/00000000000000000000", &b""[..]), ("b/record/00000000000000000000", b"\x01b")];
+        others.iter().for_each(|(path, content)| put(&format!("among/{path}"), content));
+        let expected = others.map(|(path, content)| file(path, content)).concat();
+        assert_eq!(Engine::detached().read("read_files", &["s3://test/among/**"]), Ok(expected));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn racing_roots_lose_no_confirmed_record() {
     with_bucket(|| {
         let (base, url) = (tempdir().unwrap(), Path::new("s3://test/race"));
