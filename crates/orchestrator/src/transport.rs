@@ -51,15 +51,20 @@ impl Reader {
 
     /// Cancelling this loses nothing.
     pub async fn line(&mut self) -> io::Result<Vec<u8>> {
-        let room = LINE_BYTES_MAX - self.line.len() as u64;
+        self.line_within(LINE_BYTES_MAX).await?.ok_or_else(|| io::Error::other("a message is over 4 MiB"))
+    }
+
+    /// `None` if the line is longer. What has been read of it is kept.
+    pub async fn line_within(&mut self, bytes_max: u64) -> io::Result<Option<Vec<u8>>> {
+        let room = bytes_max - self.line.len() as u64;
         match (&mut self.input).take(room).read_until(b'\n', &mut self.line).await {
             // Lines show where they end, so TLS needn't be closed politely.
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
             _ => {}
         }
         match self.line.last() {
-            Some(b'\n') => Ok(std::mem::take(&mut self.line)),
-            _ if self.line.len() as u64 == LINE_BYTES_MAX => Err(io::Error::other("a message is over 4 MiB")),
+            Some(b'\n') => Ok(Some(std::mem::take(&mut self.line))),
+            _ if self.line.len() as u64 == bytes_max => Ok(None),
             _ => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
         }
     }

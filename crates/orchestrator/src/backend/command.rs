@@ -90,7 +90,9 @@ impl Remote<UserCommand> {
     pub async fn list(self: &Arc<Self>, period: Duration) -> Result<(), String> {
         let began = Instant::now();
         let listing = self.provider.call(&["list"], Vec::new(), &[]).await?;
-        let keys: HashSet<_> = listing.split_whitespace().filter_map(Key::from_name).collect();
+        // A machine that is overlooked is destroyed, so a name counts wherever it stands, as in JSON or CSV.
+        let words = listing.split(|c: char| !c.is_ascii_alphanumeric() && c != '-');
+        let keys: HashSet<_> = words.filter_map(Key::from_name).collect();
         keys.iter().for_each(|&key| self.seen(key, Needs::default));
         if let Some(settled) = began.checked_sub(period * LISTING_LAG_PERIODS) {
             self.listed(settled, &keys);

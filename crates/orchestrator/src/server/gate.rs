@@ -1,6 +1,7 @@
 //! Admits connections, and serves those of runs.
 
 use super::Input;
+use super::lobby::Stranger;
 use crate::backend::hosts::Hosts;
 use crate::protocol::{Credentials, Hello, Reply, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
@@ -30,9 +31,14 @@ enum Visitor<'a> {
 }
 
 impl Gate {
-    pub(super) async fn serve(self: Arc<Self>, socket: TcpStream, inputs: mpsc::Sender<Input>) -> io::Result<()> {
+    pub(super) async fn serve(
+        self: Arc<Self>,
+        socket: TcpStream,
+        stranger: Stranger,
+        inputs: mpsc::Sender<Input>,
+    ) -> io::Result<()> {
         let (mut reader, mut writer, private) = within(STEP_TIME_MAX, self.open(socket)).await?;
-        let line = within(STEP_TIME_MAX, reader.line()).await?;
+        let line = within(STEP_TIME_MAX, stranger.greeting(&mut reader)).await?;
         match self.identify(&line, private) {
             Ok(Visitor::Run(hello)) => serve_run(reader, writer, hello, inputs).await,
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,

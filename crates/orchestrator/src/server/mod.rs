@@ -1,11 +1,13 @@
 //! Connects the scheduler to runs, a back end and the clock.
 
 mod gate;
+mod lobby;
 
 use crate::backend::{Backend, Report};
 use crate::protocol::{Hello, Reply, Request, Session};
 use crate::scheduler::Scheduler;
 pub(crate) use gate::Gate;
+use lobby::Lobby;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,14 +30,14 @@ enum Input {
 pub(crate) struct Server<B> {
     scheduler: Scheduler<B>,
     /// Whether a run that closes is kept waiting until its engines are gone.
-    closes_last: bool,
+    close_awaits_engines: bool,
     /// Each run's latest connection.
     connections: HashMap<Session, mpsc::Sender<Reply>>,
 }
 
 impl<B: Backend> Server<B> {
-    pub fn new(scheduler: Scheduler<B>, closes_last: bool) -> Self {
-        Self { scheduler, closes_last, connections: HashMap::new() }
+    pub fn new(scheduler: Scheduler<B>, close_awaits_engines: bool) -> Self {
+        Self { scheduler, close_awaits_engines, connections: HashMap::new() }
     }
 
     /// Never returns. Dropping it ends every connection.
@@ -43,10 +45,11 @@ impl<B: Backend> Server<B> {
         let gate = Arc::new(gate);
         let (sender, inputs) = mpsc::channel(INPUTS_QUEUED_MAX);
         let accept = async {
-            let mut connections = JoinSet::new();
+            let (lobby, mut connections) = (Lobby::new(), JoinSet::new());
             loop {
+                let stranger = lobby.next_place().await;
                 match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-                    Ok(socket) => _ = connections.spawn(gate.clone().serve(socket, sender.clone())),
+                    Ok(socket) => _ = connections.spawn(gate.clone().serve(socket, stranger, sender.clone())),
                     Err(_) => sleep(ACCEPT_PAUSE).await,
                 }
                 while connections.try_join_next().is_some() {}
@@ -93,7 +96,7 @@ impl<B: Backend> Server<B> {
                 else {
                     return;
                 };
-                if request == Some(Request::Close) && !self.closes_last {
+                if request == Some(Request::Close) && !self.close_awaits_engines {
                     _ = replies.try_send(Reply::Closed);
                 }
                 match request {

@@ -13,7 +13,7 @@ start)
     sh engine.sh "$PWD" < "$2.ticket" &
     echo $! > "machines/$2" ;;
 stop) if [ -e "machines/$2" ]; then kill -9 "$(cat "machines/$2")" || true; rm "machines/$2"; fi ;;
-list) ls machines ;;
+list) for machine in machines/*; do printf '"%s",running\r\n' "$machine"; done ;;
 esac
 "#;
 
