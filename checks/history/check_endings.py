@@ -4,7 +4,7 @@ import signal
 from collections.abc import Iterator
 from itertools import pairwise
 
-from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS
+from kinds import CANCELS, CONTESTED, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS, STORE_FAULTS
 from record import Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
@@ -26,6 +26,8 @@ ENDING_SLACK_SECONDS = 3.0
 STORING_SLACK_SECONDS = 1.0
 # In a deployment these keep the root or the service from acting, until this long after they are over.
 _HALTS = SERVICE_FAULTS | {"freeze_root", "root_paused", "root_paused_briefly", "root_power_loss"}
+# And these, if the run needs object storage.
+_STORAGE_HALTS = STORE_FAULTS | CONTESTED | {"root_cut_off", "root_cut_off_briefly"}
 _BOOT_SECONDS = 2.0
 
 
@@ -120,7 +122,8 @@ def nothing_left(history: History) -> Iterator[str]:
 
 
 def _is_late(history: History, began: float, ended: float) -> bool:
-    halts = (fault for fault in history.faults_of(_HALTS) if fault.machine)
+    kinds = _HALTS | _STORAGE_HALTS if history.needs_store else _HALTS
+    halts = (fault for fault in history.faults_of(kinds) if fault.machine)
     is_held_up = any(halt.time < ended and began < halt.until + _BOOT_SECONDS for halt in halts)
     return not is_held_up and ended - began > history.settings.lease + ENDING_SLACK_SECONDS
 

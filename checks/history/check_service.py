@@ -55,7 +55,15 @@ def waiting_gives_the_ending(history: History) -> Iterator[str]:
 
 def served_stdout_is_whole(history: History) -> Iterator[str]:
     """`submit --wait` prints exactly the bytes of `stdout()`, however many roots made them."""
-    if history.served and history.succeeded:
+    if history.served and history.succeeded and len(history.holders) < 2:
         printed, wanted = history.roots[-1].stdout, history.expected.files.get(STDOUT, b"")
         if printed != wanted:
             yield f"it printed {len(printed)} bytes, which differ from the right {len(wanted)}"
+
+
+def followed_stdout_is_whole(history: History) -> Iterator[str]:
+    """A client that always asks for `stdout` from the offset that it has reached gets exactly its bytes."""
+    if history.served and (followed := history.served.followed) is not None:
+        wanted = history.expected.files.get(STDOUT, b"")
+        if followed != (wanted if history.succeeded else wanted[: len(followed)]):
+            yield f"it got {len(followed)} bytes, which differ from the right {len(wanted)}"

@@ -9,6 +9,7 @@ import check_failures
 import check_losses
 import check_outputs
 import check_service
+import check_standbys
 from record import History
 
 Subject = TypeVar("Subject")
@@ -21,6 +22,8 @@ NEED_BYTES: list[Callable[[History], Iterator[str]]] = [
     check_outputs.staged_bytes_are_saved,
     check_outputs.acknowledgements_are_true,
     check_service.served_stdout_is_whole,
+    check_service.followed_stdout_is_whole,
+    check_standbys.taken_stdout_continues,
 ]
 CLAIMS: list[Callable[[History], Iterator[str]]] = [
     *NEED_BYTES,
@@ -54,6 +57,9 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_service.endings_stand,
     check_service.requests_stand,
     check_service.waiting_gives_the_ending,
+    check_standbys.lost_runs_are_taken_over,
+    check_standbys.live_runs_are_left_alone,
+    check_standbys.taken_runs_are_given_up,
 ]
 
 

@@ -12,8 +12,7 @@ from random import Random
 
 import processes
 from network import Network
-from observer import STATE
-from record import Fault, Json
+from record import STATE, Fault, Json
 from session import MENDED, Session
 
 JOURNAL = Path(STATE, "journal")

@@ -6,7 +6,7 @@ ENGINE_MOVES = frozenset({"hand_off", "drain", "sigterm"})
 MOVES = ENGINE_MOVES | {"drain_host"}
 # The victims and all below them must stop within the lease.
 ENGINE_LOSSES = frozenset({"kill", "wave", "kill_replacement", "freeze", "partition"}) | {
-    f"host_{what}" for what in ("power_loss", "destroyed", "paused", "cut_off")
+    f"host_{what}" for what in ("power_loss", "destroyed", "paused", "cut_off", "split")
 }
 ROOT_KILLS = frozenset({"kill_root", "power_loss", "root_power_loss", "root_destroyed"})
 # The root lives on, and all its engines must stop within the lease.
@@ -16,14 +16,20 @@ CLOSE_CALLS = frozenset(f"{role}_{what}_briefly" for role in ("host", "root") fo
 CANCELS = frozenset({"cancel", "interrupt"})
 # The state folder forgets what it had made durable, so `resume` may refuse.
 REWINDS = frozenset({"older_state", "shortened_journal"})
+# Once a standby has taken a run over, it may have two roots, and a fault on one says nothing of the other's engines.
+CONTESTED = frozenset({"take_over"}) | {
+    f"contested_{kind}" for kind in ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS if "root" in kind
+}
 # These take or outlast a lease, or stop the root.
-HARMFUL = (
-    ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS | CANCELS | {"kill_guard", "strike_on_unknown_engine"}
-)
+HARMFUL = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS | CANCELS | CONTESTED
+HARMFUL |= {"kill_guard", "strike_on_unknown_engine", "split"}
+STORE_FAULTS = frozenset({"store_paused", "store_cut_off", "store_split"})
 NETWORK = frozenset({"reset", "reset_all", "blink", "partition"})
 SERVICE_FAULTS = frozenset({"kill_service", "freeze_service", "stop_service"})
-# These hit nothing that a running subgraph needs, so they may only make new engines wait.
-BYSTANDERS = SERVICE_FAULTS | {
+# These hit nothing that a running subgraph needs, so they may only make it wait.
+BYSTANDERS = {
+    *SERVICE_FAULTS,
+    *STORE_FAULTS,
     *("kill_host", "freeze_host", "kill_orchestrator", "freeze_orchestrator", "stop_orchestrator"),
-    *(f"orchestrator_{what}" for what in ("power_loss", "destroyed", "paused", "cut_off")),
+    *(f"orchestrator_{what}" for what in ("power_loss", "destroyed", "paused", "cut_off", "split")),
 }

@@ -15,7 +15,6 @@ import processes
 from record import ABSENT, STDOUT, Acknowledgement, History, Json, Process, Sample, Status, Trace, is_under
 from workloads import SECRET_FILE, Oracle
 
-STATE = "state"
 EVENTS = "events"
 CLIENT_SECONDS_MAX = 20
 
@@ -31,6 +30,9 @@ class Observer:
         self.state_lock = threading.RLock()
         # A client of the service asks that instead.
         self.fetch_status: Callable[[], Json | None] = self._read_status
+        # For outputs in object storage: what their paths start with, and what copies them to this folder.
+        self.url = ""
+        self.fetch_outputs: Callable[[], None] = lambda: None
         self._lock = threading.RLock()
         self._events_read = 0
         # A history that is carried on already names files, which must be missed if they are gone.
@@ -62,13 +64,14 @@ class Observer:
         self.history.roots[-1].events += events
         for event in events:
             if event.get("event") == "output_acknowledged":
-                path, seen = event["path"], time.time()
-                acknowledgement = Acknowledgement(seen, path, event["bytes"], event["complete"], _visible(path))
+                path, seen = event["path"].removeprefix(self.url), time.time()
+                acknowledgement = Acknowledgement(seen, path, event["bytes"], event["complete"], self._visible(path))
                 self.history.acknowledgements.append(acknowledgement)
                 self.sample_outputs()
 
     def sample_outputs(self) -> None:
         with self._lock:
+            self.fetch_outputs()
             for path in sorted({*output_files(), *self._versions}):
                 try:
                     facts = os.stat(path)
@@ -115,7 +118,9 @@ class Observer:
         with self.state_lock:
             asked, root = time.time(), len(self.history.roots) - 1
             answer = self.fetch_status()
-            visible = {sink: _visible(sink) for sink in self.history.sinks if sink != STDOUT} if at_rest else None
+            for output in answer["outputs"] if answer else []:
+                output["path"] = output["path"].removeprefix(self.url)
+            visible = {sink: self._visible(sink) for sink in self.history.sinks if sink != STDOUT} if at_rest else None
             self.history.statuses.append(Status(asked, root, answer, visible))
             if answer and not self.history.roots[-1].hung:
                 # The parts are too many to keep. Their sum still tells a stall from a crawl.
@@ -130,7 +135,13 @@ class Observer:
         return [out for out in outputs if out["staging"] and self.history.sinks.get(out["path"]) == "write"]
 
     def _read_status(self) -> Json | None:
-        return parse(self.client("status", STATE, "--json")[1].encode())
+        return parse(self.client("status", self.history.state, "--json")[1].encode())
+
+    def _visible(self, sink: str) -> int:
+        with self._lock:
+            self.fetch_outputs()
+            sizes = [os.path.getsize(path) for path in output_files() if is_under(path, sink)]
+        return sum(sizes) if sizes else ABSENT
 
     def _note_leak(self, place: str, data: bytes) -> None:
         if place not in self.history.leaks and any(line in data for line in self._secret_lines):
@@ -175,11 +186,6 @@ def read_traces(path: Path) -> list[Trace]:
 def stdout_offset(stderr: bytes) -> int:
     named = re.search(rb"stdout continues from offset (\d+)", stderr)
     return int(named[1]) if named else 0
-
-
-def _visible(sink: str) -> int:
-    sizes = [os.path.getsize(path) for path in output_files() if is_under(path, sink)]
-    return sum(sizes) if sizes else ABSENT
 
 
 def parse(line: bytes) -> Json | None:

@@ -8,8 +8,11 @@ from typing import Any
 
 Json = dict[str, Any]
 
+STATE = "state"
 STDOUT = "stdout"
 ABSENT = -1
+# The traits of a run whose sources and outputs, or whose state, are in object storage.
+IN_BUCKET, STATE_IN_BUCKET = "in_bucket", "state_in_bucket"
 
 
 @dataclass
@@ -144,6 +147,22 @@ class Served:
     requests: list[Request] = field(default_factory=list)
     # Each exit code of `submit --wait`, and the status just after.
     endings: list[tuple[int, str]] = field(default_factory=list)
+    # The run's `stdout`, as read by a client that always asks from the offset that it has reached.
+    followed: bytes | None = None
+
+
+@dataclass
+class Holder:
+    """A standby's own run for a state in object storage: the one that was submitted, or one that took it over."""
+
+    machine: str
+    id: str
+    since: float
+    # The last that it showed, or `missing`.
+    status: str = "queued"
+    message: str = ""
+    stdout: bytes = b""
+    stdout_offset: int = 0
 
 
 @dataclass
@@ -167,6 +186,8 @@ class History:
     # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
+    # The state folder, or its URL.
+    state: str = STATE
     roots: list[Root] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     samples: list[Sample] = field(default_factory=list)
@@ -180,12 +201,17 @@ class History:
     # When each named command's stamp first showed under a final name.
     shown: dict[str, float] = field(default_factory=dict)
     served: Served | None = None
+    holders: list[Holder] = field(default_factory=list)
     found: dict[str, bytes] = field(default_factory=dict)
     expected: Expected = field(default_factory=lambda: Expected({}))
 
     @property
     def succeeded(self) -> bool:
         return self.roots[-1].exit_code == 0
+
+    @property
+    def needs_store(self) -> bool:
+        return IN_BUCKET in self.traits or STATE_IN_BUCKET in self.traits
 
     def events(self, name: str) -> list[Json]:
         return [event for root in self.roots for event in root.events if event.get("event") == name]

@@ -15,6 +15,7 @@ from record import (
     Acknowledgement,
     Fault,
     History,
+    Holder,
     Json,
     Process,
     Remains,
@@ -143,6 +144,22 @@ def _serve(history: History, *changes: str, **fields: object) -> None:
     vars(history.served).update(fields)
 
 
+def _take_over(history: History, outage: float = 12, **fields: object) -> None:
+    """The first standby printed five bytes and was cut off, and the second finished the run. `fields` are its."""
+    printed = history.roots[0].stdout
+    history.faults.append(Fault("root_cut_off_briefly", 1, 0, 1 + outage, machine="a"))
+    history.holders = [
+        Holder("a", "1", 0, "failed", "another root has taken over the run", printed[:5]),
+        Holder("b", "2", 12, "succeeded", "", printed[5:], 5),
+    ]
+    vars(history.holders[1]).update(fields)
+
+
+def _lose_holder(history: History, status: str) -> None:
+    history.holders = [Holder("a", "1", 0, "missing")]
+    (history.statuses[-1].answer or {})["status"] = status
+
+
 def _lose_once(history: History, time: float) -> None:
     """The run blames its `once` command, whose engine started at 5 s, and the root was frozen at `time`."""
     history.traits.append("once")
@@ -167,6 +184,9 @@ _NEAR_MISSES: list[Edits] = [
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
+    [_take_over],
+    [lambda h: _lose_holder(h, "succeeded")],
+    [lambda h: _serve(h, followed=h.roots[0].stdout)],
     [lambda h: _lose_once(h, 5.5)],
     [lambda h: _replace_staged(h, 7)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
@@ -259,6 +279,15 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("waiting_gives_the_ending", [lambda h: _serve(h, endings=[(1, "running")])]),
     ("served_stdout_is_whole", [_serve, lambda h: setattr(h.roots[0], "stdout", h.roots[0].stdout * 2)]),
     ("served_stdout_is_whole", [_serve, lambda h: setattr(h.roots[0], "stdout", b"")]),
+    ("followed_stdout_is_whole", [lambda h: _serve(h, followed=h.roots[0].stdout[:5] + h.roots[0].stdout)]),
+    ("followed_stdout_is_whole", [lambda h: _serve(h, followed=h.roots[0].stdout[:-1])]),
+    ("lost_runs_are_taken_over", [lambda h: _lose_holder(h, "interrupted")]),
+    ("live_runs_are_left_alone", [lambda h: _take_over(h, outage=3)]),
+    ("live_runs_are_left_alone", [_take_over, lambda h: setattr(h.faults[0], "machine", "b")]),
+    ("taken_runs_are_given_up", [_take_over, lambda h: setattr(h.holders[0], "message", "a step failed")]),
+    ("taken_runs_are_given_up", [lambda h: _take_over(h, status="failed", message="it was taken over")]),
+    ("taken_stdout_continues", [lambda h: _take_over(h, stdout_offset=4)]),
+    ("taken_stdout_continues", [_take_over, lambda h: setattr(h.holders[1], "stdout", h.holders[1].stdout[:-1])]),
 ]
 
 

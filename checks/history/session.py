@@ -10,9 +10,9 @@ from pathlib import Path
 
 import processes
 from background import Watchers, feed
-from observer import EVENTS, STATE, Observer, read_traces, stdout_offset
+from observer import EVENTS, Observer, read_traces, stdout_offset
 from plan import Plan
-from record import History, Json, Remains, Root
+from record import STATE, History, Json, Remains, Root
 from workloads import KIT
 
 # A run hangs when neither events nor traces have moved for this long, or when one root takes the longer time.

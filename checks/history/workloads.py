@@ -7,7 +7,7 @@ from random import Random
 
 from generated import Graph
 from oracle import UNSEEN_STAMP, emitted, random_bytes, sha256, stamp_of, xor
-from record import STDOUT, Expected
+from record import STDOUT, Expected, is_under
 
 FLOWS = Path(__file__).resolve().parent / "flows"
 KIT = FLOWS / "kit.sh"
@@ -39,6 +39,19 @@ class Workload:
     @property
     def secret(self) -> bytes:
         return self.inputs.get(SECRET_FILE, b"")
+
+    def move_to(self, url: str) -> list[str]:
+        """Puts `url` before its sources and outputs, and gives the inputs that must be found there.
+
+        Objects can't grow, so each `append` becomes a `write`.
+        """
+        text = self.inputs.get(str(self.program)) or self.program.read_bytes()
+        self.program = Path("moved.flow")
+        self.inputs[str(self.program)] = text.replace(b"append(", b"write(").replace(b'("out/', b'("{out}/')
+        self.sinks = {path: "write" if kind == "append" else kind for path, kind in self.sinks.items()}
+        pairs = [argument.split("=", 1) for argument in self.arguments]
+        self.arguments = [f"{name}={url * (name in ('source', 'out'))}{value}" for name, value in pairs]
+        return [path for path in self.inputs for name, value in pairs if name == "source" and is_under(path, value)]
 
     def lay_out(self, kit: str) -> list[str]:
         """Writes the inputs to the current folder, and gives the program with its parameters.

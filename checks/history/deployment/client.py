@@ -14,10 +14,11 @@ from random import Random
 
 from background import Watchers
 from claims import NEED_BYTES, violations
-from deployment.site import KIT_LOADER, Site, sync
+from deployment.bucket import Bucket
+from deployment.site import BUCKET, KIT_LOADER, Site, sync
 from observer import Observer, parse
 from plan import draw_options
-from record import Fault, History, Root, Settings
+from record import IN_BUCKET, STATE_IN_BUCKET, Fault, History, Holder, Root, Settings
 from workloads import MIB, WORKLOADS, Workload
 
 SITE = "site.pickle"
@@ -29,12 +30,14 @@ KILLED = -signal.SIGKILL
 DEADLINE_SECONDS = 90
 SILENCE_SECONDS_MAX = DEADLINE_SECONDS + 30
 _CANCEL_CHANCE = 0.15
+# The store frees what was deleted only much later.
+_BUCKET_INPUT_BYTES_MAX = 32 * MIB
 # These need all their commands to share a disk.
 _ONE_MACHINE_ONLY = {"orphans", "flaky", "onward", "poison"}
 
 
 class Client(ABC):
-    """A subclass says how a root is started, followed and cancelled."""
+    """A subclass says how a root is started and followed."""
 
     def __init__(self, site: Site, seed: int) -> None:
         self.site = site
@@ -45,13 +48,29 @@ class Client(ABC):
         site.run_folder(seed).mkdir(exist_ok=True)
         os.chdir(site.run_folder(seed))
         saved = self.record / CHECKPOINT
+        self.url = f"s3://{BUCKET}/{seed}/"
+        self._bucket = Bucket(site.store or "")
+        self._storage = self.draw_storage() if site.store else []
         name, self.workload = self._draw_workload()
+        self._sources = self.workload.move_to(self.url) if IN_BUCKET in self._storage else []
         self._cancel_after = self.random.uniform(0, self.workload.seconds)
         self._may_cancel = self.random.random() < _CANCEL_CHANCE and not saved.exists()
         self.history: History = pickle.loads(saved.read_bytes()) if saved.exists() else self._begin(name)
         self.observer = Observer(str(site.binary), self.history, self.workload.secret)
+        if IN_BUCKET in self._storage:
+            self.observer.url = self.url
+            self.observer.fetch_outputs = lambda: self._bucket.mirror(f"{seed}/out/", Path("out"))
         self._known_events = {json.dumps(event) for root in self.history.roots for event in root.events}
         self._moved = time.monotonic()
+
+    @property
+    def silence(self) -> float:
+        """Seconds since the last new event."""
+        return time.monotonic() - self._moved
+
+    @abstractmethod
+    def draw_storage(self) -> list[str]:
+        """What this run keeps in object storage, as traits."""
 
     @abstractmethod
     def suits(self, name: str, workload: Workload) -> bool: ...
@@ -64,7 +83,8 @@ class Client(ABC):
     def read_events(self) -> None: ...
 
     @abstractmethod
-    def cancel(self) -> None: ...
+    def follow(self, process: subprocess.Popen[bytes]) -> int | None:
+        """Watches the run until it ends, and gives its exit code."""
 
     @abstractmethod
     def note_ending(self) -> None:
@@ -81,7 +101,7 @@ class Client(ABC):
         watchers.every(0.05, self.observer.sample_outputs)
         watchers.every(0.2, self.save)
         while not roots or self.goes_on():
-            self._end_root(self._follow(self.launch()))
+            self._end_root(self.follow(self.launch()))
         watchers.stop()
         if crashes:
             raise RuntimeError(crashes)
@@ -121,20 +141,62 @@ class Client(ABC):
         while True:
             name = self.random.choices(names, [WORKLOADS[name][1] for name in names])[0]
             workload = WORKLOADS[name][0](self.random)
-            if self.suits(name, workload):
+            fits = IN_BUCKET not in self._storage or sum(map(len, workload.inputs.values())) < _BUCKET_INPUT_BYTES_MAX
+            if fits and self.suits(name, workload):
                 return name, workload
 
     def _begin(self, name: str) -> History:
         random, workload = self.random, self.workload
         settings = Settings(random.choice([2.0, 3.0]), random.choice([64, 256]) * MIB, 50, random.random() < 0.25)
-        traits = workload.traits + ["shares_capacity"] * bool(self.site.capacity)
+        traits = workload.traits + ["shares_capacity"] * bool(self.site.capacity) + self._storage
+        if self._storage:
+            self._bucket.create()
+        for source in self._sources:
+            self._bucket.put(f"{self.seed}/{source}", workload.inputs[source])
         program = workload.lay_out(f"run={self.seed}; . {KIT_LOADER}")
         inputs = [Path(name) for name in workload.inputs]
         sync(*inputs, *{path.parent for path in inputs}, Path(), Path(".."))
         options = [*draw_options(random, workload, settings), f"--deadline={DEADLINE_SECONDS}s"]
         return History(name, settings, workload.sinks, traits, program + options)
 
-    def _follow(self, process: subprocess.Popen[bytes]) -> int:
+    def _end_root(self, exit_code: int | None) -> None:
+        root, now = self.history.roots[-1], time.time()
+        root.exit_code = exit_code
+        self.note_ending()
+        root.ended = now
+        self.save()
+
+    def _conclude(self) -> None:
+        """Checks the claims that need the outputs' bytes, which are too many to keep."""
+        history = self.history
+        if STATE_IN_BUCKET in self._storage and self.workload.secret:
+            self._bucket.mirror(history.state.removeprefix(f"s3://{BUCKET}/") + "/", Path("state-in-bucket"))
+        self.observer.look_for_secret(Path(), self.record)
+        printers: list[Root | Holder] = [*history.roots, *history.holders]
+        self.observer.conclude(self.workload.oracle, [printer.stdout for printer in printers])
+        broken = violations(history, NEED_BYTES)
+        history.found, history.expected.files = {}, {}
+        for printer in printers:
+            printer.stdout = b""
+        if history.served:
+            history.served.followed = None
+        _replace(self.record / CONCLUDED, (history, broken))
+        (self.record / CHECKPOINT).unlink()
+        if not broken and not history.roots[-1].hung:
+            shutil.rmtree(self.site.run_folder(self.seed))
+            if self._storage:
+                self._bucket.remove(f"{self.seed}/")
+            for path in [*self.record.glob("stdout.*"), *self.record.glob("events.*")]:
+                path.unlink()
+
+
+class CancellingClient(Client):
+    """Follows a run on its own machine, and sometimes cancels it."""
+
+    @abstractmethod
+    def cancel(self) -> None: ...
+
+    def follow(self, process: subprocess.Popen[bytes]) -> int | None:
         root, self._moved, status_due = self.history.roots[-1], time.monotonic(), 0.0
         while process.poll() is None:
             time.sleep(0.02)
@@ -145,34 +207,11 @@ class Client(ABC):
             if self._may_cancel and time.time() > root.started + self._cancel_after:
                 self._may_cancel = False
                 self.cancel()
-            if time.monotonic() > self._moved + SILENCE_SECONDS_MAX:
+            if self.silence > SILENCE_SECONDS_MAX:
                 root.hung = True
                 self.observer.ask_status()
                 process.kill()
         return process.returncode
-
-    def _end_root(self, exit_code: int) -> None:
-        root, now = self.history.roots[-1], time.time()
-        root.exit_code = exit_code
-        self.note_ending()
-        root.ended = now
-        self.save()
-
-    def _conclude(self) -> None:
-        """Checks the claims that need the outputs' bytes, which are too many to keep."""
-        history = self.history
-        self.observer.look_for_secret(Path(), self.record)
-        self.observer.conclude(self.workload.oracle, [root.stdout for root in history.roots])
-        broken = violations(history, NEED_BYTES)
-        history.found, history.expected.files = {}, {}
-        for root in history.roots:
-            root.stdout = b""
-        _replace(self.record / CONCLUDED, (history, broken))
-        (self.record / CHECKPOINT).unlink()
-        if not broken and not history.roots[-1].hung:
-            shutil.rmtree(self.site.run_folder(self.seed))
-            for path in [*self.record.glob("stdout.*"), *self.record.glob("events.*")]:
-                path.unlink()
 
 
 def _replace(path: Path, value: object) -> None:

@@ -6,15 +6,17 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 import network
 from deployment import site
-from deployment.client import SITE
+from deployment.client import SITE, Client
 from deployment.direct_client import DirectClient
 from deployment.lab import OUTAGES, Lab
 from deployment.machine import Machine
 from deployment.service_client import ServiceClient
+from deployment.standby_client import StandbyClient
 from deployment.strikes import STRIKES
 from deployment.verify import verify
 
@@ -29,6 +31,7 @@ def main(default_binary: Path) -> bool:
     shared.add_argument("--capacity", type=int, help="the orchestrator's")
     shared.add_argument("--strikes", nargs="*", default=list(STRIKES), choices=STRIKES, metavar="KIND")
     shared.add_argument("--strike-every", type=float, default=2.0, metavar="SECONDS", help="on each machine")
+    shared.add_argument("--weed", type=_absolute, metavar="PATH", help="SeaweedFS, for object storage and standbys")
     parser = argparse.ArgumentParser(prog="python3 checks/history")
     commands = parser.add_subparsers(required=True)
 
@@ -44,6 +47,10 @@ def main(default_binary: Path) -> bool:
     machine.add_argument("--name", required=True, help="the name or address at which the others reach this machine")
     machine.add_argument("--peers", required=True, nargs="+", help="every machine's, in the same order on each")
     machine.add_argument("--orchestrator", required=True, help="the one among them that has this role")
+    machine.add_argument("--store", help="the one that has this role, if any")
+    machine.add_argument("--standbys", nargs="*", default=[], help="those that have this role. They need a store")
+    machine.add_argument("--tls-cert", type=_absolute, help="one certificate that names every standby")
+    machine.add_argument("--tls-key", type=_absolute)
     machine.add_argument("--token-file", required=True, type=_absolute)
     machine.add_argument("--disk", required=True, type=_absolute, help="the product's folder")
     machine.add_argument("--record", required=True, type=_absolute, help="the check's folder, which faults must spare")
@@ -86,7 +93,7 @@ def _lab_in_namespaces(arguments: argparse.Namespace) -> bool:
     options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
     options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
     lab = Lab(arguments.folder, arguments.seed, arguments.seconds, arguments.outages, arguments.outage_every, options)
-    return verify(lab.run())
+    return verify(lab.run(arguments.weed))
 
 
 def _machine(arguments: argparse.Namespace) -> bool:
@@ -96,6 +103,7 @@ def _machine(arguments: argparse.Namespace) -> bool:
 
 def _client(arguments: argparse.Namespace) -> bool:
     own: site.Site = pickle.loads((arguments.record / SITE).read_bytes())
-    client = ServiceClient if own.role == site.SERVICE else DirectClient
-    client(own, arguments.seed).run()
+    clients: dict[str, Callable[[site.Site, int], Client]]
+    clients = {site.ROOTS: DirectClient, site.SERVICE: ServiceClient, site.STORE: StandbyClient}
+    clients[own.role](own, arguments.seed).run()
     return True

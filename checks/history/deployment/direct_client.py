@@ -7,13 +7,16 @@ import time
 from pathlib import Path
 
 from background import feed
-from deployment.client import Client
-from observer import STATE, stdout_offset
-from record import Remains
+from deployment.client import CancellingClient
+from observer import stdout_offset
+from record import IN_BUCKET, STATE, STATE_IN_BUCKET, Remains
 from workloads import Workload
 
 
-class DirectClient(Client):
+class DirectClient(CancellingClient):
+    def draw_storage(self) -> list[str]:
+        return [trait for trait in (IN_BUCKET, STATE_IN_BUCKET) if self.random.random() < 0.6]
+
     def suits(self, name: str, workload: Workload) -> bool:
         return True
 
@@ -21,12 +24,14 @@ class DirectClient(Client):
         site, history = self.site, self.history
         events = f"--events={self.record}/events.{len(history.roots)}"
         if self._has_state():
-            process = self.spawn(["resume", STATE, events])
+            process = self.spawn(["resume", history.state, events])
         else:
             shutil.rmtree(STATE, ignore_errors=True)
+            if STATE_IN_BUCKET in history.traits:
+                history.state = f"{self.url}{STATE}.{len(history.roots)}"
             supply = [f"--orchestrator={site.orchestrator_url}", f"--token-file={site.token_file}"]
             listen = f"--listen={socket.gethostbyname(site.name)}"
-            process = self.spawn(["run", *history.command, f"--state={STATE}", events, listen, *supply])
+            process = self.spawn(["run", *history.command, f"--state={history.state}", events, listen, *supply])
         feed(process.stdin, self.workload)
         return process
 
@@ -39,7 +44,7 @@ class DirectClient(Client):
         # Noted first, since the machine may lose power before the answer.
         self.note_fault("cancel", began)
         self.save()
-        if self.observer.client("cancel", STATE)[0] not in (0, None):
+        if self.observer.client("cancel", self.history.state)[0] not in (0, None):
             self.history.faults[-1].landed = False
 
     def note_ending(self) -> None:

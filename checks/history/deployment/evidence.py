@@ -21,11 +21,13 @@ SIGHT_SLACK_SECONDS = 0.5
 
 @dataclass
 class Outage:
-    """A fault on a whole machine: power_loss, destroyed, paused or cut_off."""
+    """A fault on a whole machine: power_loss, destroyed, paused, cut_off, or split from only some."""
 
     what: str
     time: float
     until: float
+    # In a split, the machine that it didn't hear.
+    peer: str = ""
 
 
 @dataclass(eq=False)
@@ -93,6 +95,9 @@ def interpret(logs: list[Log]) -> None:
         for contacts in (hearing, sorted(heard[log.name])):
             log.outages += list(_cuts(contacts, log.outages))
         log.sightings = _sightings(log)
+    splits = [(log, outage) for log in logs for peer in logs for outage in _splits(log, peer)]
+    for log, outage in splits:
+        log.outages.append(outage)
 
 
 def _stops(log: Log) -> Iterator[Outage]:
@@ -108,12 +113,18 @@ def _stops(log: Log) -> Iterator[Outage]:
 
 
 def _cuts(contacts: list[float], known: list[Outage]) -> Iterator[Outage]:
-    """The gaps in a machine's contact with all others that no known outage explains."""
+    """The gaps in a machine's contacts that no known outage explains."""
     for before, after in pairwise(contacts):
         if after - before > GAP_SECONDS_MIN:
             explained = sum(max(0, min(after, other.until) - max(before, other.time)) for other in known)
             if after - before - explained > GAP_SECONDS_MIN:
                 yield Outage("cut_off", before + ONSET_SECONDS, after)
+
+
+def _splits(log: Log, peer: Log) -> Iterator[Outage]:
+    contacts = [beat["time"] for beat in log.of("beat") if peer.name in beat["heard"]]
+    for gap in _cuts(contacts, log.outages + peer.outages):
+        yield Outage("split", gap.time, gap.until, peer.name)
 
 
 def _sightings(log: Log) -> dict[int, list[Sighting]]:

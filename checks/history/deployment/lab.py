@@ -19,9 +19,14 @@ from deployment.machine import DONE
 from network import require_own_namespace, tool
 
 # Each with its weight in the draw.
-OUTAGES = {"cut_off": 4, "paused": 3, "power_loss": 4, "destroyed": 1}
+OUTAGES = {"cut_off": 4, "paused": 3, "power_loss": 4, "destroyed": 1, "split": 3}
 _ROLES = [site.HOST] * 3 + [site.ROOTS, site.SERVICE, site.ORCHESTRATOR]
+_ROLES_FOR_STORAGE = [site.STANDBY] * 2 + [site.STORE]
 _OUTAGE_SECONDS = (1.2, 7.0)
+# Often long enough for a take-over, and well within the half minute for which the store is tried.
+_STANDBY_OUTAGE_SECONDS = (1.2, 20.0)
+# Object storage is trusted to keep what it has taken.
+_STORE_OUTAGES = ("cut_off", "paused", "split")
 _ENDING_SECONDS_MAX = 3 * SILENCE_SECONDS_MAX
 _CHECK = Path(__file__).resolve().parents[1]
 
@@ -33,6 +38,8 @@ class _Box:
         self.name, self.role, self._port = f"10.0.0.{index + 1}", role, f"port{index}"
         self.record, self._disk = folder / self.name / "record", Disk(folder / self.name / "disk")
         self.options: list[str] = []
+        self.others: list[str] = []
+        self._random = Random(index)
         self.process: subprocess.Popen[bytes]
         # The namespace lasts while this process waits for input, which is through every power loss.
         holder = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
@@ -52,6 +59,14 @@ class _Box:
         self._plug(False)
         time.sleep(seconds)
         self._plug(True)
+
+    def split(self, seconds: float) -> None:
+        """It stops hearing half of the others, which still hear it."""
+        unheard = ", ".join(self._random.sample(self.others, len(self.others) // 2))
+        chain = f"chain wire {{ type filter hook input priority 0; ip saddr {{ {unheard} }} drop; }}"
+        tool(*self._enter, "nft", f"table inet split {{ {chain}; }}")
+        time.sleep(seconds)
+        tool(*self._enter, "nft", "delete table inet split")
 
     def paused(self, seconds: float) -> None:
         stopped = processes.stop_tree(self.process.pid)
@@ -93,8 +108,8 @@ class Lab:
     # Options for every machine.
     options: list[str]
 
-    def run(self) -> list[Path]:
-        """Gives the machines' records."""
+    def run(self, weed: Path | None) -> list[Path]:
+        """Gives the machines' records. With `weed`, there are also a store and standbys."""
         require_own_namespace()
         processes.adopt_orphans()
         crashes: list[BaseException | None] = []
@@ -103,10 +118,14 @@ class Lab:
         token, until = self.folder / "token", time.time() + self.seconds
         token.write_text(secrets.token_hex(24))
         try:
-            boxes = [_Box(index, role, self.folder) for index, role in enumerate(_ROLES)]
+            roles = _ROLES_FOR_STORAGE * bool(weed) + _ROLES
+            boxes = [_Box(index, role, self.folder) for index, role in enumerate(roles)]
+            if weed:
+                self.options += self._storage_options(boxes, weed)
             for box in boxes:
                 box.options = [*self.options, f"--seed={self.seed}", f"--until={until}", f"--token-file={token}"]
                 box.options += [f"--orchestrator={boxes[-1].name}", "--peers", *(box.name for box in boxes)]
+                box.others = [other.name for other in boxes if other is not box]
                 box.boot()
             self._deal_outages(boxes, until)
             if crashes:
@@ -116,15 +135,29 @@ class Lab:
             processes.kill_all()
         return [box.record for box in boxes]
 
+    def _storage_options(self, boxes: list[_Box], weed: Path) -> list[str]:
+        standbys = [box.name for box in boxes if box.role == site.STANDBY]
+        store = next(box.name for box in boxes if box.role == site.STORE)
+        cert, key = self.folder / "cert.pem", self.folder / "key.pem"
+        names = ",".join(f"IP:{name}" for name in standbys)
+        tool(
+            *["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=standbys"],
+            *["-addext", f"subjectAltName={names}", "-addext", "basicConstraints=critical,CA:FALSE"],
+            *["-out", str(cert), "-keyout", str(key)],
+        )
+        return ["--standbys", *standbys, f"--store={store}", f"--weed={weed}", f"--tls-cert={cert}", f"--tls-key={key}"]
+
     def _deal_outages(self, boxes: list[_Box], until: float) -> None:
         random = Random(self.seed)
         busy: dict[_Box, threading.Thread] = {}
         while self.outages and (wait := random.uniform(0.5, 1.5) * self.outage_every) < until - time.time():
             time.sleep(wait)
             box = random.choice(boxes)
-            if box not in busy or not busy[box].is_alive():
-                kind = random.choices(self.outages, [OUTAGES[kind] for kind in self.outages])[0]
-                busy[box] = threading.Thread(target=getattr(box, kind), args=[random.uniform(*_OUTAGE_SECONDS)])
+            kinds = [kind for kind in self.outages if box.role != site.STORE or kind in _STORE_OUTAGES]
+            if kinds and (box not in busy or not busy[box].is_alive()):
+                kind = random.choices(kinds, [OUTAGES[kind] for kind in kinds])[0]
+                seconds = random.uniform(*(_STANDBY_OUTAGE_SECONDS if box.role == site.STANDBY else _OUTAGE_SECONDS))
+                busy[box] = threading.Thread(target=getattr(box, kind), args=[seconds])
                 busy[box].start()
         for outage in busy.values():
             outage.join()
@@ -134,10 +167,11 @@ class Lab:
 def _shut_down(boxes: list[_Box]) -> None:
     until = time.monotonic() + _ENDING_SECONDS_MAX
     for box in boxes:
-        while box.role in (site.ROOTS, site.SERVICE) and time.monotonic() < until and not (box.record / DONE).exists():
+        while box.role in site.ROLES_WITH_CLIENTS and time.monotonic() < until and not (box.record / DONE).exists():
             time.sleep(0.2)
-    # The orchestrator goes last, since it reaps what vanished runs left.
-    for group in (boxes[:-1], boxes[-1:]):
+    # The orchestrator goes last, since it reaps what vanished runs left. Those may still need the store.
+    last = [box for box in boxes if box.role in (site.ORCHESTRATOR, site.STORE)]
+    for group in ([box for box in boxes if box not in last], last):
         for box in group:
             os.kill(box.process.pid, signal.SIGTERM)
         for box in group:

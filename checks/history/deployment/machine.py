@@ -7,7 +7,6 @@ import os
 import pickle
 import shlex
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -17,6 +16,7 @@ from random import Random
 
 import processes
 from background import Watchers
+from deployment import daemons
 from deployment import site as sites
 from deployment.client import CHECKPOINT, CONCLUDED, SITE
 from deployment.service_api import ServiceApi
@@ -74,6 +74,10 @@ class Machine:
         loader = f'here={traces}/$run; mkdir -p "$here"; . {shlex.quote(str(KIT))}\n'
         (site.record / "bin" / sites.KIT_LOADER).write_text(loader)
         os.environ["PATH"] += f":{site.record / 'bin'}"
+        if site.store:
+            # A root whose state is in object storage works in a temporary folder.
+            (site.disk / "tmp").mkdir(exist_ok=True)
+            os.environ.update(daemons.store_environment(site.store), TMPDIR=str(site.disk / "tmp"))
         (site.record / SITE).write_bytes(pickle.dumps(site))
         site.log("boot", time.time(), name=site.name, role=site.role, has_new_disk=is_new)
         for record in (site.record / "runs").iterdir():
@@ -87,14 +91,15 @@ class Machine:
             self._site.log("exit", time.time(), pid=self._daemon.pid, exit_code=self._daemon.returncode)
             self._daemon, self._daemon_due = None, time.monotonic() + self._random.choice(_RESTART_SECONDS)
         if not self._daemon and self._site.role != sites.ROOTS and time.monotonic() >= self._daemon_due:
-            self._daemon = self._spawn([str(self._site.binary), *_daemon_arguments(self._site)], "daemon.log")
+            self._daemon = self._spawn(daemons.command(self._site), "daemon.log")
 
     def _keep_clients_busy(self) -> None:
         site = self._site
         self._clients = [client for client in self._clients if client.poll() is None]
-        if site.role not in (sites.ROOTS, sites.SERVICE):
+        if site.role not in sites.ROLES_WITH_CLIENTS:
             return
-        if time.time() < site.until and len(self._clients) < site.jobs:
+        jobs = 0 if site.role == sites.STORE and not site.standbys else site.jobs
+        if time.time() < site.until and len(self._clients) < jobs:
             self._start_client(self._next_seed)
             self._next_seed += 1
         elif not self._clients:
@@ -121,21 +126,6 @@ class Machine:
             if not left or time.monotonic() > until:
                 break
             time.sleep(0.5)
-        runs = ServiceApi(site).list_runs() if site.role == sites.SERVICE else []
+        api = ServiceApi(site, site.name if site.role == sites.STANDBY else None)
+        runs = api.list_runs() if site.role in (sites.SERVICE, sites.STANDBY) else []
         site.log("end", time.time(), left=left, runs=runs)
-
-
-def _daemon_arguments(site: Site) -> list[str]:
-    address, token = socket.gethostbyname(site.name), f"--token-file={site.token_file}"
-    if site.role == sites.ORCHESTRATOR:
-        capacity = [f"--capacity={site.capacity}"] if site.capacity else []
-        return ["orchestrator", f"--listen={address}:{sites.ORCHESTRATOR_PORT}", token, *capacity]
-    if site.role == sites.HOST:
-        room = ["--tags=gpu", "--disk=1000GiB", "--engines=200"]
-        return ["host", site.orchestrator_url, token, f"--name={site.name}", f"--scratch={site.scratch}", *room]
-    return [
-        *["serve", f"--data={site.service_data}", token, f"--root-address={address}", "--resumes=100"],
-        *[f"--orchestrator={site.orchestrator_url}", f"--orchestrator-token-file={site.token_file}"],
-        # Fewer than the clients, so that faults also find runs in the queue.
-        f"--concurrency={max(1, site.jobs * 3 // 4)}",
-    ]

@@ -7,6 +7,7 @@ from pathlib import Path
 from deployment import site
 from deployment.evidence import SIGHT_SLACK_SECONDS, Log, Outage, Sighting
 from deployment.strikes import STRIKES
+from kinds import CONTESTED
 from observer import read_traces
 from record import Fault, History, Json, Process
 
@@ -29,9 +30,23 @@ class Run:
     # The processes of those of its engines that a look caught.
     engines: dict[int, Sighting] = field(default_factory=dict)
 
+    def has_roots_on(self, log: Log) -> bool:
+        holders = self.history.holders
+        return (
+            any(holder.machine == log.name for holder in holders) if self.home.role == site.STORE else log is self.home
+        )
+
+    def role_of(self, log: Log) -> str:
+        """What that machine is to this run: root, host, orchestrator, store, or nothing."""
+        if self.has_roots_on(log):
+            return "root"
+        is_needed = log.role in (site.HOST, site.ORCHESTRATOR) or (log.role == site.STORE and self.history.needs_store)
+        return log.role if is_needed else ""
+
 
 def merge(runs: list[Run], owners: dict[Path, Log]) -> None:
-    logs = list({log.name: log for log in owners.values()}.values())
+    by_name = {log.name: log for log in owners.values()}
+    logs = list(by_name.values())
     _find_engines(runs, [log for log in logs if log.role == site.HOST])
     guards: dict[Sighting, list[Sighting]] = defaultdict(list)
     roots: dict[str, list[Sighting]] = defaultdict(list)
@@ -56,7 +71,11 @@ def merge(runs: list[Run], owners: dict[Path, Log]) -> None:
                 _add_strike(run, log, line, victims)
         for log, outage in outages:
             if began - _AFTERMATH_SECONDS < outage.until and outage.time < ended + _AFTERMATH_SECONDS:
-                _add_outage(run, log, outage)
+                if outage.peer:
+                    _add_split(run, [log, by_name[outage.peer]], outage)
+                else:
+                    _add_outage(run, log, outage)
+        _add_take_overs(run.history)
         run.history.faults.sort(key=lambda fault: fault.time)
 
 
@@ -110,7 +129,7 @@ def _add_strike(run: Run, log: Log, line: Json, victims: set[Sighting]) -> None:
     role, victim = STRIKES[kind][0], log.find(line["pid"], time)
     if role in (site.HOST, site.ORCHESTRATOR):
         _add(run, kind, time, until, log, role == site.ORCHESTRATOR or bool(_engines_on(run, log, time)))
-    elif (role == site.SERVICE and log is run.home) or victim in victims:
+    elif (role == site.SERVICE and run.has_roots_on(log)) or victim in victims:
         fault = _add(run, kind, time, until, log, True)
         fault.engines = [engine for engine, life in run.engines.items() if life is victim]
     elif role == "engine" and _has_unplaced_loss(run):
@@ -123,14 +142,48 @@ def _has_unplaced_loss(run: Run) -> bool:
 
 
 def _add_outage(run: Run, log: Log, outage: Outage) -> None:
-    if log is not run.home and log.role in (site.ROOTS, site.SERVICE):
+    if not (role := run.role_of(log)):
         return
-    kind = f"{'root' if log is run.home else log.role}_{outage.what}"
-    ends_leases = outage.until - outage.time > run.history.settings.lease + _LEASE_MARGIN_SECONDS
-    if outage.what in ("paused", "cut_off") and log.role != site.ORCHESTRATOR and not ends_leases:
+    kind = f"{role}_{outage.what}"
+    if outage.what in ("paused", "cut_off") and role in ("root", site.HOST) and not _ends_leases(run, outage):
         kind += "_briefly"
     engines = _engines_on(run, log, outage.time)
     _add(run, kind, outage.time, outage.until, log, log.role != site.HOST or bool(engines)).engines = engines
+
+
+def _add_split(run: Run, pair: list[Log], outage: Outage) -> None:
+    """Only the root's own children are known to have no other way to their parent."""
+    roles = {run.role_of(log) for log in pair}
+    if "" in roles:
+        return
+    hosts = [log for log in pair if log.role == site.HOST]
+    touches = all(_engines_on(run, host, outage.time) for host in hosts)
+    if daemons := sorted(roles & {site.STORE, site.ORCHESTRATOR}):
+        _add(run, f"{daemons[-1]}_split", outage.time, outage.until, pair[0], touches)
+    elif roles == {"root", site.HOST} and _ends_leases(run, outage) and len(run.history.holders) < 2:
+        children = {start["engine"] for start in run.history.events("engine_started") if start["depth"] == 1}
+        engines = [engine for engine in _engines_on(run, hosts[0], outage.time) if engine in children]
+        _add(run, "host_split", outage.time, outage.until, hosts[0], touches).engines = engines
+    elif hosts:
+        _add(run, "split", outage.time, outage.until, hosts[0], touches)
+
+
+def _ends_leases(run: Run, outage: Outage) -> bool:
+    return outage.until - outage.time > run.history.settings.lease + _LEASE_MARGIN_SECONDS
+
+
+def _add_take_overs(history: History) -> None:
+    """Only a fault on the first holder's root, while it was the only one, is known to cut off every engine."""
+    if len(history.holders) < 2:
+        return
+    first, second = history.holders[:2]
+    since = {holder.machine: holder.since for holder in reversed(history.holders)}
+    for fault in history.faults:
+        fault.landed &= fault.until >= since.get(fault.machine, 0)
+        if f"contested_{fault.kind}" in CONTESTED and (fault.machine != first.machine or fault.time > second.since):
+            fault.kind = f"contested_{fault.kind}"
+    last = len(history.roots) - 1
+    history.faults += [Fault("take_over", holder.since, last, holder.since) for holder in history.holders[1:]]
 
 
 def _engines_on(run: Run, log: Log, time: float) -> list[int]:

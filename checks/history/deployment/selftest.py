@@ -45,6 +45,12 @@ def _cut_off(logs: Logs) -> None:
             beat["heard"] = [name for name in beat["heard"] if site.HOST not in (name, log.name)]
 
 
+def _split(logs: Logs, deaf: str) -> None:
+    """For the same time, one other machine doesn't hear the host."""
+    for beat in (beat for beat in logs[deaf].of("beat") if 5 < beat["time"] < 10):
+        beat["heard"].remove(site.HOST)
+
+
 def _stop(logs: Logs) -> None:
     _cut_off(logs)
     host = logs[site.HOST]
@@ -80,6 +86,13 @@ def _merged(logs: Logs) -> History:
 _CASES: list[tuple[list[Callable[[Logs], object]], list[str], set[str]]] = [
     ([], [], set()),
     ([_cut_off], ["host_cut_off"], set()),
+    ([lambda logs: _split(logs, site.SERVICE)], ["host_split"], set()),
+    ([lambda logs: _split(logs, site.SERVICE), lambda logs: _keep_engine(logs, 14)], ["host_split"], {"orphans_stop"}),
+    (
+        [lambda logs: _split(logs, site.ORCHESTRATOR), lambda logs: _keep_engine(logs, 14)],
+        ["orchestrator_split"],
+        set(),
+    ),
     ([_stop], ["host_paused"], set()),
     ([_stop, lambda logs: _boot(logs, False)], ["host_power_loss"], set()),
     ([_stop, lambda logs: _boot(logs, True)], ["host_destroyed"], set()),

@@ -1,6 +1,7 @@
-"""Reads from this machine's run service."""
+"""Reads from a run service."""
 
 import http.client
+import ssl
 import time
 
 from deployment.site import SERVICE_PORT, Site
@@ -9,22 +10,24 @@ from record import Json
 
 # Far longer than any strike keeps the service away.
 OUTAGE_SECONDS_MAX = 120
+# A standby's machine may be gone, and the others must be asked meanwhile.
+_STANDBY_SECONDS_MAX = 1
 
 
 class ServiceApi:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, standby: str | None = None) -> None:
+        """Without `standby`, it is the service on this machine's loopback."""
         self._headers = {"Authorization": f"Bearer {site.token_file.read_text().strip()}"}
+        self._standby = standby
+        self._trust = ssl.create_default_context(cafile=site.tls_cert) if standby else None
 
     def try_get(self, path: str) -> tuple[int, bytes] | None:
-        connection = http.client.HTTPConnection("127.0.0.1", SERVICE_PORT, timeout=CLIENT_SECONDS_MAX)
-        try:
-            connection.request("GET", f"/v1/{path}", headers=self._headers)
-            response = connection.getresponse()
-            return response.status, response.read()
-        except (OSError, http.client.HTTPException):
-            return None
-        finally:
-            connection.close()
+        connection = (
+            http.client.HTTPSConnection(self._standby, SERVICE_PORT, timeout=_STANDBY_SECONDS_MAX, context=self._trust)
+            if self._standby
+            else http.client.HTTPConnection("127.0.0.1", SERVICE_PORT, timeout=CLIENT_SECONDS_MAX)
+        )
+        return exchange(connection, "GET", f"/v1/{path}", self._headers)
 
     def get(self, path: str) -> tuple[int, bytes]:
         until = time.monotonic() + OUTAGE_SECONDS_MAX
@@ -42,3 +45,16 @@ class ServiceApi:
             runs += [{field: run[field] for field in ("id", "name", "status")} for run in page["runs"]]
             query = None if page["next"] is None else f"?before={page['next']}"
         return runs
+
+
+def exchange(
+    connection: http.client.HTTPConnection, method: str, path: str, headers: dict[str, str], body: bytes | None = None
+) -> tuple[int, bytes] | None:
+    try:
+        connection.request(method, path, body, headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+    except (OSError, http.client.HTTPException):
+        return None
+    finally:
+        connection.close()

@@ -5,18 +5,18 @@ import subprocess
 import time
 from pathlib import Path
 
-from deployment.client import EXIT_CANCELLED, KILLED, Client
+from deployment.client import EXIT_CANCELLED, KILLED, CancellingClient
 from deployment.service_api import OUTAGE_SECONDS_MAX, ServiceApi
 from deployment.site import Site
 from observer import parse
-from record import Json, Request, Served
+from record import IN_BUCKET, STDOUT, Json, Request, Served
 from workloads import Workload
 
 _EXIT_INVALID = 2
 _NOT_FOUND = 404
 
 
-class ServiceClient(Client):
+class ServiceClient(CancellingClient):
     def __init__(self, site: Site, seed: int) -> None:
         super().__init__(site, seed)
         self._api = ServiceApi(site)
@@ -25,6 +25,9 @@ class ServiceClient(Client):
         self._submission = [*self._submit, *self.history.command, f"--key=key-{seed}", f"--name={seed}"]
         self._state = ""
         self.observer.fetch_status = self._fetch_status
+
+    def draw_storage(self) -> list[str]:
+        return [IN_BUCKET] if self.random.random() < 0.4 else []
 
     def suits(self, name: str, workload: Workload) -> bool:
         # The service gives no standard input, and may end a run that has no root to run `finally`.
@@ -60,6 +63,8 @@ class ServiceClient(Client):
         code, body = self._api.get(f"{path}/events")
         if code == 200:
             self.take_new_events(body.split(b"\n")[:-1])
+        if STDOUT in self.history.sinks:
+            self._follow_stdout(path)
 
     def cancel(self) -> None:
         self.note_fault("cancel", time.time())
@@ -79,7 +84,15 @@ class ServiceClient(Client):
         if history.acknowledgements:
             self.observer.ask_status(at_rest=True)
         root.stdout = self.file("stdout").read_bytes()
+        if STDOUT in history.sinks:
+            self._served.followed = (self.record / "stdout.followed").read_bytes()
         self.observer.look_for_secret(Path(self._state).parent)
+
+    def _follow_stdout(self, path: str) -> None:
+        """What it has read is in the record, so it carries on after a power loss as a client elsewhere would."""
+        with open(self.record / "stdout.followed", "a+b") as file:
+            code, body = self._api.get(f"{path}/stdout?offset={file.tell()}")
+            file.write(body if code == 200 else b"")
 
     def _never_followed(self) -> bool:
         """`submit` waits out a restart only once it has found the run."""

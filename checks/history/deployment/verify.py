@@ -11,7 +11,7 @@ from deployment.check_machines import MACHINE_CLAIMS
 from deployment.client import CHECKPOINT, CONCLUDED
 from deployment.evidence import Log, read_logs
 from deployment.merging import Run, merge
-from record import Json
+from record import IN_BUCKET, STATE_IN_BUCKET, Json
 
 # These hold even for a run whose disk was destroyed.
 _WITHOUT_AN_END = [orphans_stop, once_runs_once]
@@ -40,6 +40,10 @@ def verify(records: list[Path]) -> bool:
     dealt += Counter(strike["fault"] for log in logs.values() for strike in log.of("strike"))
     print(f"Dealt to {len(logs)} machines: {dealt.total()}:", ", ".join(f"{k} {n}" for k, n in dealt.most_common()))
     print(f"Through the service: {sum(bool(run.history.served) for run in runs.values())}")
+    traits = Counter(trait for run in runs.values() for trait in run.history.traits)
+    print(f"In object storage: the data of {traits[IN_BUCKET]}, and the state of {traits[STATE_IN_BUCKET]}")
+    holders = [len(run.history.holders) for run in runs.values() if run.history.holders]
+    print(f"Through standbys: {len(holders)}, of which {sum(count > 1 for count in holders)} were taken over")
     return bool(runs) and not problems and not any(verdict["violations"] for verdict in verdicts)
 
 

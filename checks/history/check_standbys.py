@@ -1,0 +1,65 @@
+"""Checks what docs/service.md promises for standbys."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from check_endings import STATUSES
+from record import STDOUT, History
+
+ENDED = frozenset(STATUSES.values())
+MISSING = "missing"
+TAKEN_OVER = "taken over"
+TAKE_OVER_SECONDS = 10
+# A service lists its runs at least this often.
+_LISTING_SECONDS = 2
+# How long after a fault a service may take to start and reach the store again.
+_RECOVERY_SECONDS = 2
+# A standby that is itself struck may act this long after the silence.
+_DECIDING_SECONDS_MAX = 30
+
+
+def lost_runs_are_taken_over(history: History) -> Iterator[str]:
+    """When the machine of an unfinished run that has saved something is gone, a standby resumes that run."""
+    if history.holders and history.holders[-1].status == MISSING and history.acknowledgements:
+        saved = history.statuses[-1].answer or {}
+        if saved.get("status") not in ENDED:
+            yield f"no standby took over from {history.holders[-1].machine}, and the run is {saved.get('status')}"
+
+
+def live_runs_are_left_alone(history: History) -> Iterator[str]:
+    """A standby takes a run only from a service that faults may have kept silent for `--take-over-after`."""
+    for before, after in pairwise(history.holders):
+        faults = [
+            fault
+            for fault in history.faults
+            if fault.time < after.since < fault.until + _DECIDING_SECONDS_MAX
+            and (fault.machine == before.machine or fault.kind.startswith("store_"))
+            and not fault.kind.endswith(("_root", "_guard"))
+        ]
+        silent = sum(min(fault.until, after.since) - fault.time + _RECOVERY_SECONDS for fault in faults)
+        if before.status != MISSING and silent < TAKE_OVER_SECONDS - _LISTING_SECONDS:
+            yield f"{after.machine} took over at {after.since:.3f}, after {silent:.1f} s of faults on {before.machine}"
+
+
+def taken_runs_are_given_up(history: History) -> Iterator[str]:
+    """A service that comes back shows a run that was taken from it as `failed`, says why, and doesn't take it back."""
+    for holder in history.holders[:-1]:
+        if holder.status == "failed" and TAKEN_OVER not in holder.message and "once" not in history.traits:
+            yield f"{holder.machine} says: {holder.message}"
+    for holder in history.holders[-1:]:
+        if TAKEN_OVER in holder.message:
+            yield f"the last to take the run, {holder.machine}, says: {holder.message}"
+
+
+def taken_stdout_continues(history: History) -> Iterator[str]:
+    """Each service's `stdout` of a run has the right bytes from the offset that its `stderr` names."""
+    wanted = history.expected.files.get(STDOUT, b"")
+    for index, holder in enumerate(history.holders):
+        # The first one's `stderr` names the offsets at which its own later roots continued the same file.
+        start = holder.stdout_offset if index else 0
+        end = start + len(holder.stdout)
+        if holder.stdout != wanted[start:end]:
+            yield f"{holder.machine} has wrong bytes between {start} and {end}"
+        # Resuming a run that has succeeded does nothing.
+        if holder.status == "succeeded" and end != len(wanted) and (end or not index):
+            yield f"{holder.machine} succeeded with bytes {start} to {end} of {len(wanted)}"
