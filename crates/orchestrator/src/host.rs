@@ -9,6 +9,7 @@ use crate::transport::{self, Dialer, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::Needs;
 use offshoot_lang::parse_size;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -28,7 +29,7 @@ pub struct HostOptions {
     #[arg(long)]
     pub name: Option<String>,
     /// What programs can ask for by `tags`
-    #[arg(long, value_name = "TAG,...", value_delimiter = ',')]
+    #[arg(long, value_name = "TAG,...", value_delimiter = ',', value_parser = trimmed)]
     pub tags: Vec<String>,
     /// What programs can ask for by `os` [default: linux, macos or windows]
     #[arg(long)]
@@ -43,7 +44,7 @@ pub struct HostOptions {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub disk: Option<u64>,
     /// The GPUs to hand out, as CUDA_VISIBLE_DEVICES names them, such as 0,1
-    #[arg(long, value_name = "DEVICE,...", value_delimiter = ',')]
+    #[arg(long, value_name = "DEVICE,...", value_delimiter = ',', value_parser = trimmed)]
     pub gpu_devices: Vec<String>,
     /// The most engines at once [default: one for each 256 MiB of memory]
     #[arg(long, value_name = "N")]
@@ -60,6 +61,10 @@ pub struct HostOptions {
     /// The command that starts an engine [default: this program, with `engine`]
     #[arg(last = true, value_name = "COMMAND")]
     pub engine_command: Vec<String>,
+}
+
+fn trimmed(item: &str) -> Result<String, Infallible> {
+    Ok(item.trim().to_owned())
 }
 
 /// Serves the orchestrator, and rejoins it whenever it can, until `leave` ends. Then it drains its engines and returns

@@ -29,6 +29,17 @@ pub(crate) struct UserCommand {
 }
 
 impl UserCommand {
+    /// The system says "not found" of a script that is plainly there, in two common cases.
+    fn explain(&self, error: io::Error) -> io::Error {
+        if error.kind() != io::ErrorKind::NotFound || !self.program.is_file() {
+            return error;
+        }
+        io::Error::other(match self.program.components().count() {
+            1 => "a bare name is looked for on the PATH: put `./` before it",
+            _ => "its `#!` line names a missing program, or ends in CRLF",
+        })
+    }
+
     /// Gives what it prints.
     async fn call(&self, args: &[&str], env: Vec<(&str, String)>, input: &[u8]) -> Result<String, String> {
         let call = async {
@@ -38,7 +49,10 @@ impl UserCommand {
             command.args(args).envs(env).env_remove(TOKEN_VARIABLE).env_remove(HOST_TOKEN_VARIABLE);
             command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(errors.try_clone()?);
             offshoot_os::own_process_group(&mut command);
-            let mut child = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
+            let mut child = tokio::process::Command::from(command)
+                .kill_on_drop(true)
+                .spawn()
+                .map_err(|error| self.explain(error))?;
             if let Some(mut pipe) = child.stdin.take() {
                 _ = pipe.write_all(input).await;
             }

@@ -1,6 +1,7 @@
-use crate::support::{Orchestrator, Stage, assert_refused, eventually, words};
+use crate::support::{HOST_TOKEN, Orchestrator, Stage, TOKEN, assert_refused, eventually, parse, words};
 use offshoot_fleet::Notice;
 use offshoot_graph::Needs;
+use offshoot_orchestrator::Service;
 
 /// A cloud whose machines are files, each holding its engine's pid.
 const CLOUD: &str = r#"#!/bin/sh -e
@@ -17,12 +18,17 @@ list) for machine in machines/*; do printf '"%s",running\r\n' "$machine"; done ;
 esac
 "#;
 
-async fn start(stage: &Stage) -> Orchestrator {
-    std::fs::write(stage.0.path().join("engine.sh"), &stage.engine_command()[2]).unwrap();
+fn install(stage: &Stage, script: &str) -> std::path::PathBuf {
     // Another process writes it: a file that this one has had open can be busy while its other threads fork.
     let program = stage.0.path().join("cloud");
-    let install = ["-c", r#"printf %s "$1" > "$2"; chmod +x "$2""#, "sh", CLOUD];
+    let install = ["-c", r#"printf %s "$1" > "$2"; chmod +x "$2""#, "sh", script];
     assert!(std::process::Command::new("sh").args(install).arg(&program).status().unwrap().success());
+    program
+}
+
+async fn start(stage: &Stage) -> Orchestrator {
+    std::fs::write(stage.0.path().join("engine.sh"), &stage.engine_command()[2]).unwrap();
+    let program = install(stage, CLOUD);
     Orchestrator::start(words("--backend command --reap-after 5s --list-every 100ms --program", &[&program])).await
 }
 
@@ -58,4 +64,13 @@ async fn the_users_program_starts_stops_and_lists_engines() {
     machines(&stage, 1).await;
     run.release(3);
     machines(&stage, 0).await;
+}
+
+#[tokio::test]
+async fn a_program_saved_with_crlf_is_named_as_such() {
+    let stage = Stage::new();
+    let program = install(&stage, &CLOUD.replace(" -e\n", "\r\n"));
+    let options = parse(&words("--listen 127.0.0.1:0 --backend command --program", &[&program]));
+    let error = Service::start(options, TOKEN.into(), HOST_TOKEN.into()).await.err().unwrap();
+    assert!(error.to_string().contains("CRLF"), "{error}");
 }

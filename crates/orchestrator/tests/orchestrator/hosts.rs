@@ -85,3 +85,9 @@ async fn a_host_that_leaves_tells_its_engines_to_drain() {
     host.await.unwrap().unwrap();
     assert_refused(run.start(2, Needs::default()).await, "no host", false);
 }
+
+#[test]
+fn lists_may_have_spaces_after_their_commas() {
+    let options: HostOptions = parse(&["URL", "--tags", "a, b", "--gpu-devices", "0, 1"].map(String::from));
+    assert_eq!([options.tags, options.gpu_devices], [["a", "b"], ["0", "1"]]);
+}
