@@ -14,7 +14,8 @@ A treatment over `Stream<T>` also takes a `Stream<Byte>`, whose items are its by
 a file's `path`, `kind`, `mode` and `executable`, but not its `data`: use `each` for that.
 
 One value, such as a line or a collected list, may take only a share of the engine's memory limit. A larger one ends the
-run as `over_limit`. Arithmetic that overflows or divides by zero fails the run.
+run as `over_limit`. Arithmetic that overflows or divides by zero fails the run. What sorting and `tar` keep on disk
+doesn't count against `--spool`. If it fills the disk, the run ends as `over_limit`.
 
 ## Built-in treatments
 
