@@ -7,6 +7,7 @@ mod object_storage;
 mod page;
 #[path = "../places/mod.rs"]
 mod places;
+mod released;
 mod submit;
 mod succession;
 mod support;

@@ -1,0 +1,39 @@
+//! What a release stored must open, whole, in every later one. Each folder in `released/` is a service's data as one
+//! version of the formats has it, with a run whose root was killed half-way. Never change one: add the next.
+
+use crate::support::{Service, assert_contains};
+use std::process::Command;
+
+const ID: &str = "a1d2d9ec57cad3cc";
+/// The output of a `once` command and of two items, which can't be made again.
+const PRINTED: &str = " 2a2d4513960be624\n 177404d3de274a97\n 78189ec224dc543d\n";
+const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
+fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
+8469d1321d5c2a132d6ea37dc2776a7a3e9dea1c34a04df57204a96b69cc5444
+55589d161f2a3722b339fadb1a458a00bf0b703e10e80a839520aa0ef2edcd95
+937113
+624999250000
+";
+
+#[test]
+fn a_run_in_the_first_formats_is_carried_on() {
+    let mut service = Service::stopped();
+    std::fs::create_dir(service.path(".offshoot")).unwrap();
+    let copied =
+        Command::new("cp").args(["-R", "tests/service/released/1"]).arg(service.path(".offshoot/service")).status();
+    assert!(copied.unwrap().success());
+    service.start(&[]);
+
+    let run = service.expect(ID, "succeeded");
+    assert_eq!((run["name"].as_str(), run["submitted_at"].as_f64()), (Some("stored.flow"), Some(1799170672.067539)));
+    let stdout = service.text(&format!("/v1/runs/{ID}/stdout"));
+    let last_item = stdout.strip_prefix(PRINTED).and_then(|rest| rest.strip_suffix(SUMS)).expect(&stdout);
+    assert_eq!(last_item.len(), PRINTED.len() / 3, "{stdout}");
+
+    let state = service.run_path(ID, "state");
+    let (log, _) = service.command(&["logs", state.to_str().unwrap(), "stamp"], 0);
+    assert_eq!(log, "==> stamp/sh, attempt 1 <==\n 78a22e961fef4adc\n");
+    let events = service.text(&format!("/v1/runs/{ID}/events"));
+    assert_contains(&events, "1799170672.");
+    assert_eq!(events.lines().filter(|line| line.contains("engine_started") && line.contains("stamps[0]")).count(), 1);
+}
