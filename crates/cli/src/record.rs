@@ -7,7 +7,7 @@ use offshoot_graph::{Program, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 const VERSION: u32 = 1;
@@ -54,12 +54,7 @@ impl Record {
     }
 
     pub fn save_options(&self, state: &Path, options: &GivenOptions) -> io::Result<()> {
-        let path = self.options_path(state);
-        let fresh = path.with_extension("new");
-        let mut file = offshoot_os::private_file_options().write(true).create(true).truncate(true).open(&fresh)?;
-        file.write_all(&encode(options)?)?;
-        file.sync_data()?;
-        fs::rename(fresh, path)
+        offshoot_os::replace_private_file(&self.options_path(state), &encode(options)?)
     }
 
     fn options_path(&self, state: &Path) -> PathBuf {

@@ -1,7 +1,7 @@
 //! Modes, links, identity and durability of files.
 
 use std::fs::{self, File, Metadata, OpenOptions};
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 
 /// Changes whenever a file is replaced or written to. Times are nanoseconds since 1970.
@@ -12,6 +12,16 @@ pub struct FileIdentity {
     pub size: u64,
     pub modified_ns: i64,
     pub changed_ns: i64,
+}
+
+/// Replaces a small file that only this user may read, whole and durably.
+pub fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let fresh = path.with_extension("new");
+    let mut file = private_file_options().write(true).create(true).truncate(true).open(&fresh)?;
+    file.write_all(content)?;
+    file.sync_data()?;
+    fs::rename(fresh, path)?;
+    path.parent().map_or(Ok(()), sync_dir)
 }
 
 /// Whether the disk, or the user's quota on it, has no room left.

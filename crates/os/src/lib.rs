@@ -19,7 +19,7 @@ pub mod supervise;
 pub use clock::now;
 pub use files::{
     FileIdentity, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full, private_file_options,
-    set_file_mode, start_writeback, symlink, sync_dir,
+    replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{peak_rss_bytes, tune_allocator};

@@ -12,8 +12,8 @@
 use crate::{Error, Result, RunFile};
 use offshoot_core::Status;
 use serde::Deserialize;
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 /// How far from the end of the events the last one is looked for.
@@ -66,6 +66,16 @@ impl RunFolder {
         self.path.join("root.pid")
     }
 
+    /// Cuts `stdout` back to where the next root would carry on, since a power loss can leave zeros in place of the last
+    /// write. No root may be running.
+    pub fn cut_unconfirmed_stdout(&self, state: &Path) -> Result {
+        let path = self.file(RunFile::Stdout);
+        let Some(len) = path.metadata().ok().map(|file| file.len()).filter(|&len| len > 0) else { return Ok(()) };
+        let offset = offshoot_storage::stdout_offset(state).map_err(Error::cannot("read the run's state"))?;
+        let cut = |offset| File::options().write(true).open(&path)?.set_len(offset);
+        offset.filter(|&offset| offset < len).map_or(Ok(()), cut).map_err(Error::cannot("mend the run's stdout"))
+    }
+
     /// The last event, if it ends the run. It may be that of an earlier root.
     pub fn ending(&self) -> Option<Ending> {
         let mut file = File::open(self.file(RunFile::Events)).ok()?;
@@ -76,15 +86,7 @@ impl RunFolder {
     }
 }
 
-/// Replaces a small file that only this user may read, whole and durably.
 pub fn save_private(path: &Path, text: &str) -> Result {
-    let save = || -> io::Result<()> {
-        let fresh = path.with_extension("new");
-        let mut file = offshoot_os::private_file_options().write(true).create(true).truncate(true).open(&fresh)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
-        fs::rename(fresh, path)?;
-        path.parent().map_or(Ok(()), offshoot_os::sync_dir)
-    };
-    save().map_err(Error::cannot(format!("write `{}`", path.display())))
+    offshoot_os::replace_private_file(path, text.as_bytes())
+        .map_err(Error::cannot(format!("write `{}`", path.display())))
 }

@@ -5,7 +5,7 @@ use crate::encoding::decode;
 use crate::error::Result;
 use crate::journal::{Entry, Summary};
 use crate::root::Root;
-use crate::sinks::{Kind, SharedSink, SinkState, Sinks};
+use crate::sinks::{Kind, SharedSink, SinkState, Sinks, printed_part};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
 use std::collections::BTreeMap;
@@ -67,9 +67,8 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
 
 /// Takes over the sinks that the journal has open, and finishes their commits.
 pub fn recover(root: &Root, summary: Summary) -> Result<()> {
-    let printing = summary.sinks.values().map(|open| &open.acknowledged).filter(|state| state.kind == Kind::Stdout);
-    if let Some(state) = printing.max_by_key(|state| state.position()) {
-        root.stdout.resume(root, state.id, summary.printed, state.received.len)?;
+    if let Some((state, printed)) = printed_part(&root.folder.path, &summary)? {
+        root.stdout.resume(root, state, printed);
         if !state.is_first() {
             root.claims.lock().write(Path::new(STDOUT), state.id)?;
         }

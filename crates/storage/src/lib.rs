@@ -28,5 +28,5 @@ pub use builtins::register;
 pub use error::Error;
 pub use remote::{is_object, notes};
 pub use sinks::OWN_STDOUT_VARIABLE;
-pub use status::{OutputStatus, outputs, recorded_run};
+pub use status::{OutputStatus, outputs, recorded_run, stdout_offset};
 pub use store::{Observer, OutputEvent, Recovered, Store};

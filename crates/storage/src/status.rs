@@ -3,7 +3,8 @@
 use crate::error::Error;
 use crate::journal::{self, Entry, OpenSink};
 use crate::remote::{Mirror, is_object};
-use crate::sinks::{Kind, SinkState};
+use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
+use crate::staging::Label;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::path::{Path, PathBuf};
 
@@ -20,15 +21,24 @@ pub struct OutputStatus {
 /// What the run was created with, or `None` if nothing of a run was ever saved. The run may be live.
 pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
     if is_object(path_bytes(dir)) {
-        return Mirror::peek(dir)?.map_or(Ok(None), |copy| recorded_run(copy.path()));
+        return Mirror::peek(dir, false)?.map_or(Ok(None), |copy| recorded_run(copy.path()));
     }
     Ok(journal::read_if_begun(dir, |_| {})?.map(|(header, _)| header.run))
+}
+
+/// The offset that a resumed run would continue `stdout` from, if it has begun to print. No root may be running.
+pub fn stdout_offset(dir: &Path) -> Result<Option<u64>, Error> {
+    if is_object(path_bytes(dir)) {
+        return Mirror::peek(dir, true)?.map_or(Ok(None), |copy| stdout_offset(copy.path()));
+    }
+    let Some((_, summary)) = journal::read_if_begun(dir, |_| {})? else { return Ok(None) };
+    Ok(printed_part(dir, &summary)?.map(|(_, printed)| printed))
 }
 
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
 pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     if is_object(path_bytes(dir)) {
-        return outputs(Mirror::peek(dir)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
+        return outputs(Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
     }
     let mut outputs = Vec::new();
     let (header, summary) = journal::read(dir, |entry| {
@@ -39,7 +49,7 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     let base = path_from_bytes(&header.base);
     for sink in summary.sinks.values() {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
-        let state = shown(sink, &base, staging.as_deref());
+        let state = shown(sink, header.run_id, &base, staging.as_deref());
         outputs.extend(describe(&state, staging.filter(|_| !state.complete)));
     }
     outputs.sort_by(|a, b| a.path.cmp(&b.path));
@@ -47,16 +57,22 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     Ok(outputs)
 }
 
-/// A root that died between its journal record and publishing has not shown that state yet.
-fn shown(sink: &OpenSink, base: &Path, staging: Option<&Path>) -> SinkState {
-    let state = sink.acknowledged.clone();
+/// A root that died between its journal record and publishing has not shown that state yet, and nor has it labelled the
+/// staged bytes, which a root with an older state folder would therefore replace.
+fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> SinkState {
+    let state = &sink.acknowledged;
     let is_shorter = |path: PathBuf| !path.metadata().is_ok_and(|file| file.len() >= state.received.len);
-    match state.kind {
-        // Until the rename, the staging file is all that holds the acknowledged bytes.
-        Kind::File if staging.is_some() => SinkState { complete: false, ..state },
-        Kind::Append if is_shorter(base.join(path_from_bytes(&state.path))) => sink.published.clone(),
-        _ => state,
-    }
+    let is_unprotected =
+        |path: &Path, len| matches!(Label::read(run_id, path), Ok(Some(label)) if label.acknowledged < len);
+    let is_unpublished = match (state.kind, staging) {
+        (Kind::File, Some(staging)) => is_unprotected(staging, state.received.len),
+        (Kind::Tree, Some(staging)) => labelled_parts(staging, state).any(|(path, len)| is_unprotected(&path, len)),
+        (Kind::Append, _) => is_shorter(base.join(path_from_bytes(&state.path))),
+        _ => false,
+    };
+    let state = if is_unpublished { &sink.published } else { state };
+    // Until the rename, the staging file is all that holds the acknowledged bytes.
+    SinkState { complete: state.complete && !(state.kind == Kind::File && staging.is_some()), ..state.clone() }
 }
 
 fn describe(state: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {

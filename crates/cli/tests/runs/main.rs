@@ -30,6 +30,7 @@ mod contract {
 mod faults {
     mod cancel;
     mod commands;
+    mod durability;
     mod loss;
     mod moving;
     mod network;

@@ -49,9 +49,8 @@ fn a_root_is_resumed_whether_it_is_killed_or_shut_down_and_whoever_started_it() 
     assert_eq!(service.expect_output(&id, "a")["deaths"], 3);
 }
 
-#[test]
-fn what_a_dead_root_half_printed_is_replaced() {
-    let service = Service::new(&[]);
+/// Gives a run that has printed "one ", and will print "two" once "a" is released.
+fn submit_half_printed(service: &Service) -> String {
     let program = r#"treatment main(gate: String, out: String) {
         let pause = sh('''echo >> "$GATE.starts"; while [ -e "$GATE.hold" ]; do sleep 0.05; done''',
             env: { GATE: gate }, repeatable: true)
@@ -64,7 +63,31 @@ fn what_a_dead_root_half_printed_is_replaced() {
     let stdout = service.run_path(&id, "stdout");
     eventually("the first word", || (fs::read(&stdout).ok()? == b"one ").then_some(()));
     service.await_starts("a", 1);
-    fs::write(&stdout, "one t\0\0").unwrap();
+    id
+}
+
+#[test]
+fn what_a_power_loss_left_at_the_end_of_stdout_is_never_served() {
+    let mut service = Service::new(&[]);
+    let id = submit_half_printed(&service);
+    let root = service.root_pid(&id);
+    service.kill();
+    kill_process(root).unwrap();
+    service.await_root_end(&id);
+    fs::write(service.run_path(&id, "stdout"), "one \0\0\0").unwrap();
+    service.start(&[]);
+    let served = service.text(&format!("/v1/runs/{id}/stdout"));
+    assert!("one ".starts_with(&served), "{served:?}");
+    service.release("a");
+    service.expect(&id, "succeeded");
+    assert_eq!(service.text(&format!("/v1/runs/{id}/stdout")), "one two");
+}
+
+#[test]
+fn what_a_dead_root_half_printed_is_replaced() {
+    let service = Service::new(&[]);
+    let id = submit_half_printed(&service);
+    fs::write(service.run_path(&id, "stdout"), "one t\0\0").unwrap();
     kill_process(service.root_pid(&id)).unwrap();
     service.await_starts("a", 2);
     service.release("a");

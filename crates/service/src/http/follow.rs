@@ -96,6 +96,7 @@ pub async fn events(State(app): Shared, Path(id): Path<String>, Query(reading): 
 #[utoipa::path(get, path = "/v1/runs/{id}/stdout", params(("id" = String, Path), Reading),
     responses((status = 200, description = "The bytes", content_type = "application/octet-stream")))]
 pub async fn stdout(State(app): Shared, Path(id): Path<String>, Query(reading): Query<Reading>) -> Result<Response> {
+    OptionFuture::from(app.runs.queue().ok().map(|queue| queue.until_adopted())).await;
     send(app, id, RunFile::Stdout, reading).await
 }
 

@@ -23,7 +23,7 @@ use rusqlite::Connection;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, RwLock, Semaphore};
 
 const ID_BYTES: usize = 8;
 /// Each takes a thread for a moment, and holds its program in memory.
@@ -45,6 +45,8 @@ pub struct Queue {
     /// Raised when the list of running runs may have changed.
     roll_changed: Notify,
     starts: Semaphore,
+    /// Locked until the runs that an earlier service left have been looked over.
+    adopting: Arc<RwLock<()>>,
 }
 
 pub enum Request {
@@ -67,14 +69,21 @@ impl Queue {
             dispatch: Notify::new(),
             roll_changed: Notify::new(),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
+            adopting: Arc::default(),
         });
         succession::start(&queue)?;
+        let adoption = Arc::new(queue.adopting.clone().write_owned().await);
         for row in queue.database.run(|db| rows::list(db, Some(RunStatus::Running), i64::MAX, u32::MAX)).await? {
-            tokio::spawn(supervisor::supervise(queue.clone(), row, true));
+            tokio::spawn(supervisor::supervise(queue.clone(), row, Some(adoption.clone())));
         }
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(retention::keep_expiring(queue.clone()));
         Ok(queue)
+    }
+
+    /// Waits until no run's `stdout` can still end in what a power loss left there.
+    pub async fn until_adopted(&self) {
+        drop(self.adopting.read().await);
     }
 
     async fn keep_dispatching(self: Arc<Self>) {
@@ -84,7 +93,7 @@ impl Queue {
             claimed.sort_by_key(|row| row.number);
             for row in claimed {
                 self.metrics.wait_seconds.observe(now() - row.run.queued_at);
-                tokio::spawn(supervisor::supervise(self.clone(), row, false));
+                tokio::spawn(supervisor::supervise(self.clone(), row, None));
             }
             self.roll_changed.notify_one();
             self.dispatch.notified().await;

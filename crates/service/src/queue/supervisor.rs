@@ -9,6 +9,7 @@ use crate::{Result, blocking, now};
 use offshoot_core::{Request, Status};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 /// The pause before a dead root is replaced grows fourfold from the first of these to the second.
@@ -26,15 +27,18 @@ struct Supervisor {
     changes: Listener<String>,
 }
 
-/// `was_running` is true for a run that an earlier service left running.
-pub async fn supervise(queue: Arc<Queue>, row: Row, mut was_running: bool) {
+/// Keeps every `stdout` from being read until each of its holders has been dropped.
+pub type Adoption = Arc<OwnedRwLockWriteGuard<()>>;
+
+/// `adoption` is given for a run that an earlier service left running.
+pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoption>) {
     let (folder, changes) = (queue.folder(&row.run.id), queue.changes.listen(row.run.id.clone()));
     let mut this = Supervisor { queue, row, folder, changes };
     loop {
         this.refresh().await;
-        let how = match std::mem::take(&mut was_running) {
-            true => this.adopt().await,
-            false => this.start().await,
+        let how = match adoption.take() {
+            Some(adoption) => this.adopt(adoption).await,
+            None => this.start().await,
         };
         this.refresh().await;
         let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
@@ -71,15 +75,18 @@ impl Supervisor {
         self.row = persist(|| self.queue.row(&self.row.run.id)).await;
     }
 
-    async fn adopt(&mut self) -> Result<String> {
+    async fn adopt(&mut self, adoption: Adoption) -> Result<String> {
         let find = || {
             let (folder, watcher) = (self.folder.clone(), self.queue.watcher.clone());
             blocking(move || Root::find(&folder, &watcher))
         };
-        match persist(find).await {
-            Some(root) => Ok(self.watch(root).await),
-            None => Ok("it was gone when the service started".into()),
+        if let Some(root) = persist(find).await {
+            drop(adoption);
+            return Ok(self.watch(root).await);
         }
+        let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
+        blocking(move || folder.cut_unconfirmed_stdout(state.as_ref())).await?;
+        Ok("it was gone when the service started".into())
     }
 
     async fn start(&mut self) -> Result<String> {

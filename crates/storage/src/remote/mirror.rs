@@ -97,14 +97,14 @@ impl Mirror {
         fail(format!("can't take over the run in `{}`: another root keeps writing there", url.display()))
     }
 
-    /// Fetches the journal and the ledger, and changes nothing.
-    pub fn peek(url: &Path) -> Result<Option<TempDir>> {
+    /// Fetches the journal and the ledger, or the whole folder, and changes nothing.
+    pub fn peek(url: &Path, with_data: bool) -> Result<Option<TempDir>> {
         for _ in 0..TRIES_MAX {
             let mirror = Self::new(url)?;
             let numbers = wait(mirror.list())?;
             if numbers.is_empty() {
                 return Ok(None);
-            } else if wait(mirror.fetch(&numbers, false))? {
+            } else if wait(mirror.fetch(&numbers, with_data))? {
                 return Ok(Some(mirror.copy));
             }
         }

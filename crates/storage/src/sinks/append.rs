@@ -88,7 +88,7 @@ impl GrowingFile {
 
     /// Bytes that are already there were acknowledged by a newer state folder, and must be repeated exactly.
     fn compare(&mut self, root: &Root, file: &File, len: u64, from: &SinkState, to: &SinkState) -> Result<()> {
-        let len_max = Label::read(root, &self.path).ok().flatten().map_or(GROWING, |label| label.acknowledged);
+        let len_max = Label::read(root.run_id, &self.path).ok().flatten().map_or(GROWING, |label| label.acknowledged);
         if to.complete && len > to.received.len || to.received.len > len_max {
             return diverged(self.path.display());
         }

@@ -106,6 +106,7 @@ impl Publisher for WholeFile {
         let published = self.staged.visit(root, |staged| {
             if !to.complete {
                 staged.protect(root, to.received.len);
+                syncs.content(&staged.path);
             } else if is_published(root, path, id, to.received)? {
                 fs::remove_file(&staged.path).cant("remove", &staged.path)?;
             } else if staged.len()? == to.received.len && staged.holds(to.received)? {

@@ -23,13 +23,17 @@ pub struct Layout {
 #[derive(Default)]
 pub struct LastFolder(PathBuf);
 
+pub fn body_in(staging: &Path, index: u64) -> PathBuf {
+    staging.join(index.to_string())
+}
+
 impl Layout {
     pub fn owner(&self, index: u64) -> u64 {
         key_of(&(self.sink, index))
     }
 
     pub fn body(&self, index: u64) -> PathBuf {
-        self.staging.join(index.to_string())
+        body_in(&self.staging, index)
     }
 
     pub fn place(&self, path: &[u8]) -> PathBuf {

@@ -17,10 +17,11 @@ use crate::error::Result;
 use crate::root::Root;
 use crate::syncs::Syncs;
 use offshoot_graph::Piece;
-pub use printer::{OWN_STDOUT_VARIABLE, Printer};
+pub use printer::{OWN_STDOUT_VARIABLE, Printer, printed_part};
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
 use std::path::Path;
+pub use tree::labelled_parts;
 pub use writer::start;
 
 /// The half of a sink that takes pieces.

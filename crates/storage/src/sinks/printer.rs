@@ -1,10 +1,11 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
+use super::{Kind, SinkState};
 use crate::error::{Context, Result, fail};
-use crate::journal::{Entry, Journal};
+use crate::journal::{Entry, Journal, Summary};
 use crate::quota::Quota;
 use crate::root::Root;
-use crate::staging::Segments;
+use crate::staging::{Segments, trimmed_below};
 use crate::store::OutputEvent;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -28,6 +29,14 @@ const STALL_MAX: Duration = Duration::from_secs(1);
 /// Says that standard output is a file that holds this run's `stdout()` and nothing else. A resumed run then cuts it
 /// back to where it continues from, so that nothing is repeated.
 pub const OWN_STDOUT_VARIABLE: &str = "OFFSHOOT_OWN_STDOUT";
+
+/// The acknowledged state of a stopped run's `stdout`, if it has one, and how much of it is known to be printed.
+pub fn printed_part<'a>(state_folder: &Path, summary: &'a Summary) -> Result<Option<(&'a SinkState, u64)>> {
+    let printing = summary.sinks.values().map(|open| &open.acknowledged).filter(|state| state.kind == Kind::Stdout);
+    let Some(sink) = printing.max_by_key(|state| state.position()) else { return Ok(None) };
+    // A power loss can drop the journal's last word, but segments are removed only once they are printed.
+    Ok(Some((sink, summary.printed.max(trimmed_below(state_folder, sink.id, sink.received.len)?))))
+}
 
 enum Destination {
     Stream(Box<dyn Write + Send>),
@@ -82,16 +91,12 @@ impl Printer {
     }
 
     /// Takes over from an earlier root. Printing starts with the next commit, step or drain.
-    pub fn resume(&self, root: &Root, sink: u64, printed: u64, acknowledged: u64) -> Result<()> {
-        // A power loss can drop the journal's last word, but segments are removed only once they are printed.
-        let mut segments = Segments::new(root, sink);
-        let printed = printed.max(segments.trimmed_below(acknowledged)?);
-        segments.trim(printed..printed);
+    pub fn resume(&self, root: &Root, sink: &SinkState, printed: u64) {
+        Segments::new(root, sink.id).trim(printed..printed);
         let mut state = self.state.lock();
-        (state.sink, state.printed, state.acknowledged) = (sink, printed, acknowledged);
+        (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received.len);
         drop(state);
         (root.observer)(OutputEvent::Notice(format!("stdout continues from offset {printed}")));
-        Ok(())
     }
 
     pub fn check(&self) -> Result<()> {

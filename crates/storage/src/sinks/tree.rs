@@ -2,7 +2,7 @@
 //! acknowledged. The manifest's lock covers the folder.
 
 use super::file::has_content;
-use super::layout::{LastFolder, Layout};
+use super::layout::{LastFolder, Layout, body_in};
 use super::manifest::{self, Place, Record};
 use super::{Publisher, SinkState, Stager, not_staged};
 use crate::error::{Context, Result, diverged, fail};
@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+const MANIFEST: &str = "manifest";
 /// Linux's own limit.
 const LINK_TARGET_BYTES_MAX: u64 = 4095;
 /// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
@@ -41,6 +42,12 @@ fn place_of(state: &SinkState) -> Place {
     Place { log: state.log, files: state.boundaries / 2 }
 }
 
+/// The staging files whose labels protect `state`, each with how much of it they must cover.
+pub fn labelled_parts(staging: &Path, state: &SinkState) -> impl Iterator<Item = (PathBuf, u64)> {
+    let body = state.open_file.as_ref().map(|(_, body)| (body_in(staging, place_of(state).files), body.len));
+    [(staging.join(MANIFEST), state.log.len)].into_iter().chain(body)
+}
+
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let dir = root.make_folder(&root.locate(&state.path))?;
@@ -48,7 +55,7 @@ impl Tree {
             return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
         }
         let staging = dir.join(format!("{}{:016x}", root.staging_tag(), state.id));
-        let manifest = Staged::new(staging.join("manifest"), state.id);
+        let manifest = Staged::new(staging.join(MANIFEST), state.id);
         let layout = Layout { sink: state.id, dir, staging };
         let current = (FileKind::File, PathBuf::new());
         Ok(Self {
@@ -254,6 +261,7 @@ impl Publisher for Tree {
                 return Ok(false);
             }
             manifest.protect(root, to.log.len);
+            syncs.content(&manifest.path);
             let publish =
                 |index, record| self.layout.publish(root, index, &record, &mut last_folder, syncs).map(|()| true);
             manifest::visit(manifest, &mut place_of(from), to.log.len, publish)
@@ -266,6 +274,7 @@ impl Publisher for Tree {
         if let Some((_, prefix)) = to.open_file.as_ref().filter(|(_, body)| body.len > 0) {
             self.body(index).visit(root, |body| {
                 body.protect(root, prefix.len);
+                syncs.content(&body.path);
                 Ok(())
             })?;
         }

@@ -27,7 +27,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     }
     let path = fs::canonicalize(&given).cant("read", &given)?;
     root.claims.lock().read(&path)?;
-    if let Ok(Some(_)) = Label::read(root, &path) {
+    if let Ok(Some(_)) = Label::read(root.run_id, &path) {
         return read_and_written(&path);
     }
     let (identity, offset) = decode_state(start.state)?.unwrap_or((identity(&metadata), 0));

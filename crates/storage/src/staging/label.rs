@@ -27,11 +27,11 @@ impl Label {
         let _ = offshoot_os::set_label(file, &[&[VERSION], words.as_flattened()].concat());
     }
 
-    /// The label that this run gave a file.
-    pub fn read(root: &Root, path: &Path) -> std::io::Result<Option<Self>> {
+    /// The label that a run gave a file.
+    pub fn read(run_id: u64, path: &Path) -> std::io::Result<Option<Self>> {
         let label = offshoot_os::label(path)?.unwrap_or_default();
         let Some(mut words) = label.strip_prefix(&[VERSION]).filter(|words| words.len() == 24) else { return Ok(None) };
-        let is_ours = words.get_u64_le() == root.run_id;
+        let is_ours = words.get_u64_le() == run_id;
         Ok(is_ours.then(|| Self { owner: words.get_u64_le(), acknowledged: words.get_u64_le() }))
     }
 }
@@ -48,7 +48,7 @@ pub enum Occupant {
 /// Fails if another part of this run has published `path`.
 pub fn occupant(root: &Root, path: &Path, owner: u64) -> Result<Occupant> {
     let Some(metadata) = found(fs::symlink_metadata(path)).cant("write", path)? else { return Ok(Occupant::Nothing) };
-    let is_ours = match metadata.is_file().then(|| Label::read(root, path)) {
+    let is_ours = match metadata.is_file().then(|| Label::read(root.run_id, path)) {
         // An `append` that had nothing acknowledged.
         Some(Ok(Some(Label { owner: other, acknowledged: GROWING }))) if other != owner && metadata.len() == 0 => false,
         Some(Ok(Some(label))) if label.owner != owner => return crate::claims::written_twice(path),

@@ -5,5 +5,5 @@ mod segmented;
 mod staged;
 
 pub use label::{GROWING, Label, Occupant, occupant};
-pub use segmented::{Segmented, Segments};
+pub use segmented::{Segmented, Segments, trimmed_below};
 pub use staged::{LockedFile, Staged};

@@ -9,11 +9,30 @@ use crate::syncs::Syncs;
 use offshoot_os::{create_private_dir, read_at, start_writeback, write_at};
 use std::fs::{self, File};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Up to this much is kept after it has been published, outside the quota.
 const SEGMENT_BYTES: u64 = 4 << 20;
+
+fn segments_path(state_folder: &Path, sink: u64) -> PathBuf {
+    state_folder.join(DATA).join(format!("{sink:016x}"))
+}
+
+/// From the start of the first segment in a folder to the end of the last.
+fn extent(path: &Path) -> Result<Range<u64>> {
+    let entries = found(fs::read_dir(path)).cant("read", path)?.into_iter().flatten().flatten();
+    let indexes: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    let (Some(first), Some(last)) = (indexes.iter().min(), indexes.iter().max()) else { return Ok(0..0) };
+    let size = found(fs::metadata(path.join(last.to_string()))).cant("read", path)?.map_or(0, |file| file.len());
+    Ok(first * SEGMENT_BYTES..last * SEGMENT_BYTES + size)
+}
+
+/// How much of a sink's first `len` bytes has been removed by [`Segments::trim`].
+pub fn trimmed_below(state_folder: &Path, sink: u64, len: u64) -> Result<u64> {
+    let (kept, whole_segments) = (extent(&segments_path(state_folder, sink))?, len - len % SEGMENT_BYTES);
+    Ok(if kept.is_empty() { whole_segments } else { kept.start.min(whole_segments) })
+}
 
 /// Reads and trims the segments, which may be written at the same time.
 pub struct Segments {
@@ -25,31 +44,11 @@ pub struct Segments {
 
 impl Segments {
     pub fn new(root: &Root, sink: u64) -> Self {
-        Self {
-            folder: root.folder.clone(),
-            sink,
-            path: root.folder.path.join(DATA).join(format!("{sink:016x}")),
-            open: None,
-        }
+        Self { folder: root.folder.clone(), sink, path: segments_path(&root.folder.path, sink), open: None }
     }
 
     fn segment(&self, index: u64) -> PathBuf {
         self.path.join(index.to_string())
-    }
-
-    /// From the start of the first segment to the end of the last.
-    fn extent(&self) -> Result<Range<u64>> {
-        let entries = found(fs::read_dir(&self.path)).cant("read", &self.path)?.into_iter().flatten().flatten();
-        let indexes: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
-        let (Some(first), Some(last)) = (indexes.iter().min(), indexes.iter().max()) else { return Ok(0..0) };
-        let size = found(fs::metadata(self.segment(*last))).cant("read", &self.path)?.map_or(0, |file| file.len());
-        Ok(first * SEGMENT_BYTES..last * SEGMENT_BYTES + size)
-    }
-
-    /// How much of the first `len` bytes has been removed by `trim`.
-    pub fn trimmed_below(&self, len: u64) -> Result<u64> {
-        let (kept, whole_segments) = (self.extent()?, len - len % SEGMENT_BYTES);
-        Ok(if kept.is_empty() { whole_segments } else { kept.start.min(whole_segments) })
     }
 
     /// Fewer bytes than `length` mean that the rest is missing.
@@ -127,7 +126,7 @@ impl Segmented {
     fn truncate(&mut self, len: u64) -> Result<()> {
         self.close();
         self.known.truncate(len);
-        for (index, range) in split(len..self.segments.extent()?.end).rev() {
+        for (index, range) in split(len..extent(&self.segments.path)?.end).rev() {
             let path = self.segments.segment(index);
             if range.start == 0 {
                 self.segments.remove(index);

@@ -81,7 +81,7 @@ impl Staged {
         let Some(file) = &self.file else { return Ok(false) };
         if self.left != Some(self.look()?) {
             (self.known, self.protected) = (Checkpoints::default(), 0);
-            match Label::read(root, &self.path) {
+            match Label::read(root.run_id, &self.path) {
                 Ok(Some(label)) => self.protected = label.acknowledged.min(file.identity(&self.path)?.size),
                 _ => self.protect(root, 0),
             }

@@ -190,3 +190,10 @@ pub fn assert_fails<T>(outcome: Result<T, impl std::fmt::Debug>, words: &str) {
     let Err(error) = outcome else { panic!("it succeeded, instead of failing with {words:?}") };
     assert!(format!("{error:?}").contains(words), "{error:?} doesn't say {words:?}");
 }
+
+/// Removes what follows the record that begins at `start`.
+pub fn cut_journal_after_record(state: &Path, start: usize) {
+    let journal = fs::read(state.join("journal")).unwrap();
+    let end = start + 24 + u32::from_le_bytes(*journal[start..].first_chunk().unwrap()) as usize;
+    fs::write(state.join("journal"), &journal[..end]).unwrap();
+}

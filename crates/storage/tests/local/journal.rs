@@ -147,7 +147,7 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
         }
         fs::write(out.join("log"), if published == 4 { &b"012\0\0"[..] } else { b"" }).unwrap();
         let status = &outputs(&state).unwrap()[1];
-        assert_eq!((status.complete, status.acknowledged_bytes), (published > 0, is_journalled.into()));
+        assert_eq!((status.complete, status.acknowledged_bytes), (published > 0, (published > 0).into()));
 
         let (engine, recovered) = Engine::resume(base.path());
         assert_eq!(recovered.records.len(), usize::from(is_journalled));
@@ -162,13 +162,11 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
 #[test]
 fn losing_what_a_journalled_commit_had_staged_fails_the_run_itself() {
     let base = tempdir().unwrap();
-    let (engine, path) = (Engine::create(base.path()), base.path().join("state/journal"));
+    let engine = Engine::create(base.path());
     let (state, start) = (engine.stage("write", 1, "out", &data(b"a")).unwrap(), journal_len(base.path()));
     engine.commit(&state).unwrap();
     drop(engine);
-    let journal = fs::read(&path).unwrap();
-    let end = start + 24 + u32::from_le_bytes(*journal[start..].first_chunk().unwrap()) as usize;
-    fs::write(&path, &journal[..end]).unwrap();
+    cut_journal_after_record(&base.path().join("state"), start);
     fs::remove_file(base.path().join("out")).unwrap();
     assert_fails(Engine::resume_at(&base.path().join("state")), "Run(Failed(");
 }

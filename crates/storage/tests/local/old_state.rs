@@ -57,6 +57,34 @@ fn a_restored_folder_accepts_the_same_bytes_and_no_others() {
 }
 
 #[test]
+fn status_shows_nothing_that_a_restored_folder_could_replace() {
+    for kind in ["write", "write_files"] {
+        let base = tempdir().unwrap();
+        let (engine, state) = (Engine::create(base.path()), base.path().join("state"));
+        let (mut sink, pieces) = (engine.start(kind, 1, &["out"], None).unwrap(), stream(kind, b"cd"));
+        sink.feed(&pieces[..2]).unwrap();
+        engine.commit(&sink.state()).unwrap();
+        sink.feed(&pieces[2..3]).unwrap();
+
+        // The root dies just after its journal record: the labels are the old ones, and no record follows.
+        let staged = files_below(base.path()).into_iter().filter(|path| !path.starts_with(&state));
+        let labels: Vec<_> = staged.map(|path| (offshoot_os::label(&path).unwrap().unwrap(), path)).collect();
+        let start = fs::read(state.join("journal")).unwrap().len();
+        engine.commit(&sink.state()).unwrap();
+        drop((sink, engine));
+        cut_journal_after_record(&state, start);
+        for (label, path) in labels {
+            offshoot_os::set_label(&fs::File::open(path).unwrap(), &label).unwrap();
+        }
+
+        let shown = || offshoot_storage::outputs(&state).unwrap()[0].acknowledged_bytes;
+        assert_eq!(shown(), 2, "{kind}");
+        Engine::resume(base.path());
+        assert_eq!(shown(), 4, "{kind}");
+    }
+}
+
+#[test]
 fn a_second_root_with_a_copy_cannot_spoil_the_first_roots_output() {
     for kind in ["write", "write_files"] {
         let base = tempdir().unwrap();

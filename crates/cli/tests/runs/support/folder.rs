@@ -31,7 +31,9 @@ pub fn piped_program(name: &str) -> String {
 
 /// `unrepeatable.flow`, whose build can't end until `build` is released.
 pub fn held_build() -> String {
-    program("unrepeatable").replace("sleep 0.1; done", "sleep 0.1; done; hold build")
+    let held = program("unrepeatable").replace("sleep 0.1; done", "sleep 0.1; done; hold build");
+    assert!(held.contains("hold build"));
+    held
 }
 
 /// What a body of `main` prints, which must be the same with and without its hand-offs.
