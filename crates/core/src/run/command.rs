@@ -188,10 +188,9 @@ impl Engine {
 
     /// Lets go of every command, and gives the id and the log's name of those that have started.
     pub(crate) fn take_running_commands(&mut self) -> Vec<(u64, String)> {
-        let commands = std::mem::take(&mut self.commands).into_iter();
-        commands
-            .filter_map(|(command, id)| self.command(id).unclaimed.is_none().then(|| (command, self.step_name(id))))
-            .collect()
+        let mut commands = std::mem::take(&mut self.commands);
+        commands.retain(|_, id| self.command(*id).unclaimed.is_none());
+        commands.into_iter().map(|(command, id)| (command, self.step_name(id))).collect()
     }
 
     pub(super) fn run_command(&mut self, id: NodeId) {
