@@ -55,8 +55,8 @@ fn stage(runtime: &tokio::runtime::Handle) {
         message.iter_mut().for_each(|byte| *byte ^= mask);
         NETWORK.wait().send(next, lane, vec![message.freeze()]);
     });
-    let force_relay = argument(4, String::new()) == "relayed";
-    let options = Options { relay: Some(root), force_relay, ..Options::default() };
+    let listen = Options::default().listen.filter(|_| argument(4, String::new()) != "relayed");
+    let options = Options { relay: Some(root), listen, ..Options::default() };
     let network = Network::bind(runtime.clone(), &keys, id, options, Arc::new(forward)).unwrap();
     println!("{}", serde_json::to_string(&NETWORK.get_or_init(|| network).local()).unwrap());
     lines.next();

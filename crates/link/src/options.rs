@@ -17,8 +17,6 @@ pub struct Options {
     /// The engine that carries connections to peers that can't be dialled. A connection to it is kept open, so that
     /// it can pass on other engines' calls.
     pub relay: Option<Peer>,
-    /// Reach every peer through `relay`, even those that could be dialled.
-    pub force_relay: bool,
     /// The engine's memory limit, which sizes buffers and limits the threads for busy connections.
     pub memory_bytes: u64,
     /// The product's version. Peers of any other are refused.
@@ -32,7 +30,6 @@ impl Default for Options {
             advertise: None,
             silence: Duration::from_millis(2500),
             relay: None,
-            force_relay: false,
             memory_bytes: 256 << 20,
             version: env!("CARGO_PKG_VERSION").to_owned(),
         }

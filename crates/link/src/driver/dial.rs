@@ -68,7 +68,7 @@ async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
         return within(patience, ask_peer_to_dial(task)).await;
     }
     let relay = task.hub.relay().filter(|relay| relay.id != peer.id);
-    let must_relay = task.hub.options.force_relay || control.is_some_and(|control| control.relayed);
+    let must_relay = control.is_some_and(|control| control.relayed);
     let mut direct = Err(Failure::Other);
     if peer.listens() && !(must_relay && relay.is_some()) {
         let connect_time = if relay.is_some() { DIRECT_CONNECT_TIME_MAX } else { patience };

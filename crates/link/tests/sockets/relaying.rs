@@ -42,16 +42,6 @@ async fn engines_that_are_cut_off_from_each_other_fall_back_on_the_relay() {
     assert!(to_a.connections() + to_b.connections() > 0);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn forced_relaying_never_dials_the_peer() {
-    let (keys, root) = start_root();
-    let options = Options { relay: Some(root.peer), force_relay: true, ..impatient() };
-    let [a, b] = [1, 2].map(|id| Engine::start(&keys, id, options.clone()));
-    let (to_a, to_b) = (Proxy::start(a.peer, |_| None).await, Proxy::start(b.peer, |_| None).await);
-    converse([&a, &b], [to_a.peer, to_b.peer], 300, 1 << 20).await;
-    assert_eq!(to_a.connections() + to_b.connections(), 0);
-}
-
 #[tokio::test]
 async fn an_idle_engine_that_only_dials_out_mends_its_own_half_open_connection() {
     let (keys, root) = start_root();
