@@ -15,6 +15,9 @@ const DESTROY_ATTEMPTS_MAX: u32 = 6;
 const DESTROY_PAUSE_MIN: Duration = Duration::from_secs(1);
 
 pub(crate) trait Provider: Send + Sync + 'static {
+    /// Whether an engine that it no longer lists has surely ended.
+    const MISSING_HAS_ENDED: bool = true;
+
     /// Why it can never create such an engine.
     fn forbids(&self, _needs: &Needs) -> Option<String> {
         None
@@ -60,6 +63,13 @@ impl<P: Provider> Remote<P> {
         }
     }
 
+    /// The engine can't start, or can no longer be watched.
+    pub fn lost_track(&self, key: Key, reason: String) {
+        if self.wish(key, Wish::Run) == Some(Wish::Run) {
+            self.report(Report::Unaccounted { key, reason });
+        }
+    }
+
     /// A listing that shows all engines that existed at `time` had only these.
     pub fn listed(&self, time: Instant, keys: &HashSet<Key>) {
         let engines = self.engines.lock().unwrap();
@@ -67,10 +77,11 @@ impl<P: Provider> Remote<P> {
             engines.iter().filter(|(key, it)| it.exists_since.is_some_and(|since| since < time) && !keys.contains(key));
         let missing: Vec<_> = missing.map(|(key, _)| *key).collect();
         drop(engines);
-        missing.into_iter().for_each(|key| self.ended(key, "it no longer exists".to_owned()));
+        let note = if P::MISSING_HAS_ENDED { Self::ended } else { Self::lost_track };
+        missing.into_iter().for_each(|key| note(self, key, "it no longer exists".to_owned()));
     }
 
-    pub fn report(&self, report: Report) {
+    fn report(&self, report: Report) {
         _ = self.reports.send(report);
     }
 

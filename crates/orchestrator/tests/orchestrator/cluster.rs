@@ -91,7 +91,8 @@ impl Cluster {
                 --advertise-address 127.0.0.1 --endpoint-reconciler-type none --service-cluster-ip-range 10.0.0.0/24
                 --service-account-key-file PUBLIC --service-account-signing-key-file PRIVATE
                 --service-account-issuer test
-                --token-auth-file tokens --authorization-mode RBAC --disable-admission-plugins ServiceAccount"
+                --token-auth-file tokens --authorization-mode RBAC --disable-admission-plugins ServiceAccount
+                --enable-admission-plugins OwnerReferencesPermissionEnforcement"
             )),
         ];
         let admin = ready(format!("https://127.0.0.1:{port}"), &folder.path().join("certs/apiserver.crt")).await;

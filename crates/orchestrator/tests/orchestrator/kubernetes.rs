@@ -1,7 +1,8 @@
 use crate::cluster::{Cluster, PODS, SECRETS};
-use crate::support::{Orchestrator, Stage, assert_refused, words};
-use offshoot_fleet::Notice;
+use crate::support::{Orchestrator, Run, Stage, assert_refused, words};
+use offshoot_fleet::{EngineId, Notice};
 use offshoot_graph::Needs;
+use reqwest::Method;
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -68,11 +69,99 @@ async fn engines_are_pods() {
     let pod = pods(&cluster, 1).await.remove(0);
     assert_eq!(pod["spec"]["containers"][0]["image"], "usual");
     let path = format!("{PODS}/{}", pod["metadata"]["name"].as_str().unwrap());
-    cluster.admin.try_call(reqwest::Method::DELETE, &path, "application/json", String::new()).await.unwrap();
+    cluster.admin.try_call(Method::DELETE, &path, "application/json", String::new()).await.unwrap();
     run.expect_exit(4).await;
 
     run.start_eventually(5, Needs::default()).await;
     pods(&cluster, 1).await;
     run.client.close().await;
     pods(&cluster, 0).await;
+}
+
+/// A cluster with no kubelet, in which a test speaks for the nodes.
+struct Nodes {
+    cluster: Cluster,
+    run: Run,
+    _orchestrator: Orchestrator,
+}
+
+impl Nodes {
+    async fn start() -> Self {
+        let cluster = Cluster::start().await;
+        let line = format!("--backend kubernetes --image any --kube-url {} --kube-account", cluster.admin.url);
+        let orchestrator = Orchestrator::start(words(&line, &[&cluster.account()])).await;
+        Self { cluster, run: orchestrator.run(), _orchestrator: orchestrator }
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Value) -> Value {
+        let kind = if method == Method::PATCH { "application/merge-patch+json" } else { "application/json" };
+        self.cluster.admin.try_call(method, path, kind, body.to_string()).await.unwrap()
+    }
+
+    /// Starts the only engine, puts it on a node, and gives its pod's path.
+    async fn place(&mut self, engine: EngineId, status: Value) -> String {
+        pods(&self.cluster, 0).await;
+        self.run.start_eventually(engine, Needs::default()).await;
+        let name = pods(&self.cluster, 1).await[0]["metadata"]["name"].take();
+        let path = format!("{PODS}/{}", name.as_str().unwrap());
+        let binding = json!({"metadata": {"name": name}, "target": {"name": "node"}});
+        self.call(Method::POST, &format!("{path}/binding"), binding).await;
+        self.call(Method::PATCH, &format!("{path}/status"), json!({"status": status})).await;
+        path
+    }
+
+    async fn force_out(&self, path: &str) {
+        // The orchestrator may have been first.
+        let path = format!("{path}?gracePeriodSeconds=0");
+        _ = self.cluster.admin.try_call(Method::DELETE, &path, "application/json", String::new()).await;
+    }
+}
+
+fn running(phase: &str) -> Value {
+    json!({"phase": phase, "containerStatuses": [{"name": "engine", "state": {"running": {}}}]})
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn only_its_node_can_say_that_an_engine_has_ended() {
+    let mut nodes = Nodes::start().await;
+    let pod = nodes.place(1, running("Running")).await;
+    nodes.force_out(&pod).await;
+    assert_refused(nodes.run.next_about(1).await, "its node", false);
+
+    // As the control plane does to the pods of a node that it has given up.
+    let pod = nodes.place(2, running("Failed")).await;
+    assert_refused(nodes.run.next_about(2).await, "its node", false);
+    nodes.force_out(&pod).await;
+
+    nodes.place(3, json!({"phase": "Failed", "reason": "OutOfcpu"})).await;
+    assert!(nodes.run.expect_exit(3).await.contains("OutOfcpu"));
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn a_released_pod_keeps_its_room_until_its_node_has_stopped_it() {
+    let mut nodes = Nodes::start().await;
+    let path = nodes.place(1, running("Running")).await;
+    nodes.run.release(1);
+    for _ in 0..600 {
+        let pod = nodes.call(Method::GET, &path, Value::Null).await;
+        if let Some(grace) = pod["metadata"]["deletionGracePeriodSeconds"].as_u64() {
+            return assert_eq!(grace, 1);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("it was never deleted");
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn the_orchestrator_may_run_under_the_restricted_standard() {
+    let nodes = Nodes::start().await;
+    let labels = json!({"pod-security.kubernetes.io/enforce": "restricted"});
+    nodes.call(Method::POST, "api/v1/namespaces", json!({"metadata": {"name": "strict", "labels": labels}})).await;
+    let path = "apis/apps/v1/namespaces/offshoot/deployments/orchestrator";
+    let spec = nodes.call(Method::GET, path, Value::Null).await["spec"]["template"]["spec"].take();
+    let pod = json!({"metadata": {"name": "orchestrator"}, "spec": spec});
+    assert_eq!(nodes.call(Method::POST, "api/v1/namespaces/strict/pods", pod).await["status"]["phase"], "Pending");
 }

@@ -1,14 +1,15 @@
 //! Engines as pods. It uses five calls of the API: create, delete, list and watch for pods, and create for secrets.
 
 mod api;
+mod fate;
 mod labels;
 mod pod;
 
 use super::remote::{Provider, Remote};
-use super::{Key, Launch, Report};
+use super::{Key, Launch};
 use api::Api;
+use fate::{Fate, fate};
 use offshoot_graph::Needs;
-use pod::Fate;
 use reqwest::Method;
 use serde_json::Value;
 use std::collections::HashSet;
@@ -66,6 +67,8 @@ impl Kubernetes {
 }
 
 impl Provider for Kubernetes {
+    const MISSING_HAS_ENDED: bool = false;
+
     fn forbids(&self, needs: &Needs) -> Option<String> {
         labels::fault(needs)
     }
@@ -78,8 +81,9 @@ impl Provider for Kubernetes {
         self.api.call(self.api.request(Method::POST, "secrets")?.json(&secret)).await.map(drop)
     }
 
+    /// With no grace at all, the pod's room would go to another while its node is still stopping it.
     async fn destroy(&self, key: Key) -> Result<(), String> {
-        let request = self.api.request(Method::DELETE, &format!("pods/{key}?gracePeriodSeconds=0"))?;
+        let request = self.api.request(Method::DELETE, &format!("pods/{key}?gracePeriodSeconds=1"))?;
         self.api.call_if_found(request).await
     }
 }
@@ -146,17 +150,13 @@ impl Remote<Kubernetes> {
 
     fn observe(self: &Arc<Self>, pod: &Value, deleted: bool) -> Option<Key> {
         let key = Key::from_name(pod["metadata"]["name"].as_str()?)?;
-        if deleted {
-            self.ended(key, "its pod was deleted".to_owned());
-            return None;
-        }
         // One that is being deleted needs no taking over.
-        if pod["metadata"]["deletionTimestamp"].is_null() {
+        if !deleted && pod["metadata"]["deletionTimestamp"].is_null() {
             self.seen(key, || pod::needs(pod));
         }
-        match pod::fate(pod) {
+        match fate(pod, deleted) {
             Fate::Alive => {}
-            Fate::CannotStart(reason) => self.report(Report::Unaccounted { key, reason }),
+            Fate::Unaccounted(reason) => self.lost_track(key, reason),
             Fate::Ended(reason) => self.ended(key, reason),
         }
         Some(key)

@@ -1,4 +1,4 @@
-//! An engine's pod and secret, and what a pod's status means.
+//! An engine's pod and secret.
 
 use crate::Ticket;
 use crate::backend::Launch;
@@ -11,7 +11,6 @@ pub(super) const SELECTOR: &str = "app.kubernetes.io/name=offshoot-engine";
 const NEEDS_ANNOTATION: &str = "offshoot/needs";
 const TICKET_FOLDER: &str = "/run/offshoot";
 const SCRATCH_FOLDER: &str = "/scratch";
-const MESSAGE_CHARS_MAX: usize = 1024;
 
 /// The template's first container is the engine's.
 pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str) -> Value {
@@ -100,33 +99,4 @@ pub(super) fn secret(launch: &Launch, listen: Option<IpAddr>, pod: &Value) -> io
 pub(super) fn needs(pod: &Value) -> Needs {
     let text = pod["metadata"]["annotations"][NEEDS_ANNOTATION].as_str();
     text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
-}
-
-pub(super) enum Fate {
-    /// Or waiting for a node, which an autoscaler may be adding.
-    Alive,
-    CannotStart(String),
-    Ended(String),
-}
-
-pub(super) fn fate(pod: &Value) -> Fate {
-    let status = &pod["status"];
-    let mut containers = status["containerStatuses"].as_array().into_iter().flatten();
-    let engine = containers.find(|container| container["name"] == pod["spec"]["containers"][0]["name"]);
-    let state = engine.map_or(&Value::Null, |engine| &engine["state"]);
-    let why = |detail: &Value| {
-        let words: Vec<_> = ["reason", "message"].iter().filter_map(|key| detail[key].as_str()).collect();
-        words.join(": ").trim().chars().take(MESSAGE_CHARS_MAX).collect::<String>()
-    };
-    let stuck =
-        ["ErrImagePull", "ImagePullBackOff", "InvalidImageName", "CreateContainerConfigError", "CreateContainerError"];
-    if let Some(code) = state["terminated"]["exitCode"].as_i64() {
-        Fate::Ended(format!("its pod ended with status {code} ({})", why(&state["terminated"])))
-    } else if status["phase"] == "Failed" || status["phase"] == "Succeeded" {
-        Fate::Ended(format!("its pod ended ({})", why(status)))
-    } else if stuck.iter().any(|reason| state["waiting"]["reason"] == *reason) {
-        Fate::CannotStart(format!("its pod cannot start ({})", why(&state["waiting"])))
-    } else {
-        Fate::Alive
-    }
 }
