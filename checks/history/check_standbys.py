@@ -1,5 +1,6 @@
 """Checks what docs/service.md promises for standbys."""
 
+import re
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -8,7 +9,7 @@ from record import STDOUT, History
 
 ENDED = frozenset(STATUSES.values())
 MISSING = "missing"
-TAKEN_OVER = "taken over"
+TAKEN_OVER = re.compile("taken over|took it over")
 TAKE_OVER_SECONDS = 10
 # A service lists its runs at least this often.
 _LISTING_SECONDS = 2
@@ -44,10 +45,10 @@ def live_runs_are_left_alone(history: History) -> Iterator[str]:
 def taken_runs_are_given_up(history: History) -> Iterator[str]:
     """A service that comes back shows a run that was taken from it as `failed`, says why, and doesn't take it back."""
     for holder in history.holders[:-1]:
-        if holder.status == "failed" and TAKEN_OVER not in holder.message and "once" not in history.traits:
+        if holder.status == "failed" and not TAKEN_OVER.search(holder.message) and "once" not in history.traits:
             yield f"{holder.machine} says: {holder.message}"
     for holder in history.holders[-1:]:
-        if TAKEN_OVER in holder.message:
+        if TAKEN_OVER.search(holder.message):
             yield f"the last to take the run, {holder.machine}, says: {holder.message}"
 
 

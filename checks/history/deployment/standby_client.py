@@ -136,4 +136,4 @@ class StandbyClient(Client):
 
 
 def _gave_up(holder: Holder) -> bool:
-    return holder.status == "failed" and TAKEN_OVER in holder.message
+    return holder.status == "failed" and bool(TAKEN_OVER.search(holder.message))
