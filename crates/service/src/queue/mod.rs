@@ -136,6 +136,8 @@ impl Queue {
         let (row, has_ended) = self.change(id, rows::cancel).await?;
         if has_ended {
             self.count_finished(Status::Cancelled);
+        } else if row.run.cancelling {
+            succession::bar_heirs(&row).await?;
         }
         Ok(self.located(row).run)
     }

@@ -22,6 +22,8 @@ const ROLL_PERIOD: Duration = Duration::from_secs(2);
 const REWRITE_PAUSE: Duration = Duration::from_millis(200);
 const ROLL_VERSION: u32 = 1;
 const NONCE_BYTES: usize = 8;
+/// Stands in place of an heir's identity, so that there can be none.
+const NO_HEIR: &[u8] = b"none";
 /// In the data folder.
 const IDENTITY_FILE: &str = "identity";
 
@@ -77,7 +79,13 @@ pub fn start(queue: &Arc<Queue>) -> Result {
 /// Whether another service has taken the run from this one.
 pub async fn has_heir(row: &Row) -> Result<bool> {
     let Some(url) = Turn::of(row).map(|turn| turn.heir_url()) else { return Ok(false) };
-    Ok(in_store("look for the run's heir", move || notes::read(&url)).await?.is_some())
+    Ok(in_store("look for the run's heir", move || notes::read(&url)).await?.is_some_and(|heir| heir != NO_HEIR))
+}
+
+/// Keeps others from resuming a run that is cancelled or has failed, though the last roll may still list it.
+pub async fn bar_heirs(row: &Row) -> Result {
+    let Some(url) = Turn::of(row).map(|turn| turn.heir_url()) else { return Ok(()) };
+    in_store("keep other services from resuming the run", move || notes::write_if_new(&url, NO_HEIR.into())).await
 }
 
 impl Succession {
@@ -152,8 +160,9 @@ impl Succession {
         }
         let (url, identity) = (turn.heir_url(), self.identity.clone().into_bytes());
         let claim = move || notes::write_if_new(&url, identity).and_then(|()| notes::read(&url));
-        if in_store("claim a run", claim).await?.is_none_or(|heir| heir != self.identity.as_bytes()) {
-            return Ok(false);
+        let heir = in_store("claim a run", claim).await?.unwrap_or_default();
+        if heir != self.identity.as_bytes() {
+            return Ok(heir == NO_HEIR);
         }
         let request = Request::TakeOver(TakeOver { state: turn.state.clone() });
         match self.queue.accept(request, Some(turn.heir_url())).await {

@@ -141,6 +141,12 @@ impl Supervisor {
     }
 
     async fn finish(self, status: Status, message: String, ending: Option<f64>) {
+        // The store may be why it failed, so the ending doesn't wait for it to come back.
+        if status != Status::Succeeded
+            && let Err(error) = succession::bar_heirs(&self.row).await
+        {
+            log!("{error}");
+        }
         let save = || {
             let message = message.clone();
             self.queue.change(&self.row.run.id, move |db, id| rows::finish(db, id, status, &message, ending))
