@@ -149,3 +149,22 @@ fn a_glob_may_be_as_long_as_a_path() {
     assert!(Glob::confined(["**/".repeat(1365) + "a"]).unwrap().matches(("b/".repeat(2000) + "a").as_bytes()));
     assert!(Glob::confined(["**/".repeat(1366)]).unwrap_err().contains("over 4096 bytes"));
 }
+
+#[test]
+fn a_tree_of_any_depth_is_removed() {
+    let base = tempfile::tempdir().unwrap();
+    let (root, spare, outside) = (base.path().join("root"), base.path().join("spare"), base.path().join("outside"));
+    std::fs::create_dir_all(outside.join("kept")).unwrap();
+    std::fs::create_dir(&root).unwrap();
+    std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
+    // It grows from the top, since no path could name its bottom.
+    let chain: std::path::PathBuf = std::iter::repeat_n("d", 100).collect();
+    for _ in 0..300 {
+        std::fs::create_dir_all(spare.join(&chain)).unwrap();
+        std::fs::rename(&root, spare.join(&chain).join("e")).unwrap();
+        offshoot_os::set_file_mode(&spare.join(&chain), 0o500).unwrap();
+        std::fs::rename(&spare, &root).unwrap();
+    }
+    offshoot_filetree::remove_tree(&root).unwrap();
+    assert!(!root.exists() && outside.join("kept").exists());
+}
