@@ -1,5 +1,6 @@
 //! Makes a command's pipes and environment, and has the guard start it.
 
+use super::diagnosis::{explain, spoilt_script};
 use super::folder::Folder;
 use super::input::Input;
 use super::output::Output;
@@ -10,8 +11,7 @@ use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
 use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter};
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
-use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::io;
 use std::sync::Arc;
 
 const NAMED_PIPES_MAX: usize = 100;
@@ -71,6 +71,17 @@ pub fn check(spec: &CommandSpec) -> Result<(), String> {
 pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize) -> Step<Launched> {
     let (spec, work) = (&attempt.spec, folder.work());
     let argv = step.checked_sub(1).map_or(&spec.argv, |later| &spec.later_steps[later]);
+    let not_started = |cause: &str| {
+        CommandOutcome::Failed(format!("`{}` could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
+    };
+    if argv[0].contains(&b'/') {
+        let path = work.join(path_from_bytes(&argv[0]));
+        attempt
+            .resources
+            .on_disk(move || spoilt_script(&path))
+            .await
+            .map_or(Ok(()), |cause| Err(not_started(cause)))?;
+    }
     let mut named = Vec::new();
     for name in spec.pipes.iter().filter(|_| step == 0) {
         let path = work.join(name);
@@ -89,7 +100,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize) -> Step<Lau
         Ok(pid) => Ok(Launched { process, inputs, outputs, timer: timer.for_process(pid) }),
         Err(error) => {
             let program = argv[0].clone();
-            Err(CommandOutcome::Failed(attempt.resources.on_disk(move || explain(&program, &work, &error)).await))
+            Err(not_started(&attempt.resources.on_disk(move || explain(&program, &work, &error)).await))
         }
     }
 }
@@ -145,33 +156,4 @@ fn describe(spec: &CommandSpec, argv: &[Bytes], folder: &Folder) -> Launch {
     };
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
     Launch { program, arguments, env, folder: path_bytes(&folder.work()).to_vec() }
-}
-
-/// The system says "not found" for a script whose interpreter is missing too, which sends people the wrong way.
-fn explain(program: &[u8], work: &Path, error: &io::Error) -> String {
-    let (name, path) = (String::from_utf8_lossy(program), work.join(path_from_bytes(program)));
-    let cause = match (error.kind(), program.contains(&b'/'), path.is_file()) {
-        // One closed folder on the PATH turns "not found" into "permission denied".
-        (ErrorKind::NotFound | ErrorKind::PermissionDenied, false, false) => {
-            "the engine's PATH has no such program that it may run".into()
-        }
-        (ErrorKind::NotFound | ErrorKind::PermissionDenied, false, true) => {
-            format!("it isn't on the PATH: write `./{name}` for the one in its folder")
-        }
-        (ErrorKind::NotFound, true, false) => "there is no such file".into(),
-        (ErrorKind::NotFound, true, true) if first_line_ends_in_crlf(&path) => {
-            "its `#!` line has a Windows line end (CRLF): save it with LF".into()
-        }
-        (ErrorKind::NotFound, true, true) => "the interpreter or loader that it names is missing".into(),
-        (ErrorKind::PermissionDenied, true, true) => "it isn't executable, or its disk doesn't allow programs".into(),
-        (ErrorKind::ArgumentListTooLong, ..) => "an argument or `env` is too long: pass large values on `stdin`".into(),
-        _ => error.to_string(),
-    };
-    format!("`{name}` could not be started: {cause}")
-}
-
-fn first_line_ends_in_crlf(script: &Path) -> bool {
-    let mut start = [0; 256];
-    let length = std::fs::File::open(script).and_then(|mut file| file.read(&mut start)).unwrap_or(0);
-    start[..length].split(|&byte| byte == b'\n').next().is_some_and(|line| line.ends_with(b"\r"))
 }

@@ -3,6 +3,7 @@
 //! An attempt is a task, with one more for each of its pipes so that they move in parallel. It has no thread, and holds
 //! no buffer while it waits.
 
+mod diagnosis;
 mod folder;
 mod input;
 mod keep;

@@ -46,6 +46,37 @@ fn no_descriptor_is_inherited_and_stdin_is_an_empty_pipe() {
 }
 
 #[test]
+fn no_signal_is_blocked_or_ignored_because_it_is_in_the_engine() {
+    let deaf = ["env", "--block-signal=TERM,CHLD", "--ignore-signal=ALRM,XFSZ"].map(Into::into);
+    let bench = Bench::with(&std::env::temp_dir(), PATIENCE, [&deaf[..], &this_binary("support::guard")].concat());
+    // With a lease the guard wakes by itself, so that this can't hang.
+    bench.runner.extend_lease(offshoot_os::now() + 2 * PATIENCE);
+    let stdout = bench.run(exec(&["grep", "-E", "Sig(Blk|Ign)", "/proc/self/status"]), vec![]).1.stdout();
+    // The C library keeps two signals after the first 31 for itself.
+    let ordinary = |line: &str| u64::from_str_radix(&line[8..], 16).unwrap() & 0x7fff_ffff;
+    assert_eq!(stdout.lines().map(ordinary).collect::<Vec<_>>(), [0, 0]);
+}
+
+#[test]
+fn a_script_that_an_editor_has_spoilt_says_so() {
+    let (bench, folder) = (Bench::new(), tempfile::tempdir().unwrap());
+    for (index, (text, cause)) in [
+        ("\u{feff}#!/bin/sh -e\nfalse\ntrue\n", "byte order mark"),
+        ("#!/bin/sh\r\ntrue\r\n", "CRLF"),
+        ("#!/usr/bin/env sh\r\ntrue\r\n", "CRLF"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let script = folder.path().join(index.to_string());
+        std::fs::write(&script, text).unwrap();
+        offshoot_os::set_file_mode(&script, 0o755).unwrap();
+        let message = bench.failure(exec(&[script.to_str().unwrap()]), vec![]);
+        assert!(message.contains(cause), "{message}");
+    }
+}
+
+#[test]
 fn what_cannot_start_says_why() {
     let bench = Bench::new();
     for (spec, cause) in [

@@ -85,6 +85,7 @@ impl EngineLine {
     /// Takes the whole process over: closes what else it inherited, and outlives the signals that ask it to stop.
     pub fn accept() -> io::Result<Self> {
         close_inherited_descriptors()?;
+        restore_signals();
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         // Fails unless it is a socket.
         socket.local_addr()?;
@@ -153,6 +154,21 @@ fn close_inherited_descriptors() -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Blocked and ignored signals stay so through `exec`. They would hide a command's exit from the guard, and the request
+/// to stop from a command. SIGPIPE stays ignored here, and the standard library restores it in each command.
+fn restore_signals() {
+    const SIGNAL_MAX: libc::c_int = 64;
+    // SAFETY: the set is made empty before it is read. A signal that doesn't exist or can't be changed is only an error.
+    unsafe {
+        for signal in (1..=SIGNAL_MAX).filter(|&signal| signal != libc::SIGPIPE) {
+            libc::signal(signal, libc::SIG_DFL);
+        }
+        let mut none = MaybeUninit::uninit();
+        libc::sigemptyset(none.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, none.as_ptr(), std::ptr::null_mut());
+    }
 }
 
 /// Gives a socket that each signal makes readable. Caught signals, unlike ignored ones, are back to normal in commands.
