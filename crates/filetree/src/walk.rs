@@ -73,7 +73,7 @@ impl Walk {
         Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, open }
     }
 
-    /// Holds fewer names than usual, for walks that run many at a time. Large folders are then listed more often.
+    /// Holds fewer names than usual. Large folders are then listed more often.
     pub fn with_memory_bytes(self, key_bytes_max: usize) -> Self {
         Self { key_bytes_max, ..self }
     }

@@ -14,7 +14,6 @@ const LINK_TARGET_BYTES_MAX: usize = 4095;
 /// Writes in place and doesn't sync. Folders stay open to their owner, since more files may follow.
 pub struct TreeWriter {
     dir: PathBuf,
-    replacing: bool,
     /// The last file's folder. It and all above it are known to be real folders, and a folder is never replaced.
     checked_folder: Vec<u8>,
     current: Option<(FileHeader, Body)>,
@@ -27,14 +26,9 @@ enum Body {
 }
 
 impl TreeWriter {
-    /// `dir` must exist. A path that is already taken is an error, unless both are folders.
+    /// `dir` must exist. A file or link takes the place of an earlier file or link.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), replacing: false, checked_folder: Vec::new(), current: None }
-    }
-
-    /// Lets a file or link take the place of an earlier file or link.
-    pub fn replacing(self) -> Self {
-        Self { replacing: true, ..self }
+        Self { dir: dir.into(), checked_folder: Vec::new(), current: None }
     }
 
     pub fn piece(&mut self, piece: &Piece) -> io::Result<()> {
@@ -82,7 +76,7 @@ impl TreeWriter {
     fn create<T>(&self, path: &[u8], make: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
         let on_disk = self.dir.join(path_from_bytes(path));
         match make(&on_disk) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists && self.replacing => {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 fs::remove_file(&on_disk)?;
                 make(&on_disk)
             }

@@ -97,7 +97,7 @@ fn nothing_is_written_outside_the_folder() {
         vec![link("a/l", "../..")],
         vec![link("here", "."), link("l", "here/..")],
         vec![link("here", "."), link("here/l", "..")],
-        vec![file("x"), file("x")],
+        vec![file("x/y"), file("x")],
     ] {
         let outer = tempfile::tempdir().unwrap();
         let dir = outer.path().join("inner");
@@ -111,7 +111,7 @@ fn nothing_is_written_outside_the_folder() {
 fn a_replaced_link_is_not_written_through() {
     let dir = tempfile::tempdir().unwrap();
     let later = item(b"l", FileKind::File, 0o644, "later");
-    write(TreeWriter::new(dir.path()).replacing(), &[file("a"), link("l", "a"), later.clone()]).unwrap();
+    write(TreeWriter::new(dir.path()), &[file("a"), link("l", "a"), later.clone()]).unwrap();
     assert_eq!(read(dir.path(), &["*"]).unwrap(), [file("a"), later]);
 }
 

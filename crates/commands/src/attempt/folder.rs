@@ -37,7 +37,7 @@ impl Folder {
     }
 
     pub(super) async fn lay_out(&self, attempt: &Attempt, (input, mut feeds): Feeds) -> Step<()> {
-        let mut writer = TreeWriter::new(self.work()).replacing();
+        let mut writer = TreeWriter::new(self.work());
         while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
             let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
             let written = attempt.resources.on_disk(write).await;
