@@ -36,3 +36,16 @@ file are never spooled.
 Items of built-ins alone would be cheaper to recompute. Tried on `tree.flow`, 4 GiB took 5.6 s and 59 CPU-s instead of 6.4
 and 68 (two runs each). It wasn't kept, because a loss would then start every later item again. Those with an engine of
 their own would have to wait for another, which costs the slowest runs more than the others gain.
+
+## Readers that can't mark
+
+The first rule missed a second way in which a reader comes back for old data. When an item is lost, whatever read its
+first bytes goes back to its last mark. A compressor in the middle of a frame has none, and nor has an upload in the middle
+of an object. So `each | gzip | write` ran all 7 started items again for one death, and an `s3://` sink ran some three
+times. The history check found it once it wrote to object storage.
+
+| Option | Result |
+|---|---|
+| Ask the reader for a state after its first piece, and spool if it has none | Built. It mended uploads, but a compressor's first small frame can be saved and its later ones can't. |
+| Keep every such stream back to its reader's last mark | Not built: it would hold up to 4 MiB for each connection of every tree of commands, though most steps always mark. |
+| Each treatment says whether it can be counted on to mark | Chosen. Only the items' output that goes into one of the others is spooled, and one item runs again. |

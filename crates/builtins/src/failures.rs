@@ -138,6 +138,10 @@ impl Treatment for Forward {
         Ok(())
     }
 
+    fn saves_between_items(&self) -> bool {
+        true
+    }
+
     fn save(&self) -> Option<Vec<u8>> {
         state::encode(&self.place).filter(|_| self.held.is_none())
     }

@@ -27,6 +27,12 @@ pub trait Treatment: Send {
         None
     }
 
+    /// Whether `save` can be counted on wherever it waits for input. If not, output of commands that it has read may be
+    /// spooled for it.
+    fn saves_between_items(&self) -> bool {
+        false
+    }
+
     /// Comes in place of [`Input::End`] when the input was cut short by a failure inside a `try`, as
     /// [`Failing::Caught`] describes. Says whether it carries on. If not, it is dropped and its output ends the same way.
     fn take_failure(&mut self, _level: u16, _out: &mut Output) -> bool {

@@ -76,6 +76,7 @@ impl<Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault>> Framed<Compress> {
 
 impl<Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault> + Send + 'static> Stage for Framed<Compress> {
     type State = (Bytes, bool);
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
         self.frame.extend_from_slice(&data.split_to(data.len().min(self.frame_bytes - self.frame.len())));

@@ -124,6 +124,7 @@ struct Decompressor<D> {
 impl<D: Decoder> Stage for Decompressor<D> {
     /// Whether a frame has ended.
     type State = bool;
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         if D::MAY_BE_PADDED && self.place == Place::AfterFrame {

@@ -241,6 +241,7 @@ impl Reader {
 
 impl Stage for Untar {
     type State = Reader;
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         while !data.is_empty() {

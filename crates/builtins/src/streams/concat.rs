@@ -41,6 +41,10 @@ impl Treatment for Concat {
         Ok(())
     }
 
+    fn saves_between_items(&self) -> bool {
+        true
+    }
+
     fn save(&self) -> Option<Vec<u8>> {
         state::encode(&self.current)
     }

@@ -100,6 +100,7 @@ struct Collect {
 
 impl Stage for Collect {
     type State = (Bytes, usize, usize);
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
         let (mut rest, mut arena) = (&std::mem::take(data)[..], Arena::new());
@@ -169,6 +170,7 @@ struct Fold {
 
 impl Stage for Fold {
     type State = Value;
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
         /// Earlier results pile up in the arena. At this size the latest is copied out, and the rest are freed.

@@ -57,6 +57,10 @@ impl Treatment for OverHeaders {
         Ok(())
     }
 
+    fn saves_between_items(&self) -> bool {
+        self.inner.saves_between_items()
+    }
+
     fn save(&self) -> Option<Vec<u8>> {
         state::encode(&(self.passing, Some(Bytes::from(self.inner.save()?))))
     }

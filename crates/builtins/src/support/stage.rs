@@ -9,6 +9,8 @@ use serde::de::DeserializeOwned;
 
 pub trait Stage: Send + 'static {
     type State: Serialize + DeserializeOwned;
+    /// Whether it can go a long way without a state to save.
+    const MAY_HOLD_MUCH: bool = false;
 
     /// Takes some of `data`, which isn't empty. The rest comes again at the next step.
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault>;
@@ -97,6 +99,10 @@ impl<S: Stage> Treatment for Driver<S> {
             self.unread = Bytes::new();
         }
         Ok(())
+    }
+
+    fn saves_between_items(&self) -> bool {
+        !S::MAY_HOLD_MUCH
     }
 
     fn save(&self) -> Option<Vec<u8>> {

@@ -35,6 +35,7 @@ struct Text {
 
 impl Stage for Text {
     type State = Bytes;
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
         self.limit.check(self.so_far.len() + data.len(), "the text")?;

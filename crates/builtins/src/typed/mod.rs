@@ -97,6 +97,7 @@ struct Running<T: Transform> {
 
 impl<T: Transform> Stage for Running<T> {
     type State = T::State;
+    const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let (mut rest, mut arena, enough) = (&data[..], Arena::new(), room(out));

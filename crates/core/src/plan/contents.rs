@@ -6,7 +6,7 @@ use offshoot_treatment::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Contents(u8);
+pub(crate) struct Contents(u16);
 
 impl Contents {
     pub const COMMAND: Self = Self(1);
@@ -18,6 +18,7 @@ impl Contents {
     pub const RETRIES: Self = Self(64);
     /// A command whose failure leaves the rest of the run going.
     pub const KEEPS_GOING: Self = Self(128);
+    pub const EACH: Self = Self(256);
     /// Something that may read its input a second time while its engine lives on.
     pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
 
@@ -78,6 +79,7 @@ impl<'a> Inventory<'a> {
             Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => {
                 inside.with(Contents::HAND_OFF, !self.single)
             }
+            Op::Each { .. } => inside.with(Contents::EACH, true),
             _ => match self.role(op) {
                 Role::Sink { live } => Contents::SINK.with(Contents::LIVE_SINK, live),
                 Role::Pure | Role::Source => inside,

@@ -40,6 +40,8 @@ pub(crate) struct Wire {
     /// Whether anything reads it.
     pub read: bool,
     pub tainted: bool,
+    /// Whether it is tainted by the items of an `each`, so that its last part may be retracted alone.
+    pub itemised: bool,
     /// Whether making it again means running a command again.
     pub costly: bool,
     /// Whether to keep what has been read, because it is costly and its reader may be lost.

@@ -16,6 +16,7 @@ struct Context {
     /// Whether its arguments, or the decision to run it, are tainted.
     blanket: bool,
     tainted_inputs: Vec<bool>,
+    itemised_inputs: Vec<bool>,
     /// `None` for an output that nobody reads.
     outputs: Vec<Option<Use>>,
 }
@@ -79,10 +80,11 @@ impl Planner<'_> {
         let Graph { values, wires, inputs, outputs, nodes } = draft.graph;
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
-            Wire { shape, read, direct, tainted: false, costly: false, retained: false }
+            Wire { shape, read, direct, tainted: false, itemised: false, costly: false, retained: false }
         };
         let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
         wires.iter_mut().zip(&context.tainted_inputs).for_each(|(wire, &tainted)| wire.tainted = tainted);
+        wires.iter_mut().zip(&context.itemised_inputs).for_each(|(wire, &itemised)| wire.itemised = itemised);
         let mut steps: Vec<Step> =
             nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context.blanket)).collect();
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
@@ -163,10 +165,12 @@ impl Planner<'_> {
         let taints = tainted_in || (contents.has(Contents::UNREPEATABLE) && !(composite && stored));
         let costly_in = node.inputs.iter().any(|&wire| wires[wire as usize].costly);
         let costly = contents.has(Contents::COMMAND) || (costly_in && !contents.has(Contents::HAND_OFF));
+        let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);
         let mut uses = Vec::new();
         for &id in &node.outputs {
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.tainted = wire.read && (taints || demand.tainted_outside);
+            wire.itemised = wire.tainted && itemised;
             // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile);
@@ -178,9 +182,11 @@ impl Planner<'_> {
         let tainted = if composite { tainted_in } else { taints } || uses.iter().flatten().any(|used| used.tainted);
         if composite {
             node.outputs.retain(|&wire| wires[wire as usize].read);
-            let tainted_inputs = node.inputs.iter().map(|&wire| wires[wire as usize].tainted).collect();
+            let inputs = node.inputs.iter().map(|&wire| &wires[wire as usize]);
+            let (tainted_inputs, itemised_inputs) = inputs.map(|wire| (wire.tainted, wire.itemised)).unzip();
             let args = node.args.len() as u32;
-            let context = Context { args, blanket: blanket || tainted_blocks, tainted_inputs, outputs: uses };
+            let context =
+                Context { args, blanket: blanket || tainted_blocks, tainted_inputs, itemised_inputs, outputs: uses };
             self.plan_bodies(&mut node, context, wires);
         }
         let stored = stored || contents.has(Contents::KEEPS_GOING);
@@ -201,6 +207,7 @@ impl Planner<'_> {
                 context.blanket |= context.tainted_inputs[0];
                 if wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
                     context.tainted_inputs.remove(0);
+                    context.itemised_inputs.remove(0);
                 }
                 *body = self.id(*body, context);
             }

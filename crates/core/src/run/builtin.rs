@@ -253,7 +253,20 @@ impl Engine {
         Ok(())
     }
 
+    /// A step that has no mark where an item ends goes further back when the next item is lost. Without their output
+    /// at hand, the earlier items would then run again.
+    fn keep_items_unless_it_marks(&mut self, id: NodeId) {
+        if self.builtin(id).treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
+            return;
+        }
+        let node = &self.nodes[id];
+        for (&wire, &reader) in node.step().node.inputs.iter().zip(node.inputs()) {
+            self.pipes[self.readers[reader].pipe].retained |= node.plan.wires[wire as usize].itemised;
+        }
+    }
+
     fn on_started(&mut self, id: NodeId) {
+        self.keep_items_unless_it_marks(id);
         self.seek_inputs(id);
         if self.nodes[id].is_sink() && self.on_sink_started(id) {
             // The sink has checked its staged data against its last mark alone.

@@ -152,6 +152,10 @@ impl Treatment for Writer {
         Ok(())
     }
 
+    fn saves_between_items(&self) -> bool {
+        true
+    }
+
     fn save(&self) -> Option<Vec<u8>> {
         self.was_saved.set(true);
         Some(encode(&self.state))

@@ -135,6 +135,28 @@ fn a_death_in_a_late_item_keeps_the_items_before_it() {
 }
 
 #[test]
+fn a_death_in_a_late_item_keeps_the_items_that_a_compressor_has_taken_in() {
+    let folder = Folder::new();
+    let body = r#"
+        let text = range(8) | each(n => sh('''
+            tally "item$N"; seq 30000; [ "$N" != 6 ] || hold go
+        ''', env: { N: n }) on pool(size: 1))
+        text | gzip() | gunzip() | write("out")
+        text | write("plain")"#;
+    let mut run = folder.start_body(body, "");
+    let numbers: String = (1..=30000).map(|n| format!("{n}\n")).collect();
+    run.until_held("go", 1);
+    run.until("the held item's output was read", |events| events.received("plain") > 6 * (numbers.len() + 2));
+    let engine = run.engine("text[6]/sh", 1);
+    run.lose(&engine);
+    folder.release("go");
+    run.succeeds();
+    let starts = [1, 1, 1, 1, 1, 1, 2, 1];
+    assert_eq!(Vec::from_iter((0..8).map(|n| folder.tally(&format!("item{n}")))), starts);
+    assert_same(&folder.read("out"), starts.map(|start| format!("{start}\n{numbers}")).concat().as_bytes());
+}
+
+#[test]
 fn a_pools_engine_that_dies_redoes_the_items_in_its_slots() {
     let folder = Folder::new();
     let body = r#"
