@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check_outputs import first_rewind
 from kinds import ENGINE_LOSSES, HARMFUL, MOVES, ROOT_ABSENCES, ROOT_KILLS
-from record import Fault, History, Json
+from record import Fault, History, Json, Trace
 
 # Time for a guard to be scheduled and kill its commands on a loaded machine.
 KILL_SLACK_SECONDS = 0.25
@@ -69,12 +69,17 @@ def once_runs_once(history: History) -> Iterator[str]:
 
 
 def saved_work_stays_done(history: History) -> Iterator[str]:
-    """A command whose output has been shown never starts again, on `resume` either."""
+    """A command whose output has been shown never starts again, except on an orphan whose lease hasn't run out."""
     if "liar" in history.traits:
         return
     for trace in history.traces:
         shown = history.shown.get(trace.name)
-        if shown and trace.what == "start" and shown < trace.time < first_rewind(history):
+        if (
+            shown
+            and trace.what == "start"
+            and shown < trace.time < first_rewind(history)
+            and not _is_on_fresh_orphan(history, trace)
+        ):
             yield f"{trace.name} started again {trace.time - shown:.2f} s after its output was saved"
 
 
@@ -117,6 +122,15 @@ def drained_engines_leave(history: History) -> Iterator[str]:
 def restarted(history: History) -> list[str]:
     starts = Counter(trace.name for trace in history.traces if trace.what == "start")
     return [name for name, count in starts.items() if count > 1]
+
+
+def _is_on_fresh_orphan(history: History, trace: Trace) -> bool:
+    """Such an engine can't know that its work was redone elsewhere. `orphans_stop` holds it to its lease."""
+    writer = history.processes.get(trace.pid)
+    return writer is not None and any(
+        fault.time < trace.time <= fault.time + history.settings.lease and writer.engine in _pids_below(history, fault)
+        for fault in history.faults_of(_CUTS)
+    )
 
 
 def _pids_below(history: History, fault: Fault) -> set[int]:

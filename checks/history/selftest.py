@@ -96,6 +96,11 @@ def _restart(history: History, name: str, time: float = 0.6) -> None:
     history.traces += [Trace(201, time, name, OTHER, "start")] * 2
 
 
+def _restart_on_orphan(history: History, struck: float) -> None:
+    history.faults.append(Fault("kill", struck, 0, struck, [1]))
+    history.traces.append(Trace(COMMAND_PID, 8.5, "build", OTHER, "start"))
+
+
 def _lose(history: History, engine: int, place: int) -> None:
     history.roots[0].events.insert(place, _event("engine_lost", 0.1, engine=engine, reason="silent"))
 
@@ -188,6 +193,7 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _lose_holder(h, "succeeded")],
     [lambda h: _serve(h, followed=h.roots[0].stdout)],
     [lambda h: _lose_once(h, 5.5)],
+    [lambda h: _restart_on_orphan(h, 7.8)],
     [lambda h: _replace_staged(h, 7)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
     [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
@@ -238,6 +244,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("once_runs_once", [lambda h: _restart(h, "deploy")]),
     ("once_runs_once", [lambda h: _restart(h, "smoke")]),
     ("saved_work_stays_done", [lambda h: _restart(h, "build", 8.5)]),
+    ("saved_work_stays_done", [lambda h: _restart_on_orphan(h, 7.4)]),
+    ("saved_work_stays_done", [lambda h: _restart_on_orphan(h, 7.8), lambda h: _restart(h, "build", 8.5)]),
     (
         "items_fail_alone",
         [lambda h: h.traits.append("isolated_items"), lambda h: _strike(h, "kill"), lambda h: _restart(h, "build")],
