@@ -1,11 +1,12 @@
 """Checks what docs/failures.md and docs/secrets.md add to the promises."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from check_endings import STATUSES
 from check_outputs import first_rewind
-from kinds import CANCELS
-from record import History, Root
+from kinds import CANCELS, HARMFUL, MOVES
+from record import History, Json, Root
 
 # The output of the shard that fails in onward.flow.
 FAILING_SINK = "out/1.log"
@@ -41,10 +42,36 @@ def finally_runs(history: History) -> Iterator[str]:
             yield "`finally` was told of a success, and nothing was saved"
 
 
+def last_lines_are_logged(history: History) -> Iterator[str]:
+    """After a cancel that nothing else disturbed, the log has all that commands printed, during their grace too."""
+    for remains in history.remains:
+        root = history.roots[remains.root]
+        during = [fault for fault in history.faults if root.started <= fault.until and fault.time <= root.ended]
+        cancels = [fault.time for fault in during if fault.kind in CANCELS]
+        is_disturbed = any(fault.kind in (HARMFUL | MOVES) - CANCELS for fault in during)
+        if remains.log is None or not cancels or is_disturbed or any(map(_is_loss, root.events)):
+            continue
+        # Orphans of an earlier root may still be writing traces.
+        own = {trace.stamp for trace in history.traces if trace.what == "start" and trace.time > root.started}
+        if remains.root and history.roots[remains.root - 1].ended + history.settings.lease > root.started:
+            own &= {word for line in remains.log for word in line.split()}
+        # A command that was stopped earlier was one that the run went on without.
+        own -= {trace.stamp for trace in history.traces if trace.what == "stopped" and trace.time < min(cancels)}
+        traces = (trace for trace in history.traces if trace.stamp in own and trace.time <= root.ended)
+        printed = Counter(f"{trace.name} {trace.stamp} {trace.what}" for trace in traces)
+        for line, count in printed.items():
+            if (logged := sum(line in kept for kept in remains.log)) < count:
+                yield f"the log of root {remains.root} has `{line}` {logged} times, not {count}"
+
+
 def secrets_stay_hidden(history: History) -> Iterator[str]:
     """No line of a secret is in the state folder, the events, a log or a command line."""
     for place in sorted(history.leaks):
         yield f"the secret is in {place}"
+
+
+def _is_loss(event: Json) -> bool:
+    return event.get("event") in ("engine_lost", "subgraph_moved")
 
 
 def _was_cancelled_after_main(history: History, index: int) -> bool:

@@ -1,7 +1,6 @@
 """Checks what was saved and shown: promises 1 and 2."""
 
 import math
-import signal
 import zlib
 from collections.abc import Iterator
 
@@ -74,7 +73,7 @@ def staged_bytes_are_saved(history: History) -> Iterator[str]:
     for sample in history.samples:
         if sample.promised is None:
             continue
-        if sample.length < sample.promised or not (_is_prefix(history, sample) or _was_forgotten(history, sample)):
+        if sample.length < sample.promised or not _is_prefix(history, sample):
             yield f"{sample.path}: {sample.promised} acknowledged, {sample.length} staged or wrong at {sample.time:.3f}"
 
 
@@ -139,16 +138,6 @@ def _held_nothing(history: History, sample: Sample, longest: dict[str, int]) -> 
     was_saved = any(saved.path == sample.path and saved.seen <= sample.time for saved in history.acknowledgements)
     lost_power = any(fault.time < sample.time for fault in history.faults_of(frozenset({"root_power_loss"})))
     return is_unused and not was_saved and lost_power
-
-
-def _was_forgotten(history: History, sample: Sample) -> bool:
-    """An old state folder may replace bytes that only `status` had shown when their root was killed."""
-    for rewind in (fault for fault in history.faults_of(REWINDS) if fault.time > sample.time):
-        events = (saved for saved in history.acknowledgements if saved.path == sample.path and saved.seen < rewind.time)
-        return history.roots[rewind.root].exit_code == -signal.SIGKILL and all(
-            saved.length < sample.length for saved in events
-        )
-    return False
 
 
 def _size(history: History, sink: str) -> int:

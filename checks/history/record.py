@@ -125,6 +125,8 @@ class Remains:
     processes: list[str]
     scratch: list[str]
     lost_log_lines: list[str]
+    # After a cancel, the lines that `logs` gave.
+    log: list[str] | None = None
 
 
 @dataclass

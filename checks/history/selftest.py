@@ -141,6 +141,12 @@ def _clean_up(history: History, status: str) -> None:
     history.traces.append(Trace(COMMAND_PID, 8.5, "finally", OTHER, status))
 
 
+def _cancel_late(history: History) -> None:
+    history.faults.append(Fault("cancel", 8, 0, 8))
+    history.traces.append(Trace(COMMAND_PID, 8.1, "build", SAVED, "stopped"))
+    history.remains[0].log = [f"{trace.name} {trace.stamp} {trace.what}" for trace in history.traces]
+
+
 def _serve(history: History, *changes: str, **fields: object) -> None:
     """Makes it a run of the service, whose status changes once a second. A request is confirmed at once."""
     states = [(float(time), state) for time, state in enumerate(changes or ["running", "succeeded"], 1)]
@@ -194,7 +200,7 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _serve(h, followed=h.roots[0].stdout)],
     [lambda h: _lose_once(h, 5.5)],
     [lambda h: _restart_on_orphan(h, 7.8)],
-    [lambda h: _replace_staged(h, 7)],
+    [_cancel_late],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
     [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
 ]
@@ -220,6 +226,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ),
     ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, h.found[ARTIFACT][:9], 10))]),
     ("staged_bytes_are_saved", [lambda h: h.samples.append(_sample(7, ARTIFACT, b"other", 5))]),
+    ("staged_bytes_are_saved", [lambda h: _replace_staged(h, 7)]),
     ("staged_bytes_are_saved", [lambda h: _replace_staged(h, 8.5)]),
     ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "length", 9)]),
     ("acknowledgements_are_true", [lambda h: setattr(h.acknowledgements[0], "visible", -1)]),
@@ -277,6 +284,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("others_keep_going", [_fail_one, lambda h: _listed(h).update(complete=False)]),
     ("finally_runs", [lambda h: _clean_up(h, "failed")]),
     ("finally_runs", [lambda h: _clean_up(h, "succeeded"), lambda h: h.samples.clear()]),
+    ("last_lines_are_logged", [_cancel_late, lambda h: (h.remains[0].log or []).pop()]),
+    ("last_lines_are_logged", [_cancel_late, lambda h: h.traces.append(h.traces[0])]),
     ("secrets_stay_hidden", [lambda h: h.leaks.append("state/commands.log")]),
     ("one_run_for_a_key", [lambda h: _serve(h, ids=["a", "b"])]),
     ("accepted_runs_stay", [lambda h: _serve(h, "queued", "missing")]),

@@ -90,15 +90,15 @@ class Session:
         root.stdout_offset = stdout_offset(Path(f"stderr.{index}").read_bytes())
         self.observer.look_for_secret(Path())
 
-    def record_remains(self, log_before: str = "") -> None:
+    def record_remains(self, log_before: str | None = None) -> None:
         until = time.monotonic() + self.plan.settings.lease + EXIT_SLACK_SECONDS
         while (live := self.observer.sample_processes()) and time.monotonic() < until:
             time.sleep(0.02)
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
-        log = self.observer.client("logs", STATE)[1] if log_before else ""
-        lost = [line for line in log_before.splitlines() if line not in log]
+        log = self.observer.client("logs", STATE)[1].splitlines() if log_before is not None else None
+        lost = [line for line in (log_before or "").splitlines() if not any(line in kept for kept in log or [])]
         left = [f"{process.pid} {process.command[:100]}" for process in live]
-        self.history.remains.append(Remains(len(self.history.roots) - 1, left, scratch, lost))
+        self.history.remains.append(Remains(len(self.history.roots) - 1, left, scratch, lost, log))
 
     def kill_everything(self) -> None:
         while live := self.observer.sample_processes():

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from background import feed
-from deployment.client import CancellingClient
+from deployment.client import EXIT_CANCELLED, CancellingClient
 from observer import stdout_offset
 from record import IN_BUCKET, STATE, STATE_IN_BUCKET, Remains
 from workloads import Workload
@@ -57,7 +57,10 @@ class DirectClient(CancellingClient):
             root.stdout = self.file("stdout").read_bytes()
             root.stdout_offset = stdout_offset(self.file("stderr").read_bytes())
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
-        history.remains.append(Remains(len(history.roots) - 1, [], scratch, []))
+        remains = Remains(len(history.roots) - 1, [], scratch, [])
+        if root.exit_code == EXIT_CANCELLED and history.state == STATE:
+            remains.log = self.observer.client("logs", STATE)[1].splitlines()
+        history.remains.append(remains)
 
     def _has_state(self) -> bool:
         """A root that dies before it has saved anything may leave no run to resume."""

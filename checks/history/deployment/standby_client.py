@@ -67,10 +67,11 @@ class StandbyClient(Client):
         while not (following := _FOLLOWING.search(self.file("stderr").read_bytes())):
             if process.poll() is not None:
                 time.sleep(1)
-                self.history.roots[-1].hung = self.silence > SILENCE_SECONDS_MAX
+                # Replacing a machine may take minutes, but every one is back by the end.
+                self.history.roots[-1].hung = time.time() > self.site.until + SILENCE_SECONDS_MAX
                 return False
             time.sleep(0.02)
-        run = following[1].decode()
+        run, self._moved = following[1].decode(), time.monotonic()
         self._served.ids.append(run)
         self.history.holders.append(Holder(self._first, run, self.history.roots[0].started))
         self.history.state = f"{STANDBY_STATE}/{run}"

@@ -3,7 +3,11 @@ stamp=$(od -An -N8 -tx8 /dev/urandom | tr -d ' ')
 # A command's parent is the guard, whose parent is the engine.
 read -r _ _ _ engine _ < /proc/$PPID/stat || engine=-
 
-note() { echo "$$ $(date +%s.%N) $NAME $stamp $1 $engine" >> "$here/trace"; }
+# The log gets the line first. A closed log must not end the command, or an orphan would go unseen.
+note() {
+    (echo "$NAME $stamp $1" >&2) || true
+    echo "$$ $(date +%s.%N) $NAME $stamp $1 $engine" >> "$here/trace"
+}
 
 # Prints $1 batches of $2 stamped lines, twenty batches a second.
 emit() {
@@ -14,5 +18,5 @@ emit() {
     done
 }
 
+trap 'note stopped; exit 143' TERM
 note start
-echo "$NAME began as $stamp" >&2
