@@ -2,6 +2,7 @@
 
 use crate::error::{Error, Result};
 use offshoot_graph::Program;
+use offshoot_lang::Edition;
 use offshoot_lang::limits::SOURCE_BYTES_MAX;
 use offshoot_treatment::Registry;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,12 @@ pub struct Sources {
     pub main: String,
     /// By the names that the compiler asks for.
     pub files: BTreeMap<String, String>,
+    #[serde(default = "first_edition")]
+    edition: Edition,
+}
+
+fn first_edition() -> Edition {
+    Edition::First
 }
 
 impl Sources {
@@ -29,12 +36,12 @@ impl Sources {
             Ok(bytes)
         };
         let program = offshoot_lang::compile(path, &load, registry)?;
-        Ok((Self { main: path.into(), files: files.into_inner() }, program))
+        Ok((Self { main: path.into(), files: files.into_inner(), edition: Edition::LATEST }, program))
     }
 
     pub fn compile(&self, registry: &Registry) -> Result<Program> {
         let load =
             |name: &str| self.files.get(name).map(|text| text.clone().into()).ok_or(io::ErrorKind::NotFound.into());
-        offshoot_lang::compile(&self.main, &load, registry).map_err(Error::from)
+        offshoot_lang::compile_edition(self.edition, &self.main, &load, registry).map_err(Error::from)
     }
 }

@@ -22,6 +22,18 @@ use offshoot_treatment::Registry;
 use std::io;
 pub use units::{parse_duration, parse_size};
 
+/// The language's rules at one time. A stored run keeps its own, since its marks fit only the graph that they give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Edition {
+    /// The right side of `??`, `||` and `&&` may fail though it isn't needed, and a line may start with `- `.
+    First,
+    Second,
+}
+
+impl Edition {
+    pub const LATEST: Self = Self::Second;
+}
+
 /// Compiles the program at `path`. `load` is asked for it, and for each file that a `use` names, with that name
 /// joined to the folder of the file that uses it. It needn't read more than one byte past
 /// [`limits::SOURCE_BYTES_MAX`].
@@ -30,7 +42,16 @@ pub fn compile(
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
+    compile_edition(Edition::LATEST, path, load, registry)
+}
+
+pub fn compile_edition(
+    edition: Edition,
+    path: &str,
+    load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
+    registry: &Registry,
+) -> Result<Program, Diagnostics> {
     let mut diagnostics = Diagnostics::default();
-    let files = load::load_program(path, load, &mut diagnostics);
-    files.and_then(|files| check::check(&files, path, registry, &mut diagnostics)).ok_or(diagnostics)
+    let files = load::load_program(edition, path, load, &mut diagnostics);
+    files.and_then(|files| check::check(edition, &files, path, registry, &mut diagnostics)).ok_or(diagnostics)
 }

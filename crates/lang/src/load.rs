@@ -1,5 +1,6 @@
 //! Gathers a program's files, by following `use` through the caller's loader.
 
+use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::limits::{FILES_MAX, SOURCE_BYTES_MAX};
 use crate::syntax::{ast, parse_file};
@@ -7,6 +8,7 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 struct Loader<'a> {
+    edition: Edition,
     load: &'a dyn Fn(&str) -> io::Result<Vec<u8>>,
     diagnostics: &'a mut Diagnostics,
     seen: Vec<PathBuf>,
@@ -18,11 +20,13 @@ struct Loader<'a> {
 
 /// Every file once, with the one at `path` last. `None` if one is missing, since names would then be too.
 pub fn load_program(
+    edition: Edition,
     path: &str,
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     diagnostics: &mut Diagnostics,
 ) -> Option<Vec<ast::File>> {
-    let mut loader = Loader { load, diagnostics, seen: Vec::new(), open: Vec::new(), bytes: 0, files: Vec::new() };
+    let mut loader =
+        Loader { edition, load, diagnostics, seen: Vec::new(), open: Vec::new(), bytes: 0, files: Vec::new() };
     loader.file(Path::new(path), None)?;
     Some(loader.files)
 }
@@ -37,7 +41,7 @@ impl Loader<'_> {
             let error = used_at.map_or_else(|| Diagnostic::unplaced(&problem), |span| Diagnostic::at(span, &problem));
             self.diagnostics.report(error);
         });
-        let file = parse_file(&name, &text.ok()?, self.diagnostics);
+        let file = parse_file(self.edition, &name, &text.ok()?, self.diagnostics);
         self.seen.push(identity.clone());
         self.open.push(identity);
         for used in &file.uses {

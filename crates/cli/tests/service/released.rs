@@ -1,7 +1,8 @@
-//! What a release stored must open, whole, in every later one. Each folder in `released/` is a service's data as one
-//! version of the formats has it, with a run whose root was killed half-way. Never change one: add the next.
+//! What a release stored must open, whole, in every later one. `released/` has runs whose roots were killed half-way,
+//! as a service's data or as a state folder. Never change one: add another when a format or the language changes.
 
 use crate::support::{Service, assert_contains};
+use std::path::Path;
 use std::process::Command;
 
 const ID: &str = "a1d2d9ec57cad3cc";
@@ -15,13 +16,31 @@ fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
 624999250000
 ";
 
+fn restore(name: &str, to: &Path) {
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .arg(Path::new("tests/service/released").join(name))
+            .arg(to)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+#[test]
+fn a_run_keeps_the_first_editions_rules() {
+    let service = Service::stopped();
+    restore("first-edition", &service.path("state"));
+    // By today's rules its program doesn't compile, and without that line it prints `true`.
+    assert_eq!(service.command(&["resume", "state"], 0).0, "after: 3 false\n");
+}
+
 #[test]
 fn a_run_in_the_first_formats_is_carried_on() {
     let mut service = Service::stopped();
     std::fs::create_dir(service.path(".offshoot")).unwrap();
-    let copied =
-        Command::new("cp").args(["-R", "tests/service/released/1"]).arg(service.path(".offshoot/service")).status();
-    assert!(copied.unwrap().success());
+    restore("service-1", &service.path(".offshoot/service"));
     service.start(&[]);
 
     let run = service.expect(ID, "succeeded");

@@ -22,6 +22,7 @@ mod recursion;
 mod treatments;
 mod types;
 
+use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::emit::{Builder, Draft, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
@@ -51,6 +52,7 @@ struct Context {
 }
 
 struct Checker<'a> {
+    edition: Edition,
     registry: &'a Registry,
     diagnostics: &'a mut Diagnostics,
     declarations: Declarations<'a>,
@@ -69,8 +71,15 @@ struct Checker<'a> {
 }
 
 /// The last of `files` holds `main`. The result means nothing if there are diagnostics.
-pub fn check(files: &[ast::File], path: &str, registry: &Registry, diagnostics: &mut Diagnostics) -> Option<Program> {
+pub fn check(
+    edition: Edition,
+    files: &[ast::File],
+    path: &str,
+    registry: &Registry,
+    diagnostics: &mut Diagnostics,
+) -> Option<Program> {
     let mut checker = Checker {
+        edition,
         registry,
         diagnostics,
         declarations: Declarations::default(),

@@ -4,6 +4,7 @@ use super::Checker;
 use super::control::Branch;
 use super::operand::{Operand, convert};
 use super::types::Ty;
+use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::emit::{Draft, can_fail};
 use crate::syntax::ast::{self, Operator};
@@ -27,6 +28,7 @@ impl Checker<'_> {
         // All that is in a graph starts at once, so a `fail` that may not be needed gets a branch of its own.
         let holds_fail = self.fail_calls > fail_calls;
         let is_branch = match operator {
+            _ if self.edition == Edition::First => false,
             Operator::Plain(op) => holds_fail && matches!(op, BinaryOp::And | BinaryOp::Or),
             Operator::OrElse => holds_fail || can_fail(&b.1),
         };

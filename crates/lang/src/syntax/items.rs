@@ -4,10 +4,11 @@ use super::ast::{Block, Expr, ExprKind, File, Parameter, Signature, Statement, T
 use super::ast::{Type, TypeDefinition, TypeKind};
 use super::lexer::Kind;
 use super::parser::Parser;
+use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics};
 
-pub fn parse_file(path: &str, text: &str, diagnostics: &mut Diagnostics) -> File {
-    let mut parser = Parser::new(text, diagnostics.add_file(path, text), diagnostics);
+pub fn parse_file(edition: Edition, path: &str, text: &str, diagnostics: &mut Diagnostics) -> File {
+    let mut parser = Parser::new(edition, text, diagnostics.add_file(path, text), diagnostics);
     let mut file = File::default();
     while parser.peek().kind != Kind::End && !parser.diagnostics.is_full() {
         let start = parser.position;
@@ -21,7 +22,7 @@ pub fn parse_file(path: &str, text: &str, diagnostics: &mut Diagnostics) -> File
 
 /// Parses how a built-in or a function declares itself.
 pub fn parse_signature(text: &str, diagnostics: &mut Diagnostics) -> Option<Signature> {
-    Parser::new(text, diagnostics.add_file("<built-in>", text), diagnostics).signature()
+    Parser::new(Edition::LATEST, text, diagnostics.add_file("<built-in>", text), diagnostics).signature()
 }
 
 impl Parser<'_> {
@@ -139,7 +140,7 @@ impl Parser<'_> {
     /// A line such as `- 3` would be a statement of its own, and the line above would silently go without it.
     fn refuse_dangling_minus(&mut self) -> Option<()> {
         let minus = self.peek();
-        if !minus.is("-") || self.ahead(1).span.start == minus.span.end {
+        if self.edition == Edition::First || !minus.is("-") || self.ahead(1).span.start == minus.span.end {
             return Some(());
         }
         let help = "to subtract, end the line above with the `-`; to negate, leave no space after it";

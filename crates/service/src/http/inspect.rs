@@ -85,7 +85,8 @@ pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Gr
             (product.recorded_program)(&record.ok_or("the run has saved nothing")?, &product.registry)
         };
         let program = match submission {
-            Some(submission) => queue::compile(&submission, &product)?,
+            // A run from an earlier edition of the language may compile only as it was recorded.
+            Some(submission) => queue::compile(&submission, &product).or_else(|error| recorded().map_err(|_| error))?,
             None => recorded().map_err(Error::Conflict)?,
         };
         Ok(Json(Graph::of(&program)))
