@@ -27,7 +27,7 @@ STORING_SLACK_SECONDS = 1.0
 # In a deployment these keep the root or the service from acting, until this long after they are over.
 _HALTS = SERVICE_FAULTS | {"freeze_root", "root_paused", "root_paused_briefly", "root_power_loss"}
 # And these, if the run needs object storage.
-_STORAGE_HALTS = STORE_FAULTS | CONTESTED | {"root_cut_off", "root_cut_off_briefly"}
+_STORAGE_HALTS = STORE_FAULTS | CONTESTED | {"root_destroyed", "root_cut_off", "root_cut_off_briefly"}
 _BOOT_SECONDS = 2.0
 
 

@@ -1,11 +1,13 @@
 """Checks what docs/service.md promises for standbys."""
 
+import math
 import re
 from collections.abc import Iterator
 from itertools import pairwise
 
 from check_endings import STATUSES
-from record import STDOUT, History
+from kinds import CANCELS
+from record import STDOUT, History, Holder
 
 ENDED = frozenset(STATUSES.values())
 MISSING = "missing"
@@ -21,10 +23,8 @@ _DECIDING_SECONDS_MAX = 30
 
 def lost_runs_are_taken_over(history: History) -> Iterator[str]:
     """When the machine of an unfinished run that has saved something is gone, a standby resumes that run."""
-    if history.holders and history.holders[-1].status == MISSING and history.acknowledgements:
-        saved = history.statuses[-1].answer or {}
-        if saved.get("status") not in ENDED:
-            yield f"no standby took over from {history.holders[-1].machine}, and the run is {saved.get('status')}"
+    if history.holders and history.holders[-1].status == MISSING and needs_a_standby(history):
+        yield f"no standby took over from {history.holders[-1].machine}"
 
 
 def live_runs_are_left_alone(history: History) -> Iterator[str]:
@@ -52,6 +52,15 @@ def taken_runs_are_given_up(history: History) -> Iterator[str]:
             yield f"the last to take the run, {holder.machine}, says: {holder.message}"
 
 
+def closed_runs_are_not_taken(history: History) -> Iterator[str]:
+    """No standby resumes a run whose cancel was confirmed, or that was shown as failed with the store in reach."""
+    times = [*history.take_overs, *(holder.since for holder in history.holders)]
+    for holder in history.holders:
+        successor = min((time for time in times if time > holder.since), default=-math.inf)
+        if holder.closed is not None and successor > holder.closed and not _failed_without_store(history, holder):
+            yield f"it was taken over {successor - holder.closed:.1f} s after {holder.machine} had closed it"
+
+
 def taken_stdout_continues(history: History) -> Iterator[str]:
     """Each service's `stdout` of a run has the right bytes from the offset that its `stderr` names."""
     wanted = history.expected.files.get(STDOUT, b"")
@@ -64,3 +73,15 @@ def taken_stdout_continues(history: History) -> Iterator[str]:
         # Resuming a run that has succeeded does nothing.
         if holder.status == "succeeded" and end != len(wanted) and (end or not index):
             yield f"{holder.machine} succeeded with bytes {start} to {end} of {len(wanted)}"
+
+
+def needs_a_standby(history: History) -> bool:
+    """Whether the run has saved something, wasn't cancelled, and hasn't ended by its state."""
+    has_ended = bool(history.statuses) and (history.statuses[-1].answer or {}).get("status") in ENDED
+    return bool(history.acknowledgements) and not history.faults_of(CANCELS) and not has_ended
+
+
+def _failed_without_store(history: History, holder: Holder) -> bool:
+    cuts = (fault for fault in history.faults if fault.kind.startswith("store_") or "root_cut_off" in fault.kind)
+    closed = holder.closed or 0
+    return holder.status == "failed" and any(cut.time < closed < cut.until + _RECOVERY_SECONDS for cut in cuts)

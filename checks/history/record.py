@@ -165,6 +165,8 @@ class Holder:
     message: str = ""
     stdout: bytes = b""
     stdout_offset: int = 0
+    # When it confirmed a cancel, or showed a failure of the run's own.
+    closed: float | None = None
 
 
 @dataclass
@@ -204,6 +206,8 @@ class History:
     shown: dict[str, float] = field(default_factory=dict)
     served: Served | None = None
     holders: list[Holder] = field(default_factory=list)
+    # When standbys took it over, by their lists at the very end, which may be long after its client left.
+    take_overs: list[float] = field(default_factory=list)
     found: dict[str, bytes] = field(default_factory=dict)
     expected: Expected = field(default_factory=lambda: Expected({}))
 

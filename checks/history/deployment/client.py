@@ -129,6 +129,12 @@ class Client(ABC):
         if fresh:
             self._moved = time.monotonic()
 
+    def takes_turn_to_cancel(self) -> bool:
+        """True at most once, at the moment that was drawn for this run."""
+        is_due = self._may_cancel and time.time() > self.history.roots[-1].started + self._cancel_after
+        self._may_cancel &= not is_due
+        return is_due
+
     def note_fault(self, kind: str, began: float) -> None:
         self.history.faults.append(Fault(kind, began, len(self.history.roots) - 1, began))
 
@@ -190,7 +196,7 @@ class Client(ABC):
                 path.unlink()
 
 
-class CancellingClient(Client):
+class LocalClient(Client):
     """Follows a run on its own machine, and sometimes cancels it."""
 
     @abstractmethod
@@ -204,8 +210,7 @@ class CancellingClient(Client):
             if root.events and time.monotonic() > status_due:
                 self.observer.ask_status()
                 status_due = time.monotonic() + 0.3
-            if self._may_cancel and time.time() > root.started + self._cancel_after:
-                self._may_cancel = False
+            if self.takes_turn_to_cancel():
                 self.cancel()
             if self.silence > SILENCE_SECONDS_MAX:
                 root.hung = True

@@ -39,6 +39,7 @@ def main(default_binary: Path) -> bool:
     lab.add_argument("--seconds", type=float, default=60, help="how long runs start and faults hit")
     lab.add_argument("--outages", nargs="*", default=list(OUTAGES), choices=OUTAGES, metavar="KIND")
     lab.add_argument("--outage-every", type=float, default=6.0, metavar="SECONDS")
+    lab.add_argument("--victims", nargs="+", default=site.ROLES, choices=site.ROLES, metavar="ROLE", help="of outages")
     lab.add_argument("--folder", type=Path, help=argparse.SUPPRESS)
     lab.set_defaults(act=_lab)
 
@@ -92,7 +93,8 @@ def _lab(arguments: argparse.Namespace) -> bool:
 def _lab_in_namespaces(arguments: argparse.Namespace) -> bool:
     options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
     options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
-    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, arguments.outages, arguments.outage_every, options)
+    outages = (arguments.outages, arguments.outage_every, arguments.victims)
+    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, *outages, options)
     return verify(lab.run(arguments.weed))
 
 

@@ -7,13 +7,13 @@ import time
 from pathlib import Path
 
 from background import feed
-from deployment.client import EXIT_CANCELLED, CancellingClient
+from deployment.client import EXIT_CANCELLED, LocalClient
 from observer import stdout_offset
 from record import IN_BUCKET, STATE, STATE_IN_BUCKET, Remains
 from workloads import Workload
 
 
-class DirectClient(CancellingClient):
+class DirectClient(LocalClient):
     def draw_storage(self) -> list[str]:
         return [trait for trait in (IN_BUCKET, STATE_IN_BUCKET) if self.random.random() < 0.6]
 

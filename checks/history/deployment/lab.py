@@ -105,6 +105,8 @@ class Lab:
     seconds: float
     outages: list[str]
     outage_every: float
+    # The roles of the machines that outages hit.
+    victims: list[str]
     # Options for every machine.
     options: list[str]
 
@@ -127,7 +129,7 @@ class Lab:
                 box.options += [f"--orchestrator={boxes[-1].name}", "--peers", *(box.name for box in boxes)]
                 box.others = [other.name for other in boxes if other is not box]
                 box.boot()
-            self._deal_outages(boxes, until)
+            self._deal_outages([box for box in boxes if box.role in self.victims], until)
             if crashes:
                 raise RuntimeError(crashes)
             _shut_down(boxes)
@@ -150,7 +152,7 @@ class Lab:
     def _deal_outages(self, boxes: list[_Box], until: float) -> None:
         random = Random(self.seed)
         busy: dict[_Box, threading.Thread] = {}
-        while self.outages and (wait := random.uniform(0.5, 1.5) * self.outage_every) < until - time.time():
+        while boxes and self.outages and (wait := random.uniform(0.5, 1.5) * self.outage_every) < until - time.time():
             time.sleep(wait)
             box = random.choice(boxes)
             kinds = [kind for kind in self.outages if box.role != site.STORE or kind in _STORE_OUTAGES]

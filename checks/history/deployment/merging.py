@@ -58,7 +58,9 @@ def merge(runs: list[Run], owners: dict[Path, Log]) -> None:
                 roots[life.run].append(life)
     strikes = [(log, line) for log in logs for line in log.of("strike")]
     outages = [(log, outage) for log in logs for outage in log.outages]
+    listed = [run for log in logs for end in log.of("end") for run in end["runs"]]
     for run in runs:
+        run.history.take_overs = [other["submitted_at"] for other in listed if other["name"] == run.history.state]
         names = {run.seed, *(run.history.served.ids if run.history.served else [])}
         own = [*run.engines.values(), *(root for name in names for root in roots[name])]
         _join_events(run.history)

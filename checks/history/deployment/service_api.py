@@ -42,7 +42,7 @@ class ServiceApi:
         query: str | None = ""
         while query is not None:
             page = parse(self.get(f"runs{query}")[1]) or {}
-            runs += [{field: run[field] for field in ("id", "name", "status")} for run in page["runs"]]
+            runs += [{field: run[field] for field in ("id", "name", "status", "submitted_at")} for run in page["runs"]]
             query = None if page["next"] is None else f"?before={page['next']}"
         return runs
 

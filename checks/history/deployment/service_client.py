@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from deployment.client import EXIT_CANCELLED, KILLED, CancellingClient
+from deployment.client import EXIT_CANCELLED, KILLED, LocalClient
 from deployment.service_api import OUTAGE_SECONDS_MAX, ServiceApi
 from deployment.site import Site
 from observer import parse
@@ -16,7 +16,7 @@ _EXIT_INVALID = 2
 _NOT_FOUND = 404
 
 
-class ServiceClient(CancellingClient):
+class ServiceClient(LocalClient):
     def __init__(self, site: Site, seed: int) -> None:
         super().__init__(site, seed)
         self._api = ServiceApi(site)

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from check_endings import STATUSES
-from check_standbys import ENDED, MISSING, TAKEN_OVER
+from check_standbys import ENDED, MISSING, TAKEN_OVER, needs_a_standby
 from deployment.client import SILENCE_SECONDS_MAX, Client
 from deployment.service_api import ServiceApi
 from deployment.site import SERVICE_PORT, STANDBY_STATE, Site
@@ -15,7 +15,7 @@ from workloads import Workload
 
 _EXIT_CODES = {status: code for code, status in STATUSES.items()}
 _FOLLOWING = re.compile(rb"following run (\w+)")
-# A lost run that had saved nothing need not be taken over, and is given up after this long.
+# A lost run that needs no standby is given up after this long.
 _UNSAVED_SECONDS_MAX = 30
 _NOT_FOUND = 404
 _OK = 200
@@ -27,6 +27,8 @@ class StandbyClient(Client):
         self._served = self.history.served = Served()
         self._apis = {machine: ServiceApi(site, machine) for machine in site.standbys}
         self._first = self.random.choice(site.standbys)
+        self._submit = ["submit", f"--service=https://{self._first}:{SERVICE_PORT}", f"--ca-file={site.tls_cert}"]
+        self._submit.append(f"--token-file={site.token_file}")
 
     def draw_storage(self) -> list[str]:
         return [IN_BUCKET, STATE_IN_BUCKET]
@@ -39,10 +41,8 @@ class StandbyClient(Client):
         return not self.history.holders and not self.history.roots[-1].hung
 
     def launch(self) -> subprocess.Popen[bytes]:
-        site = self.site
-        service = [f"--service=https://{self._first}:{SERVICE_PORT}", f"--ca-file={site.tls_cert}"]
-        naming = [f"--key=key-{self.seed}", f"--name={self.seed}", f"--token-file={site.token_file}"]
-        return self.spawn(["submit", *self.history.command, *service, *naming, "--wait"])
+        naming = [f"--key=key-{self.seed}", f"--name={self.seed}"]
+        return self.spawn([*self._submit, *self.history.command, *naming, "--wait"])
 
     def follow(self, process: subprocess.Popen[bytes]) -> int | None:
         with process:
@@ -81,9 +81,11 @@ class StandbyClient(Client):
         holders = self.history.holders
         while self.silence < SILENCE_SECONDS_MAX:
             time.sleep(0.2)
+            if self.takes_turn_to_cancel():
+                self._cancel()
             self._look_for_holders()
             self.read_events()
-            saved = self.observer.ask_status() or {}
+            self.observer.ask_status()
             if any(holder.status not in (*ENDED, MISSING) for holder in holders):
                 continue
             endings = [holder.status for holder in holders if holder.status in ENDED and not _gave_up(holder)]
@@ -93,13 +95,18 @@ class StandbyClient(Client):
                     return self._ending_of_wait(process.returncode)
             elif "succeeded" in endings or (endings and holders[-1].status in ENDED and not _gave_up(holders[-1])):
                 return 0 if "succeeded" in endings else _EXIT_CODES[endings[-1]]
-            elif self.silence > _UNSAVED_SECONDS_MAX and (
-                saved.get("status") in ENDED or not self.history.acknowledgements
-            ):
+            elif self.silence > _UNSAVED_SECONDS_MAX and not needs_a_standby(self.history):
                 return None
         # A run that no service holds is for `lost_runs_are_taken_over` to report.
         self.history.roots[-1].hung = holders[-1].status != MISSING
         return None
+
+    def _cancel(self) -> None:
+        first = self.history.holders[0]
+        self.note_fault("cancel", time.time())
+        self.history.faults[-1].landed = self.observer.client(*self._submit, f"--cancel={first.id}")[0] == 0
+        if self.history.faults[-1].landed:
+            first.closed = time.time()
 
     def _ending_of_wait(self, exit_code: int) -> int | None:
         first = self.history.holders[0]
@@ -130,6 +137,8 @@ class StandbyClient(Client):
                 return
             holder.stdout, holder.stdout_offset = files[0][1], stdout_offset(files[1][1])
         holder.status, holder.message = run.get("status", holder.status), run.get("message") or ""
+        if holder.status == "failed" and not _gave_up(holder):
+            holder.closed = holder.closed or time.time()
 
     def _read(self, holder: Holder, name: str) -> bytes:
         answer = self._apis[holder.machine].try_get(f"runs/{holder.id}/{name}")
