@@ -61,6 +61,10 @@ impl Store {
         };
         let folder = Arc::new(folder);
         let journal = Journal::create(&folder, header.clone())?;
+        if folder.is_mirrored() {
+            // It has no lock, so only this keeps a second new run from taking the folder.
+            journal.sync()?;
+        }
         let root = Root::new(folder, journal, &header, 1, observer);
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
         // The run starts without waiting for this. A failure is remembered, and reported by the next sync.

@@ -10,7 +10,7 @@ use super::wait;
 use crate::encoding::{decode, encode};
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, open_private};
-use crate::journal::{already_a_run, no_run};
+use crate::journal::{already_a_run, no_run, read_if_begun};
 use crate::prefix::Prefix;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -66,7 +66,9 @@ impl Mirror {
     pub fn create(url: &Path) -> Result<Self> {
         let mirror = Self::new(url)?;
         if !wait(mirror.put(0, "", 0, Bytes::new()))? {
-            return already_a_run(url);
+            // A root that died before its first record left nothing to resume.
+            let begun = Self::peek(url, false)?.map(|copy| read_if_begun(copy.path(), |_| {})).transpose()?.flatten();
+            return if begun.is_some() { already_a_run(url) } else { Self::take_over(url) };
         }
         // Some servers ignore the condition, and would let two roots overwrite each other's records.
         let stranger = mirror.writer.wrapping_add(1);

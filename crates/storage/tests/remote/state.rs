@@ -47,6 +47,20 @@ fn any_machine_resumes_and_the_old_root_is_fenced() {
 
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_run_can_start_where_a_root_died_before_its_first_record() {
+    with_bucket(|| {
+        drop(Engine::create_at("s3://test/whole".as_ref(), ".".as_ref()));
+        let fence = keys("whole").remove(0);
+        put(&fence.replace("whole", "stillborn"), &get(&fence).unwrap());
+        let url = Path::new("s3://test/stillborn");
+        assert_eq!(offshoot_storage::recorded_run(url).unwrap(), None);
+        Engine::create_at(url, ".".as_ref()).store.append(b"record", true).unwrap();
+        assert_eq!(Engine::resume_at(url).unwrap().1.records, [b"record"]);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn a_glob_passes_over_a_record_but_not_over_objects_that_are_named_like_one() {
     with_bucket(|| {
         let root = Engine::create_at("s3://test/among/state".as_ref(), ".".as_ref());
