@@ -29,5 +29,5 @@ pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
 pub use signals::StopSignals;
 pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
-pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, write_at};
+pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
 pub use stdio::{grow_stdin_pipe, stdout_file};

@@ -7,11 +7,32 @@ use std::path::Path;
 /// Whether [`sync_disk_of`] works here.
 pub const CAN_SYNC_DISK: bool = cfg!(target_os = "linux");
 
-/// Makes everything durable on the file system that holds `path`.
+/// A descriptor on each file system, by its device. Linux reports to it every write that has failed since it was opened,
+/// while a new one would miss those that another process has been told of.
+#[cfg(target_os = "linux")]
+fn witness_of(folder: &Path) -> io::Result<std::sync::Arc<File>> {
+    use std::collections::{BTreeMap, btree_map::Entry};
+    use std::sync::{Arc, Mutex, PoisonError};
+    static WITNESSES: Mutex<BTreeMap<u64, Arc<File>>> = Mutex::new(BTreeMap::new());
+    let device = crate::file_identity(&folder.metadata()?).device;
+    Ok(match WITNESSES.lock().unwrap_or_else(PoisonError::into_inner).entry(device) {
+        Entry::Occupied(known) => known.get().clone(),
+        Entry::Vacant(place) => place.insert(File::open(folder)?.into()).clone(),
+    })
+}
+
+/// Call it before writing what [`sync_disk_of`] is to vouch for. A folder that can't be opened fails that instead.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn sync_disk_of(path: &Path) -> io::Result<()> {
+pub fn watch_disk_of(folder: &Path) {
     #[cfg(target_os = "linux")]
-    return Ok(rustix::fs::syncfs(File::open(path)?)?);
+    drop(witness_of(folder));
+}
+
+/// Makes everything durable on the file system that holds `folder`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn sync_disk_of(folder: &Path) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return Ok(rustix::fs::syncfs(witness_of(folder)?)?);
     #[cfg(not(target_os = "linux"))]
     return Err(io::ErrorKind::Unsupported.into());
 }

@@ -31,7 +31,7 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
         Ok(())
     });
     // Even after a refusal, since the new folders of other sinks are among them.
-    syncs.run().and(prepared)?;
+    syncs.run().inspect_err(|_| sinks.iter().for_each(|sink| sink.lock().drop_unpublished(root))).and(prepared)?;
     root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;
     root.journal.sync()?;
     publish(root, sinks.into_iter().zip(acks).collect())

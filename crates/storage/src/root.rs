@@ -8,7 +8,7 @@ use crate::sinks::{Printer, SinkState, Sinks};
 use crate::sources::{Identities, Intake};
 use crate::store::{Observer, OutputEvent};
 use crate::syncs::Syncs;
-use offshoot_os::path_from_bytes;
+use offshoot_os::{path_from_bytes, watch_disk_of};
 use parking_lot::Mutex;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -33,6 +33,7 @@ pub struct Root {
 
 impl Root {
     pub fn new(folder: Arc<Folder>, journal: Journal, header: &Header, incarnation: u32, observer: Observer) -> Self {
+        watch_disk_of(&folder.path);
         Self {
             journal: Arc::new(journal),
             run_id: header.run_id,
@@ -57,13 +58,17 @@ impl Root {
 
     /// Makes a folder and its missing parents, and gives its canonical path.
     pub fn make_folder(&self, folder: &Path) -> Result<PathBuf> {
-        if let Some(canonical) = found(fs::canonicalize(folder)).cant("open the folder", folder)? {
-            return Ok(canonical);
-        }
-        let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(folder).cant("make the folder", folder)?;
-        folder.ancestors().take(missing).for_each(|made| self.unsynced.lock().name(made));
-        fs::canonicalize(folder).cant("open the folder", folder)
+        let canonical = match found(fs::canonicalize(folder)).cant("open the folder", folder)? {
+            Some(canonical) => canonical,
+            None => {
+                let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
+                fs::create_dir_all(folder).cant("make the folder", folder)?;
+                folder.ancestors().take(missing).for_each(|made| self.unsynced.lock().name(made));
+                fs::canonicalize(folder).cant("open the folder", folder)?
+            }
+        };
+        watch_disk_of(&canonical);
+        Ok(canonical)
     }
 
     /// The canonical path of an output file, whose folder is made. Like a shell, it writes through a link.

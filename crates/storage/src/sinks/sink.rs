@@ -229,6 +229,16 @@ impl Sink {
         Ok(true)
     }
 
+    /// Follows a failed sync. The cache may go on showing bytes that the disk lacks, so `resume` must not find them.
+    pub fn drop_unpublished(&mut self, root: &Root) {
+        let published = self.published.clone();
+        (self.generation, self.acknowledged) = (u64::MAX, published.clone());
+        if let Ok(stager) = self.stager(root) {
+            _ = stager.rewind(root, &published, &published);
+            stager.pause();
+        }
+    }
+
     pub fn publish(&mut self, root: &Root, state: &SinkState, syncs: &mut Syncs) -> Result<()> {
         let from = self.published.clone();
         self.destination(root)?.publish(root, &from, state, syncs)

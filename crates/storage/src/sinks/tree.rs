@@ -199,8 +199,10 @@ impl Stager for Tree {
         self.manifest.truncate(to.log.len)?;
         (self.verified, self.is_next_wrong) = (place_of(to), false);
         self.bodies.split_off(&(self.verified.files + 1));
-        if let Some((header, body)) = &to.open_file {
-            self.open_file(root, self.verified.files, header, body.len)?;
+        match &to.open_file {
+            Some((header, body)) => self.open_file(root, self.verified.files, header, body.len)?,
+            // No record leads to the bodies after this one, so no state can count on them either.
+            None => drop(self.body(self.verified.files).visit(root, |body| body.truncate(0))?),
         }
         Ok(true)
     }

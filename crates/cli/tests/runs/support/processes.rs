@@ -66,7 +66,9 @@ pub(super) fn peak_resident_bytes(engine: u32) -> usize {
 }
 
 pub fn is_traced(pid: u32) -> bool {
-    figure(pid, "status", "TracerPid:").is_some_and(|tracer| tracer != 0)
+    let tracer = |thread: PathBuf| figure(thread.file_name()?.to_str()?.parse().ok()?, "status", "TracerPid:");
+    let tracers = Vec::from_iter(entries(format!("/proc/{pid}/task")).filter_map(tracer));
+    !tracers.is_empty() && !tracers.contains(&0)
 }
 
 pub fn open_files(pid: u32) -> Vec<PathBuf> {
