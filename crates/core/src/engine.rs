@@ -9,7 +9,7 @@ use crate::plan::{Plan, PlanId};
 use crate::root::Root;
 use crate::run::{Flush, Frame, FrameId, Node, NodeId};
 use crate::tree::Family;
-use crate::{Action, Input, Message, Outcome, Peer, Settings, Time};
+use crate::{Action, EngineId, Input, Message, Outcome, Peer, Settings, Time};
 use bytes::Bytes;
 use offshoot_graph::{Needs, Program, Value};
 use offshoot_treatment::Registry;
@@ -72,7 +72,7 @@ pub struct Engine {
     pub(crate) actions: VecDeque<Action>,
     /// What the root has sent to itself.
     inbox: VecDeque<Body>,
-    last_id: u64,
+    pub(crate) last_id: u64,
 
     pub(crate) plans: BTreeMap<PlanId, Arc<Plan>>,
     pub(crate) frames: SlotMap<FrameId, Frame>,
@@ -102,6 +102,7 @@ pub struct Engine {
 
     pub(crate) family: Family,
     pub(crate) parting: Parting,
+    pub(crate) refusals: BTreeMap<EngineId, &'static str>,
     pub(crate) root: Option<Box<Root>>,
 }
 
@@ -153,6 +154,7 @@ impl Engine {
             redone: 0,
             working: false,
             parting: Parting::default(),
+            refusals: BTreeMap::new(),
             root: None,
         }
     }
@@ -184,7 +186,8 @@ impl Engine {
     }
 
     fn on_message(&mut self, from: Peer, body: Body) {
-        if self.is_fenced_off(from, &body) || self.life == Life::Parting && !parting::concerns_log(&body) {
+        let is_unheard = self.life == Life::Parting && !parting::concerns_log(&body);
+        if is_unheard || self.is_fenced_off(from, &body) || !self.screen(from, &body) {
             return;
         }
         self.family.note_peer(from);
@@ -264,6 +267,11 @@ impl Engine {
     /// Stream data now in memory, for checking the budget.
     pub fn buffered_bytes(&self) -> u64 {
         self.pipes.values().map(Pipe::payload_bytes).sum()
+    }
+
+    /// The engines whose messages made no sense to it, and what was wrong with the first.
+    pub fn refusals(&self) -> &BTreeMap<EngineId, &'static str> {
+        &self.refusals
     }
 
     /// A number that this engine has never used, higher than all that it has.

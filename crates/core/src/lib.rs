@@ -8,6 +8,7 @@
 //! | `flow` | Connections, within an engine and between engines; the memory budget and the spool |
 //! | `marks` | The points from which steps start again |
 //! | `tree` | Parents and children: hand-offs, pools, moves and leases |
+//! | `screening` | What becomes of a message that makes no sense |
 //! | `root` | What only the root does: getting engines, acknowledging output, answering the user |
 
 mod agenda;
@@ -20,6 +21,7 @@ mod parting;
 mod plan;
 mod root;
 mod run;
+mod screening;
 mod tree;
 
 pub use engine::{Engine, Run, Secrets, Setup};

@@ -3,8 +3,12 @@
 //! The first byte is a tag. Below [`SHORT_STRING_LIMIT`] it is the length of a `String` that follows. Lengths and
 //! numbers are little-endian.
 //!
-//! Items are written only by the run's own engines, and read by their type with no check, since that is the hot path.
-//! So the readers here panic on a malformed item, but never allocate more than its length warrants.
+//! What comes from another engine passes [`count`] once, on its way in. After that it is read with no check, since that
+//! is the hot path: the readers here panic on a malformed item, but never allocate more than its length warrants.
+
+mod checking;
+
+pub use checking::count;
 
 use crate::{Arena, Items, Value, View};
 use bytes::{Buf, BufMut, Bytes};

@@ -1,5 +1,6 @@
 //! What a hand-off asks of an engine.
 
+use crate::{EvalError, Expr, Value};
 use serde::{Deserialize, Serialize};
 
 /// A kind of engine. Two hand-offs with equal needs can use the same engine.
@@ -18,12 +19,49 @@ pub struct Needs {
     pub image: Option<String>,
 }
 
+/// [`Needs`] before it is evaluated.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NeedsExpr {
+    pub tags: Option<Expr>,
+    pub os: Option<Expr>,
+    pub cpus: Option<Expr>,
+    pub memory: Option<Expr>,
+    pub disk: Option<Expr>,
+    pub gpus: Option<Expr>,
+    pub image: Option<Expr>,
+}
+
 impl Needs {
     /// Of its tags, `os` and `image` together. Every request for an engine carries them.
-    pub const TEXT_BYTES_MAX: usize = 1024;
+    const TEXT_BYTES_MAX: usize = 1024;
 
     pub fn is_too_long(&self) -> bool {
         self.tags.iter().chain(&self.os).chain(&self.image).map(String::len).sum::<usize>() > Self::TEXT_BYTES_MAX
+    }
+}
+
+impl NeedsExpr {
+    pub fn evaluate(&self, eval: impl Fn(&Expr) -> Result<Value, EvalError>) -> Result<Needs, EvalError> {
+        let value = |expr: &Option<Expr>| expr.as_ref().map(&eval).transpose();
+        let text = |expr| Ok(value(expr)?.as_ref().map(Value::to_text));
+        let amount = |what, expr| value(expr)?.map(|amount| amount.at_least(0, what)).transpose();
+        let mut tags: Vec<String> = value(&self.tags)?.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
+        tags.sort();
+        tags.dedup();
+        let needs = Needs {
+            tags,
+            os: text(&self.os)?,
+            image: text(&self.image)?,
+            cpus: amount("cpus", &self.cpus)?,
+            memory: amount("memory", &self.memory)?,
+            disk: amount("disk", &self.disk)?,
+            gpus: amount("gpus", &self.gpus)?,
+        };
+        if needs.is_too_long() {
+            let most = Needs::TEXT_BYTES_MAX;
+            return Err(EvalError::TooLarge(format!("an engine's `tags`, `os` and `image` pass {most} bytes")));
+        }
+        Ok(needs)
     }
 }
 

@@ -9,7 +9,7 @@
 //!
 //! How `Data` is cut never affects a result, an offset or a digest.
 
-use crate::{Value, View, item};
+use crate::{Shape, Type, Value, View, item};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,11 @@ impl Piece {
         }
     }
 
+    /// How many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.parts().1.len()
+    }
+
     /// The reverse of [`Self::parts`], or `None` if no piece has these parts.
     pub fn from_parts(kind: u8, bytes: Bytes) -> Option<Self> {
         match kind {
@@ -45,6 +50,18 @@ impl Piece {
             FILE_START if header_fields(&bytes).is_some() => Some(Self::FileStart(bytes)),
             FILE_END if bytes.is_empty() => Some(Self::FileEnd),
             _ => None,
+        }
+    }
+
+    /// Whether a connection of this shape could carry it.
+    pub fn fits(&self, shape: &Shape) -> bool {
+        match (self, shape) {
+            (Self::Data(data), Shape::Stream(Type::Byte | Type::File)) => !data.is_empty(),
+            (Self::Data(data), Shape::Stream(ty)) => item::count(data, ty) > Some(0),
+            (Self::Data(data), Shape::Block(ty)) => item::count(data, ty) == Some(1),
+            (Self::FileStart(header), Shape::Stream(Type::File)) => header_fields(header).is_some(),
+            (Self::FileEnd, Shape::Stream(Type::File)) => true,
+            (Self::FileStart(_) | Self::FileEnd, _) => false,
         }
     }
 }

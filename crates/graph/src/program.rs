@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Expr, Shape, Type};
+use crate::{Expr, NeedsExpr, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -102,18 +102,6 @@ pub enum Place {
         size: Expr,
         slots: Expr,
     },
-}
-
-/// [`crate::Needs`] before it is evaluated.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct NeedsExpr {
-    pub tags: Option<Expr>,
-    pub os: Option<Expr>,
-    pub cpus: Option<Expr>,
-    pub memory: Option<Expr>,
-    pub disk: Option<Expr>,
-    pub gpus: Option<Expr>,
-    pub image: Option<Expr>,
 }
 
 /// An `exec`, `sh` or `steps`. Its `after` is among the node's `blocks`.

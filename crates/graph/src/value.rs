@@ -1,5 +1,6 @@
 //! Values, as they exist while a program runs.
 
+use crate::EvalError;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -34,6 +35,13 @@ impl Value {
     pub fn as_int(&self) -> i64 {
         let Self::Int(value) = self else { panic!("expected an Int, found {self:?}") };
         *value
+    }
+
+    /// An `Int` that was given for the setting called `what`.
+    pub fn at_least(&self, least: u64, what: &str) -> Result<u64, EvalError> {
+        let value = self.as_int();
+        let refusal = || EvalError::Failed(format!("`{what}` must be at least {least}, but is {value}"));
+        u64::try_from(value).ok().filter(|&value| value >= least).ok_or_else(refusal)
     }
 
     pub fn as_bytes(&self) -> &Bytes {

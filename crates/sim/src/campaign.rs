@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 /// Seeds for one worker process.
 const BATCH_MAX: u64 = 500;
-/// A seed that takes longer is stuck inside one call.
-const SEED_TIME_MAX: Duration = Duration::from_secs(10);
+/// A seed that takes longer is stuck inside one call. The largest that are known take millions of steps, and 10 s.
+const SEED_TIME_MAX: Duration = Duration::from_secs(60);
 const EXAMPLES_MAX: usize = 6;
 const KINDS_SHOWN_MAX: usize = 25;
 const DETAIL_LINES_MAX: usize = 20;

@@ -9,12 +9,14 @@
 //! | [`generate`] | Writes programs |
 //! | `scenario` | Draws everything else that a seed decides |
 //! | `world` | Stands in for the network, disks, commands and orchestrator |
+//! | `mangle` | Alters a message between two engines |
 //! | `oracle` | Says what the outputs should be, without using the core |
 //! | `check` | One checker for each promise |
 
 mod check;
 mod dice;
 pub mod generate;
+mod mangle;
 mod oracle;
 mod scenario;
 mod script;
@@ -24,10 +26,12 @@ mod world;
 pub use check::{Check, Failure};
 pub use scenario::{Hazard, Options, Plant};
 
+use dice::Dice;
+use mangle::Survey;
 use scenario::{Scenario, Weather};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use world::World;
+use world::{Meddling, World};
 
 /// How often each kind of thing happened, which shows that the faults hit something.
 pub type Tally = BTreeMap<String, u64>;
@@ -46,7 +50,16 @@ pub fn simulate(seed: u64, options: &Options, tracer: Tracer<'_>) -> Verdict {
     let failure = Scenario::new(seed, options, tracer).and_then(|scenario| {
         let steps = World::new(&scenario, Weather::calm(), tracer, &mut tally).run()?;
         let storm = Weather::stormy(&scenario, &options.hazards, steps);
-        if !storm.is_calm() {
+        if options.mangled_runs > 0 {
+            let mut survey = Survey::default();
+            World::new(&scenario, storm.clone(), None, &mut tally).with(Meddling::Survey(&mut survey)).run()?;
+            for run in 0..options.mangled_runs {
+                let Some(mangling) = survey.draw(Dice::new(seed, &format!("mangling {run}"))) else { break };
+                World::new(&scenario, storm.clone(), tracer, &mut tally)
+                    .with(Meddling::Mangle(Some(mangling)))
+                    .run()?;
+            }
+        } else if !storm.is_calm() {
             World::new(&scenario, storm, tracer, &mut tally).run()?;
         }
         Ok(())

@@ -42,6 +42,12 @@ struct Arguments {
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
+    /// Let stream data of any size overtake other messages, and fall behind them
+    #[arg(long)]
+    overtaking: bool,
+    /// Repeat each seed this often, with one of its messages mangled
+    #[arg(long, value_name = "RUNS", default_value_t = 0)]
+    mangle: u32,
     /// How many seeds run at once [default: the number of cores]
     #[arg(long)]
     jobs: Option<std::num::NonZeroUsize>,
@@ -60,7 +66,8 @@ impl Arguments {
         fn allowed<T: PartialEq>(item: &T, only: Option<&Vec<T>>, without: &[T]) -> bool {
             only.is_none_or(|only| only.contains(item)) && !without.contains(item)
         }
-        let mut options = Options { plant: self.plant, ..Options::default() };
+        let mut options =
+            Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         options.recipe.steps_max = self.size;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

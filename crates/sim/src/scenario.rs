@@ -81,6 +81,8 @@ pub enum Plant {
     HiddenDeadline,
     /// Engines are told of a longer lease.
     StretchedLease,
+    /// Every command is lost just before it ends, so the run stays busy for ever.
+    EndlessLosses,
 }
 
 #[derive(Clone, Debug)]
@@ -90,11 +92,21 @@ pub struct Options {
     /// Each seed meets some of these.
     pub hazards: BTreeSet<Hazard>,
     pub plant: Option<Plant>,
+    /// Whether any stream data may arrive out of order. Simulated messages are too small for the core to allow that.
+    pub overtaking: bool,
+    /// How often the stormy run is repeated with one of its messages mangled.
+    pub mangled_runs: u32,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { recipe: Recipe::default(), hazards: Hazard::value_variants().iter().copied().collect(), plant: None }
+        Self {
+            recipe: Recipe::default(),
+            hazards: Hazard::value_variants().iter().copied().collect(),
+            plant: None,
+            overtaking: false,
+            mangled_runs: 0,
+        }
     }
 }
 
@@ -109,6 +121,7 @@ pub struct Timing {
     pub boot: Duration,
     /// The share of inputs after which the driver waits for more before it polls.
     pub batch_percent: u64,
+    pub overtaking: bool,
     /// Otherwise a released engine has to end by itself, as it must when the orchestrator can't reach it.
     pub release_kills: bool,
 }
@@ -147,7 +160,7 @@ impl Scenario {
             policy,
             limits,
         };
-        let timing = draw_timing(&mut dice, lease);
+        let timing = draw_timing(&mut dice, lease, options.overtaking);
         let inputs: BTreeMap<String, Bytes> =
             inputs.into_iter().map(|(name, content)| (format!("in/{name}"), content.into())).collect();
         if let Some(trace) = tracer {
@@ -190,7 +203,7 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
     (limits, generate(seed, &Recipe { input_bytes_max, real_commands: false, ..options.recipe.clone() }))
 }
 
-fn draw_timing(dice: &mut Dice, lease: Duration) -> Timing {
+fn draw_timing(dice: &mut Dice, lease: Duration, overtaking: bool) -> Timing {
     // Control messages are quick enough that a healthy tree never loses a lease. Nothing else has to be.
     let control = lease / dice.one_of([100, 1000, 10_000]);
     Timing {
@@ -201,6 +214,7 @@ fn draw_timing(dice: &mut Dice, lease: Duration) -> Timing {
         command: draw_pace(dice, lease),
         boot: lease * 2 / dice.one_of([1, 20, 1000]),
         batch_percent: dice.one_of([0, 0, 20, 70]),
+        overtaking,
         release_kills: dice.percent(40),
     }
 }

@@ -4,6 +4,7 @@ use offshoot_sim::{Check, Hazard, Options, Plant, Tally, simulate};
 use std::cell::RefCell;
 
 const SEEDS: u64 = 2000;
+const MANGLED_SEEDS: u64 = 200;
 /// A planted bug must show within this many seeds.
 const PLANTED_SEEDS: u64 = 1000;
 
@@ -103,4 +104,29 @@ fn a_hidden_deadline_breaks_promise_4() {
 #[test]
 fn a_stretched_lease_breaks_promise_5() {
     assert_caught(Plant::StretchedLease, &[Hazard::Partition], Check::Lease);
+}
+
+#[test]
+fn a_mangled_message_crashes_nothing_and_one_that_is_refused_costs_only_time() {
+    let (mut options, mut refused) = (Options { mangled_runs: 8, ..Options::default() }, 0);
+    options.recipe.steps_max = 8;
+    for seed in 0..MANGLED_SEEDS {
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "replay with --seed {seed} --size 8 --mangle 8");
+        refused += verdict.tally.get("lies refused").unwrap_or(&0);
+    }
+    assert!(refused > MANGLED_SEEDS, "only {refused} were refused");
+}
+
+#[test]
+fn a_run_that_stays_busy_for_ever_is_caught() {
+    assert_caught(Plant::EndlessLosses, &[], Check::Liveness);
+}
+
+#[test]
+fn stream_data_may_arrive_in_any_order() {
+    let options = Options { overtaking: true, ..Options::default() };
+    for seed in 0..SEEDS / 10 {
+        assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --overtaking");
+    }
 }

@@ -1,6 +1,5 @@
 //! The data that one connection holds: older pages on disk, then newer cells in memory. There may be gaps.
 
-use super::size;
 use crate::marks::Pos;
 use offshoot_graph::Piece;
 use std::collections::VecDeque;
@@ -19,7 +18,7 @@ pub(crate) struct Cell {
 
 impl Cell {
     fn weight(&self) -> u64 {
-        size(&self.piece) as u64 + CELL_OVERHEAD_BYTES
+        self.piece.size() as u64 + CELL_OVERHEAD_BYTES
     }
 
     /// The part between two offsets. Only `Data` has offsets inside it.
@@ -70,9 +69,11 @@ pub(crate) struct Buffer {
     pub loose_bytes: u64,
     /// The weight of the cells in pages.
     pub paged_bytes: u64,
+    /// How many of those there are.
+    paged_cells: usize,
 }
 
-pub(crate) fn weigh(cells: &VecDeque<Cell>) -> u64 {
+fn weigh(cells: &VecDeque<Cell>) -> u64 {
     cells.iter().map(Cell::weight).sum()
 }
 
@@ -82,7 +83,7 @@ fn locate(cells: &VecDeque<Cell>, offset: u64) -> Found<'_> {
 }
 
 /// Drops what is after `to`, and gives its weight.
-pub(crate) fn clip(cells: &mut VecDeque<Cell>, to: Pos) -> u64 {
+fn clip(cells: &mut VecDeque<Cell>, to: Pos) -> u64 {
     let mut freed = 0;
     while let Some(cell) = cells.pop_back_if(|cell| cell.start.offset >= to.offset) {
         freed += cell.weight();
@@ -107,8 +108,7 @@ impl Buffer {
 
     /// Its memory, less the overhead of its cells.
     pub fn payload_bytes(&self) -> u64 {
-        let paged: usize = self.pages.iter().filter_map(|page| page.cells.as_ref()).map(VecDeque::len).sum();
-        self.memory() - (paged + self.cells.len()) as u64 * CELL_OVERHEAD_BYTES
+        self.memory() - (self.paged_cells + self.cells.len()) as u64 * CELL_OVERHEAD_BYTES
     }
 
     /// The lowest offset that it holds.
@@ -170,7 +170,8 @@ impl Buffer {
         }
         if let Some(last) = self.pages.back_mut().filter(|last| last.end.offset > to.offset) {
             last.end = to;
-            self.paged_bytes -= last.cells.as_mut().map_or(0, |cells| clip(cells, to));
+            let at = self.pages.len() - 1;
+            self.unload(at).into_iter().for_each(|cells| self.load(at, cells));
         }
     }
 
@@ -179,14 +180,23 @@ impl Buffer {
         self.pages.remove(at).expect("the page exists").id
     }
 
-    pub fn unload(&mut self, at: usize) {
-        self.paged_bytes -= self.pages[at].cells.take().map_or(0, |cells| weigh(&cells));
+    /// Puts a page's cells in memory, as far as its end.
+    pub fn load(&mut self, at: usize, mut cells: VecDeque<Cell>) {
+        clip(&mut cells, self.pages[at].end);
+        (self.paged_bytes, self.paged_cells) = (self.paged_bytes + weigh(&cells), self.paged_cells + cells.len());
+        self.pages[at].cells = Some(cells);
+    }
+
+    pub fn unload(&mut self, at: usize) -> Option<VecDeque<Cell>> {
+        let cells = self.pages[at].cells.take()?;
+        (self.paged_bytes, self.paged_cells) = (self.paged_bytes - weigh(&cells), self.paged_cells - cells.len());
+        Some(cells)
     }
 
     /// Turns the newest page, which couldn't be written, back into cells that can be tried again.
     pub fn undo_page(&mut self) {
-        let cells = self.pages.pop_back().and_then(|page| page.cells).expect("an unsaved page is in memory");
-        self.paged_bytes -= weigh(&cells);
+        let cells = self.unload(self.pages.len() - 1).expect("an unsaved page is in memory");
+        self.pages.pop_back();
         self.loose_bytes += weigh(&cells);
         cells.into_iter().rev().for_each(|cell| self.cells.push_front(cell));
     }
@@ -207,7 +217,7 @@ impl Buffer {
     }
 
     pub fn next_page_bytes(&self, bytes_max: u64) -> u64 {
-        self.next_page(bytes_max).map(|cell| size(&cell.piece) as u64).sum()
+        self.next_page(bytes_max).map(|cell| cell.piece.size() as u64).sum()
     }
 
     /// Turns the oldest cells into a page that is being written, and gives their pieces.
@@ -216,8 +226,8 @@ impl Buffer {
         let cells: VecDeque<Cell> = self.cells.drain(..pieces.len()).collect();
         let (start, end, weight) = (cells[0].start, cells[cells.len() - 1].end, weigh(&cells));
         self.loose_bytes -= weight;
-        self.paged_bytes += weight;
-        self.pages.push_back(Page { id, start, end, cells: Some(cells), saved: false, loading: false });
+        self.pages.push_back(Page { id, start, end, cells: None, saved: false, loading: false });
+        self.load(self.pages.len() - 1, cells);
         pieces
     }
 }

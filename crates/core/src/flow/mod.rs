@@ -12,6 +12,7 @@ mod reading;
 mod receiving;
 mod repair;
 mod routing;
+mod screening;
 mod sending;
 mod spool;
 mod stalls;
@@ -142,13 +143,6 @@ pub(crate) struct Reader {
     boundary: u64,
 }
 
-pub(crate) fn size(piece: &Piece) -> usize {
-    match piece {
-        Piece::Data(bytes) | Piece::FileStart(bytes) => bytes.len(),
-        Piece::FileEnd => 0,
-    }
-}
-
 impl Reader {
     /// The lowest offset that it needs. A stopped reader needs only to have its position checked.
     fn needs_from(&self) -> u64 {
@@ -216,6 +210,19 @@ impl Engine {
         self.restart_at(id, Pos::START);
         self.usage.replace(self.pipes[id].usage, Usage::default());
         self.pipes.remove(id);
+    }
+
+    /// The type of an inbound pipe.
+    pub(crate) fn shape_of(&self, id: PipeId) -> &Shape {
+        let (plan, wire) = match self.pipes[id].producer {
+            Producer::Port(frame, port) => (&self.frames[frame].plan, port),
+            Producer::Node(node) => {
+                let node = &self.nodes[node];
+                (&node.plan, node.step().node.outputs[node.port_of(id)])
+            }
+            Producer::Item(..) => unreachable!("an item's body is made here"),
+        };
+        &plan.wires[wire as usize].shape
     }
 
     /// Has the pipe looked at soon.

@@ -1,7 +1,7 @@
 //! What a step or a slot does with its reader.
 
 use super::buffer::Found;
-use super::{Check, Mode, Pipe, PipeId, Reader, ReaderId, Waiting, size};
+use super::{Check, Mode, Pipe, PipeId, Reader, ReaderId, Waiting};
 use crate::Engine;
 use crate::marks::{End, Pos};
 use crate::run::NodeId;
@@ -139,7 +139,7 @@ impl Engine {
                     // A small slice would keep the whole cell alive after the budget has stopped counting it.
                     if let Piece::Data(part) = &mut piece
                         && pipe.raw
-                        && part.len() * 2 < size(&cell.piece)
+                        && part.len() * 2 < cell.piece.size()
                     {
                         *part = Bytes::copy_from_slice(part);
                     }

@@ -1,9 +1,10 @@
 //! The consumer's end of a channel: a pipe whose data comes from another engine.
 
 use super::{Check, Mode, PipeId, Reader};
-use crate::marks::{End, Pos};
+use crate::marks::{End, Pos, screen_files};
 use crate::message::{Batch, Body, Credit, Downstream, Source, Upstream};
-use crate::{Engine, Outcome, Peer, Status, Time};
+use crate::screening::{Sense, require};
+use crate::{Engine, Peer, Time};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -14,15 +15,17 @@ pub(crate) struct Inbound {
 
 #[derive(Debug)]
 pub(super) struct Channel {
-    producer: Peer,
+    pub producer: Peer,
     slot: u64,
     /// New for each seek, so that nothing sent for an earlier one is taken.
     id: u64,
-    next_batch: u64,
+    pub next_batch: u64,
     /// Batches that overtook an earlier one. Credit bounds them.
-    early: BTreeMap<u64, Batch>,
-    granted: Credit,
+    pub early: BTreeMap<u64, Batch>,
+    pub granted: Credit,
     owes_confirmation: bool,
+    /// Whether the batches so far end inside a file, if that is known.
+    in_file: Option<bool>,
     /// The least time from a credit to a batch that echoed it.
     round_trip: Time,
 }
@@ -76,6 +79,7 @@ impl Engine {
             early,
             granted: credit,
             owes_confirmation: false,
+            in_file: (pipe.head.offset == 0).then_some(false),
             round_trip: Time::MAX,
         });
         let pos = pipe.head;
@@ -139,35 +143,49 @@ impl Engine {
                 {
                     channel.next_batch += 1;
                     channel.owes_confirmation |= batch.confirm;
-                    let skipping = channel.granted.stopped;
-                    self.take_batch(id, batch, skipping);
+                    let producer = channel.producer;
+                    if let Err(why) = self.take_batch(id, batch) {
+                        self.lose_source(id);
+                        self.refuse(producer, why);
+                    }
                 }
             }
         }
         self.touch(id);
     }
 
-    fn take_batch(&mut self, id: PipeId, batch: Batch, skipping: bool) {
+    /// It does the part of the screening that needs the batches in order.
+    fn take_batch(&mut self, id: PipeId, batch: Batch) -> Sense {
+        let channel = self.inbound_channel(id).expect("it has a channel");
+        let (skipping, mut in_file) = (channel.granted.stopped, channel.in_file);
+        let end = batch.end.filter(|_| !skipping).map_or(End::NotYet, |end| end.end);
+        screen_files(self.shape_of(id), &mut in_file, &batch.pieces, end)?;
+        self.inbound_channel(id).expect("it has a channel").in_file = in_file;
         if batch.fresh {
             self.freshen(id);
         }
-
-        if !batch.pieces.is_empty() {
+        if let Some(after) = batch.after {
+            let before = self.pipes[id].head;
+            require(!before.ended(), "data after the end of its connection")?;
             self.produce(id, batch.pieces);
+            if self.pipes[id].head != after {
+                self.truncate(id, before);
+                return Err("data that doesn't match its digest");
+            }
         }
         if batch.boundary {
             self.mark_boundary(id);
         }
-        let Some(end) = batch.end else { return };
-        if end.end == End::Failed && !self.pipes[id].tainted && end.offset < self.pipes[id].head.offset {
-            return self.end_pipe(id, End::Failed);
+        let Some(end) = batch.end else { return Ok(()) };
+        let pipe = &mut self.pipes[id];
+        let fails_earlier = end.end == End::Failed && !pipe.tainted && end.offset < pipe.head.offset;
+        if !fails_earlier {
+            let is_here = end.with_end(End::NotYet) == pipe.head.with_end(End::NotYet);
+            require(is_here || (skipping && end.offset > pipe.head.offset), "an end that doesn't match its data")?;
+            pipe.head = end;
         }
-        if !skipping && end.with_end(End::NotYet) != self.pipes[id].head {
-            let message = "the length or digest of what arrived is not that of what was sent";
-            return self.fail(Outcome::of(&self.pipe_name(id), Status::Failed, message));
-        }
-        self.pipes[id].head = end;
         self.end_pipe(id, end.end);
+        Ok(())
     }
 
     fn take_retraction(&mut self, id: PipeId, offset: u64) {

@@ -62,7 +62,7 @@ impl Engine {
         if let Some(inbound) = pipe.inbound.as_ref().filter(|_| self.is_bypassed(reader.pipe)) {
             return inbound.source.clone();
         }
-        let here = Source::At { engine: self.me, slot: slot.id, ticket: Vec::new() };
+        let here = Source::At { engine: self.me, slot: slot.id, ticket: vec![slot.id] };
         if slot.announced == here {
             return here;
         }

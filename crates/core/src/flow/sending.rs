@@ -18,8 +18,8 @@ pub(crate) struct Slot {
 
 #[derive(Debug)]
 pub(super) struct Channel {
-    consumer: Peer,
-    id: u64,
+    pub consumer: Peer,
+    pub id: u64,
     batches: u64,
     pub credit: Credit,
     /// The offset up to which confirmation has been asked for.
@@ -109,7 +109,9 @@ impl Engine {
         while batch.end.is_none() {
             match self.peek(id, std::mem::take(&mut bytes_max)) {
                 Next::Pieces(pieces) => {
-                    self.advance_pinned(id, pieces.last().expect("there are pieces").1);
+                    let after = pieces.last().expect("there are pieces").1;
+                    self.advance_pinned(id, after);
+                    batch.after = Some(after);
                     batch.pieces = pieces.into_iter().map(|(piece, _)| piece).collect();
                 }
                 Next::Boundary => batch.boundary = true,

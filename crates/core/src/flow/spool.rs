@@ -3,8 +3,8 @@
 //! The spool is a cache. A page that is lost, damaged or evicted leaves a gap, and a reader that reaches a gap has
 //! the data made again. Pages that every reader has passed are evicted first.
 
-use super::buffer::{Cell, clip, weigh};
-use super::{Mode, PipeId, size};
+use super::buffer::Cell;
+use super::{Mode, PipeId};
 use crate::{Action, Engine, Time};
 use offshoot_graph::Piece;
 use std::collections::{BTreeMap, VecDeque};
@@ -152,7 +152,7 @@ impl Engine {
         let buffer = &mut self.pipes[id].buffer;
         let pieces = buffer.begin_page(page, page_bytes);
         let start = buffer.pages.back().expect("it was just added").start.offset;
-        let bytes = pieces.iter().map(|piece| size(piece) as u64).sum();
+        let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
         self.spool.pages.insert(page, Record { pipe: Some(id), start, bytes, busy: true });
         self.spool.bytes += bytes;
         self.spool.writing_bytes += bytes;
@@ -281,14 +281,11 @@ impl Engine {
             let after = end.after(&piece);
             Cell { start: std::mem::replace(&mut end, after), end: after, piece }
         };
-        let mut cells: VecDeque<Cell> = pieces.into_iter().flatten().map(cell).collect();
+        let cells: VecDeque<Cell> = pieces.into_iter().flatten().map(cell).collect();
         if end == page.end || end.offset > page.end.offset {
-            clip(&mut cells, page.end);
             pipe.loaded.push(page.start.offset);
             pipe.loaded_at = self.now;
-            let weight = weigh(&cells);
-            page.cells = Some(cells);
-            pipe.buffer.paged_bytes += weight;
+            pipe.buffer.load(at, cells);
         } else {
             self.spool.dropped.push(pipe.buffer.remove_page(at));
             self.drop_pages();

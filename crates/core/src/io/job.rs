@@ -1,6 +1,5 @@
 //! A few steps of one built-in treatment, packed so that any thread can take them.
 
-use crate::flow::size;
 use crate::plan::Plan;
 use crate::run::NodeId;
 use bytes::Bytes;
@@ -74,7 +73,7 @@ impl Work {
             let before = out.pieces.len();
             treatment.step(input, &mut out)?;
             taken += 1;
-            emitted += out.pieces[before..].iter().map(size).sum::<usize>();
+            emitted += out.pieces[before..].iter().map(Piece::size).sum::<usize>();
             if treatment.wants() != wanted || emitted >= room {
                 break;
             }

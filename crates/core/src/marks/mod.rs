@@ -4,10 +4,12 @@
 //! names the data by digest, so an out-of-date mark can cost time but can't give a wrong answer.
 
 mod position;
+mod screening;
 mod store;
 mod trouble;
 
-pub(crate) use position::{End, Pos};
+pub(crate) use position::{End, OFFSET_MAX, Pos, digest_of};
+pub(crate) use screening::{Territory, screen_ending, screen_files};
 pub(crate) use store::{MarkStore, Update};
 pub(crate) use trouble::Trouble;
 
@@ -79,6 +81,8 @@ pub(crate) struct Ending {
     pub pieces: Option<Vec<Piece>>,
 }
 
+/// Marks are copied to every ancestor, so a larger state waits for a better moment, unless it is a sink's.
+pub(crate) const STATE_BYTES_MAX: usize = 16 << 10;
 /// The newest marks are all kept: at the default spacing they cover more than what is ever in flight.
 const DENSE_MARKS: usize = 32;
 const MARKS_MAX: usize = 80;

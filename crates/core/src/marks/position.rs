@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 /// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
 const FILE_WEIGHT: u64 = 255;
 
+/// Eight pebibytes, which no connection reaches. The ranks of all of a step's connections then add up without overflow.
+pub(crate) const OFFSET_MAX: u64 = 1 << 53;
+
+/// The digest of a value's encoding.
+pub(crate) fn digest_of(value: &impl Serialize) -> u64 {
+    crc_fast::crc64_nvme(&postcard::to_stdvec(value).expect("it always encodes"))
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum End {
     #[default]
@@ -49,21 +57,25 @@ impl Pos {
 
     pub fn after(self, piece: &Piece) -> Self {
         let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, self.digest);
-        let offset = match piece {
-            Piece::Data(data) => {
-                digest.update(data);
-                self.offset + data.len() as u64
-            }
-            Piece::FileStart(header) => {
-                digest.update(header);
-                self.offset + header.len() as u64 + FILE_WEIGHT
-            }
-            Piece::FileEnd => {
-                digest.update(&self.offset.to_le_bytes());
-                self.offset + 1
-            }
-        };
-        Self { offset, digest: digest.get_state(), end: End::NotYet }
+        match piece {
+            Piece::Data(bytes) | Piece::FileStart(bytes) => digest.update(bytes),
+            Piece::FileEnd => digest.update(&self.offset.to_le_bytes()),
+        }
+        Self { offset: self.offset + Self::length_of(piece), digest: digest.get_state(), end: End::NotYet }
+    }
+
+    /// How far a piece moves the offset.
+    pub fn length_of(piece: &Piece) -> u64 {
+        match piece {
+            Piece::Data(data) => data.len() as u64,
+            Piece::FileStart(header) => header.len() as u64 + FILE_WEIGHT,
+            Piece::FileEnd => 1,
+        }
+    }
+
+    /// Whether any connection has such a place.
+    pub fn is_possible(self) -> bool {
+        self.offset <= OFFSET_MAX && (self.offset > 0 || self.digest == Self::START.digest)
     }
 
     pub fn with_end(self, end: End) -> Self {

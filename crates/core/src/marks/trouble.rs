@@ -24,9 +24,13 @@ impl Trouble {
         self.count == 0 && !self.unfinished
     }
 
+    pub(super) fn is_possible(&self) -> bool {
+        self.listed.len() as u64 == self.count.min(Failure::LISTED_MAX as u64)
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.listed.extend(other.listed.iter().take(Failure::LISTED_MAX - self.listed.len()).cloned());
-        self.count += other.count;
+        self.count = self.count.saturating_add(other.count);
         self.unfinished |= other.unfinished;
     }
 

@@ -13,9 +13,15 @@ impl Message {
         Some(batch)
     }
 
+    /// Its stream data, if it is of the kind that has any.
+    pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
+        let Body::Downstream { news: Downstream::Batch(batch), .. } = &mut self.0 else { return None };
+        Some(&mut batch.pieces)
+    }
+
     /// Whether it is large stream data, which may overtake or fall behind other messages.
     pub fn is_bulk(&self) -> bool {
-        self.batch().is_some_and(|batch| batch.pieces.iter().map(crate::flow::size).sum::<usize>() >= BULK_BYTES_MIN)
+        self.batch().is_some_and(|batch| batch.pieces.iter().map(Piece::size).sum::<usize>() >= BULK_BYTES_MIN)
     }
 
     /// Its bytes, in parts that share the stream data's memory.
@@ -31,13 +37,12 @@ impl Message {
 
     /// `None` if it is malformed.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
-        let ((mut body, table), rest) = super::shallow::take::<(Body, Vec<(u8, usize)>)>(&bytes).ok()?;
+        let ((mut message, table), rest) = super::shallow::take::<(Self, Vec<(u8, usize)>)>(&bytes).ok()?;
         bytes.advance(bytes.len() - rest.len());
         for (kind, length) in table {
-            let Body::Downstream { news: Downstream::Batch(batch), .. } = &mut body else { return None };
             let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-            batch.pieces.push(Piece::from_parts(kind, payload)?);
+            message.pieces_mut()?.push(Piece::from_parts(kind, payload)?);
         }
-        bytes.is_empty().then_some(Self(body))
+        bytes.is_empty().then_some(message)
     }
 }

@@ -4,7 +4,7 @@ mod encoding;
 mod shallow;
 
 use crate::io::{MoveReason, Outcome, Part, Peer, Time};
-use crate::marks::{Cut, Ending, Mark, Path, Pos, Update};
+use crate::marks::{Cut, Ending, Mark, Path, Pos, Update, digest_of};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
 use offshoot_fleet::{EngineId, Want};
@@ -12,8 +12,8 @@ use offshoot_graph::{Piece, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Opaque to drivers, which only carry it.
-#[derive(Clone, Debug)]
+/// Opaque to drivers, which only carry it. Its serde form, for tests that alter it, leaves out [`Self::pieces_mut`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +85,8 @@ pub(crate) struct Batch {
     pub fresh: bool,
     #[serde(skip)]
     pub pieces: Vec<Piece>,
+    /// Where the pieces end, if there are any. Damage is then found before they are used, and not only at the end.
+    pub after: Option<Pos>,
     /// An item of `each` ends after the pieces.
     pub boundary: bool,
     pub end: Option<Pos>,
@@ -101,8 +103,8 @@ pub(crate) struct Batch {
 pub(crate) enum Source {
     #[default]
     Unknown,
-    /// A slot serves the highest ticket that it has seen. Each engine that passes the address on adds a number that
-    /// it has never used, so a replacement always outranks the engine that it replaces.
+    /// A slot serves the highest ticket that it has seen. A ticket starts with its slot, and each engine that passes
+    /// the address on adds a number that it has never used, so a replacement always outranks the engine that it replaces.
     At { engine: Peer, slot: u64, ticket: Vec<u64> },
     /// Its producer has finished and is gone.
     Ended(Ending),
@@ -130,12 +132,20 @@ pub(crate) struct Start {
     pub plan: PlanId,
     pub place: Place,
     pub args: Vec<Value>,
+    /// Of the job and the three above. A plan doesn't know the types of its arguments, so they can be checked only by this.
+    pub digest: u64,
     pub inputs: Vec<Source>,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,
     pub marks: Vec<Update>,
     /// Whether the host may be given more items afterwards.
     pub pooled: bool,
+}
+
+impl Start {
+    pub fn compute_digest(&self, job: u64) -> u64 {
+        digest_of(&(job, self.plan, &self.place, &self.args))
+    }
 }
 
 /// Where a graph stands in the run.
@@ -214,6 +224,11 @@ pub(crate) enum ToRoot {
         reason: String,
         subgraphs: Vec<String>,
         charged: bool,
+    },
+    /// It sent a message that makes no sense.
+    Faulty {
+        engine: EngineId,
+        reason: String,
     },
     /// It is about to be started again elsewhere, through no fault.
     Moved {

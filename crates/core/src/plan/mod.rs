@@ -13,6 +13,7 @@ pub(crate) use contents::Contents;
 pub(crate) use rewrite::is_remote_path;
 pub(crate) use specialise::plan;
 
+use crate::marks::digest_of;
 use offshoot_graph::{Expr, Node, Op, Shape, WireId};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,8 @@ pub(crate) struct Plan {
     pub input_readers: Vec<Terminal>,
     /// The producer of each output.
     pub output_producers: Vec<Terminal>,
+    /// Of its number and all the rest. Only the root makes plans, so one that matches needs no other check.
+    pub digest: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +95,11 @@ impl Step {
 }
 
 impl Plan {
+    pub fn compute_digest(&self, id: PlanId) -> u64 {
+        let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, digest: _ } = self;
+        digest_of(&(id, values, wires, inputs, outputs, steps, groups, input_readers, output_producers))
+    }
+
     /// The plans that its steps run.
     pub fn bodies(&self) -> impl Iterator<Item = PlanId> {
         self.steps.iter().flat_map(|step| bodies(&step.node.op))

@@ -61,7 +61,8 @@ pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<A
     }
     let mut plans = Vec::new();
     while let Some((graph, context)) = planner.wanted.get(plans.len()).cloned() {
-        plans.push(Arc::new(planner.specialise(graph, &context)));
+        let plan = planner.specialise(graph, &context);
+        plans.push(Arc::new(Plan { digest: plan.compute_digest(plans.len() as PlanId), ..plan }));
     }
     plans
 }
@@ -89,7 +90,8 @@ impl Planner<'_> {
             nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context.blanket)).collect();
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
         let (groups, input_readers, output_producers) = (vec![], vec![], vec![]);
-        let mut plan = Plan { values, wires, inputs, outputs, steps, groups, input_readers, output_producers };
+        let mut plan =
+            Plan { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, digest: 0 };
         groups::find(&mut plan, context.blanket);
         plan
     }

@@ -1,7 +1,7 @@
 //! Ends a run: on time, and by way of the program's `finally` if it has one.
 
 use crate::engine::Life;
-use crate::marks::Path;
+use crate::marks::{Path, Territory};
 use crate::plan::PlanId;
 use crate::run::Parent;
 use crate::{Engine, Outcome, Status, Time};
@@ -41,6 +41,16 @@ impl Engine {
     /// The path of an outermost frame. `finally` runs afresh in each incarnation.
     pub(crate) fn run_path(&self, plan: PlanId) -> Path {
         if plan == FINALLY_PLAN { vec![FINALLY_STEP, self.me.id] } else { Path::new() }
+    }
+
+    /// Whichever of `main` and `finally` a path is in, in any incarnation.
+    pub(super) fn territory_of(&self, path: &[u64]) -> Territory<'_> {
+        match path {
+            [FINALLY_STEP, _, ..] if self.plans.contains_key(&FINALLY_PLAN) => {
+                Territory::new(&self.plans, FINALLY_PLAN, &path[..2])
+            }
+            _ => Territory::new(&self.plans, 0, &[]),
+        }
     }
 
     pub(crate) fn end_run(&mut self, outcome: Outcome) {

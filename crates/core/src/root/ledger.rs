@@ -3,12 +3,13 @@
 //! A journal record is a run of postcard [`Entry`]s. Replayed in order they give the root's store of marks.
 
 use crate::flow::Producer;
-use crate::marks::{Cut, End, Mark, Path, Pos, Staging, Update, without_keys};
+use crate::marks::{Cut, End, Mark, Path, Staging, Update, digest_of, without_keys};
 use crate::message::{FromRoot, ToOwner};
 use crate::run::{NodeId, Parent};
 use crate::{Action, Engine, JournalOrder, Outcome, Peer, Status};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// The journal is rewritten when it has grown by this much, and to twice its size.
 const COMPACT_BYTES_MIN: usize = 4 << 20;
@@ -27,11 +28,9 @@ pub(super) enum Entry {
 /// What the root knows of a sink's staged data.
 enum Staged {
     /// Once `checked`, it holds what the node's sealed marks say.
-    Running {
-        node: NodeId,
-        checked: bool,
-    },
-    Complete(Pos),
+    Running { node: NodeId, checked: bool },
+    /// With its last mark.
+    Complete(Arc<Mark>),
 }
 
 #[derive(Default)]
@@ -58,7 +57,7 @@ impl Engine {
             let digest = |plan: &crate::plan::Plan| {
                 let labels: Vec<&str> = plan.steps.iter().map(|step| step.node.label.as_str()).collect();
                 let bodies: Vec<u64> = plan.bodies().map(|body| digests[&body]).collect();
-                crc_fast::crc64_nvme(&postcard::to_stdvec(&(labels, bodies)).expect("it always encodes"))
+                digest_of(&(labels, bodies))
             };
             digests = self.plans.iter().map(|(&id, plan)| (id, digest(plan))).collect();
         }
@@ -77,8 +76,12 @@ impl Engine {
                 match entry {
                     Entry::Layout(found) if found == layout => {}
                     Entry::Layout(_) => return Err("the journal belongs to a different program".into()),
-                    Entry::Update(update) => self.marks.apply(update),
-                    Entry::Claim(path) => _ = self.as_root().claims.started.insert(path),
+                    Entry::Update(update) => {
+                        let sense = self.territory_of(update.path()).screen_update(&update);
+                        sense.map_err(|why| format!("the journal is damaged: it holds {why}"))?;
+                        self.marks.apply(update);
+                    }
+                    Entry::Claim(path) => _ = self.as_root().once.started.insert(path),
                 }
             }
         }
@@ -102,7 +105,7 @@ impl Engine {
             let head = [Entry::Layout(self.layout())].into_iter();
             let updates = self.marks.export(&[]).into_iter().map(Entry::Update);
             let root = self.as_root();
-            let record = encode(head.chain(updates).chain(root.claims.started.iter().cloned().map(Entry::Claim)));
+            let record = encode(head.chain(updates).chain(root.once.started.iter().cloned().map(Entry::Claim)));
             (root.ledger.compacted_bytes, root.ledger.added_bytes) = (record.len(), 0);
             self.act(Action::Journal(JournalOrder::Compact { record }));
         }
@@ -124,12 +127,18 @@ impl Engine {
         self.journal(JournalOrder::Commit { id, record: encode(entries), acks });
     }
 
-    pub(crate) fn on_commit(&mut self, origin: Peer, id: u64, cut: Cut) {
+    pub(crate) fn on_commit(&mut self, origin: Peer, id: u64, mut cut: Cut) {
         if !self.as_root().members.contains_key(&origin.id) {
             return;
         }
         if !cut.iter().all(|(path, mark)| mark.sink != Some(Staging::OnRoot) || self.is_staged(path, mark)) {
             return self.tell(origin, FromRoot::Committed { id, accepted: false });
+        }
+        // A sink's state says what is published, so the root takes nobody's word for that of its own sinks.
+        for (path, mark) in cut.iter_mut().filter(|(_, mark)| mark.sink == Some(Staging::OnRoot)) {
+            if let Some(own) = self.own_mark(path, mark).filter(|own| own.state != mark.state) {
+                Arc::make_mut(mark).state = own.state.clone();
+            }
         }
         // Earlier updates must not undo these floors when the journal is replayed.
         let main = self.as_root().main;
@@ -164,10 +173,21 @@ impl Engine {
                 Some(&Staged::Running { node, checked }) => {
                     checked && self.nodes[node].marks.iter().any(|own| own.sealed && own.ins[0] == pos)
                 }
-                Some(&Staged::Complete(end)) => end == pos,
+                Some(Staged::Complete(last)) => last.ins[0] == pos,
                 None => false,
             },
         }
+    }
+
+    /// The mark that the root's sink made itself at the same point.
+    fn own_mark(&self, path: &Path, mark: &Mark) -> Option<&Arc<Mark>> {
+        let staged = match self.root.as_ref()?.ledger.staged.get(&without_keys(path)) {
+            Some(Staged::Running { node, .. }) => &self.nodes[*node].marks[..],
+            Some(Staged::Complete(last)) => std::slice::from_ref(last),
+            None => &[],
+        };
+        let is_same = |own: &&Arc<Mark>| (own.ins[0], own.done, own.sink) == (mark.ins[0], mark.done, mark.sink);
+        staged.iter().chain(self.marks.floor(path)).find(is_same)
     }
 
     fn staged(&mut self, id: NodeId) -> Option<(&mut BTreeMap<Path, Staged>, Path)> {
@@ -203,15 +223,12 @@ impl Engine {
 
     pub(crate) fn on_sink_dropped(&mut self, id: NodeId) {
         let acknowledged = self.marks.floor(&self.node_path(id)).is_some_and(|floor| floor.done);
-        let end = self.nodes[id]
-            .marks
-            .last()
-            .filter(|mark| mark.done && mark.sink.is_some() && !acknowledged)
-            .map(|mark| mark.ins[0]);
+        let last =
+            self.nodes[id].marks.last().filter(|mark| mark.done && mark.sink.is_some() && !acknowledged).cloned();
         let Some((staged, path)) = self.staged(id) else { return };
         if matches!(staged.get(&path), Some(&Staged::Running { node, .. }) if node == id) {
-            match end {
-                Some(end) => staged.insert(path, Staged::Complete(end)),
+            match last {
+                Some(last) => staged.insert(path, Staged::Complete(last)),
                 None => staged.remove(&path),
             };
         }

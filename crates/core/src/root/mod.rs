@@ -3,22 +3,23 @@
 //! It knows every engine of the run, and ignores any that it has given up. That is the fence: whatever such an engine
 //! still does, it can't reach a sink, the journal or a `once` command.
 
-mod claims;
 mod ending;
 mod ledger;
+mod once;
 mod requests;
 mod roster;
+mod screening;
 
 use crate::message::{Body, FromRoot, ToRoot};
 use crate::parting;
 use crate::run::FrameId;
 use crate::{Action, Engine, Event, Peer, Run, Secrets, Time};
 use bytes::Bytes;
-use claims::Claims;
 use ending::{Ending, Stage};
 use ledger::Ledger;
 use offshoot_fleet::{Broker, EngineId};
 use offshoot_graph::Value;
+use once::OnceCommands;
 use requests::Query;
 use roster::{Attempts, Member};
 use std::collections::BTreeMap;
@@ -40,7 +41,7 @@ pub(crate) struct Root {
     main: FrameId,
     ending: Ending,
     ledger: Ledger,
-    claims: Claims,
+    once: OnceCommands,
     /// Whom to tell what, once the journal or the log has saved something.
     receipts: BTreeMap<u64, (Peer, FromRoot)>,
     queries: BTreeMap<u64, Query>,
@@ -84,7 +85,7 @@ impl Engine {
             main: FrameId::default(),
             ending: Ending { stage, deadline },
             ledger: Ledger::default(),
-            claims: Claims::default(),
+            once: OnceCommands::default(),
             receipts: BTreeMap::new(),
             queries: BTreeMap::new(),
             bytes_redone: 0,
@@ -129,6 +130,7 @@ impl Engine {
             }
             ToRoot::Release { engine } => self.release_engine(engine),
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
+            ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),
             ToRoot::Moved { subgraph, from: engine, reason } => {
                 // Leaving its parent, it has yet to make its first attempt on an engine of its own.
                 self.as_root().attempts.entry(subgraph.clone()).or_default().restarts += u32::from(engine != from.id);

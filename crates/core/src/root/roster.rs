@@ -144,8 +144,8 @@ impl Engine {
         }
     }
 
-    /// Gives an engine up on the orchestrator's or the broker's word, and tells its parent.
-    fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
+    /// Gives an engine up on the word of anyone but its parent, and tells its parent.
+    pub(super) fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
         let members = &self.as_root().members;
         let parent = members.get(&engine).and_then(|member| member.parent).map(|parent| members[&parent].peer);
         self.give_up(engine, &reason);
@@ -184,15 +184,20 @@ impl Engine {
         }
     }
 
-    /// Takes one engine off the roster and tells it to stop. With a reason, it is lost.
+    /// Drops what the root runs for one engine, and sends it away. With a reason, it is lost.
     fn dismiss(&mut self, engine: EngineId, lost: Option<String>) {
+        self.drop_hosted_for(engine);
+        self.send_away(engine, lost);
+    }
+
+    /// Takes an engine off the roster and tells it to stop.
+    fn send_away(&mut self, engine: EngineId, lost: Option<String>) {
         let root = self.as_root();
         let Some(member) = root.members.remove(&engine) else { return };
         member.parent.and_then(|parent| root.members.get_mut(&parent)).map(|parent| parent.children.remove(&engine));
         let wants: Vec<u64> = root.wants.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, want), _)| want).collect();
         wants.into_iter().for_each(|want| self.on_unwant(engine, want));
         self.stop_keeping_idle(engine);
-        self.drop_hosted_for(engine);
         self.unfreeze(|owner, _| owner == engine);
         if member.subgraph.is_some() || (lost.is_some() && member.parent.is_some()) {
             self.act(Action::Event(match lost.clone() {
@@ -207,10 +212,11 @@ impl Engine {
         self.forget(engine);
     }
 
+    /// What the root runs for them stays, since the call that ends the run may still be using it.
     pub(super) fn dismiss_all(&mut self) {
         let (me, now) = (self.me.id, self.now);
         let others: Vec<EngineId> = self.as_root().members.keys().copied().filter(|&engine| engine != me).collect();
-        others.into_iter().rev().for_each(|engine| self.dismiss(engine, None));
+        others.into_iter().rev().for_each(|engine| self.send_away(engine, None));
         self.as_root().broker.release_all(now);
         while let Some(decision) = self.as_root().broker.poll() {
             if let Decision::Order(order @ Order::Release { .. }) = decision {

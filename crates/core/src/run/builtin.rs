@@ -2,7 +2,7 @@
 
 use super::recovery::Going;
 use super::{NodeId, State};
-use crate::flow::{Next, ReaderId, size};
+use crate::flow::{Next, ReaderId};
 use crate::io::{Stepped, Unstarted, Work};
 use crate::marks::{self, Cut, End, Mark, Pos};
 use crate::{Action, Engine, Job, JobDone, Time, Wait};
@@ -17,8 +17,6 @@ const INLINE_BYTES_MAX: u64 = 8 << 10;
 const STEPS_IN_A_ROW: usize = 4;
 /// A slow stream marks this often.
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
-/// Marks are copied to every ancestor, so a larger state waits for a better moment.
-const STATE_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) struct BuiltinRun {
     /// `None` while a job has it.
@@ -233,7 +231,7 @@ impl Engine {
             self.on_started(id);
             return Ok(());
         }
-        let mut moved: u64 = pieces.iter().map(|piece| size(piece) as u64).sum();
+        let mut moved: u64 = pieces.iter().map(|piece| piece.size() as u64).sum();
         if let Some((reader, from, ends)) = run.feeding.take() {
             let pos = ends[taken - 1];
             moved = moved.max(pos.offset - from.offset);
@@ -299,7 +297,7 @@ impl Engine {
         let treatment = run.treatment.as_ref().filter(|treatment| treatment.wants() != Want::Nothing);
         let Some(state) = treatment.and_then(|treatment| treatment.save()) else { return false };
         let is_sink = matches!(run.role, Role::Sink { .. });
-        if state.len() > STATE_BYTES_MAX && !is_sink {
+        if state.len() > marks::STATE_BYTES_MAX && !is_sink {
             run.marked = run.moved;
             return false;
         }

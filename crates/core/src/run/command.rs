@@ -1,6 +1,6 @@
 //! Connects one attempt at a command to its pipes. A command has no mark but its end.
 
-use super::node::Evaluator;
+use super::evaluator::Evaluator;
 use super::recovery::Going;
 use super::{NodeId, State};
 use crate::flow::Next;

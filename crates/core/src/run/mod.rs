@@ -7,6 +7,7 @@
 mod builtin;
 mod command;
 mod each;
+mod evaluator;
 mod failing;
 mod flush;
 mod frame;

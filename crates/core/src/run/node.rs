@@ -3,6 +3,7 @@
 use super::builtin::BuiltinRun;
 use super::command::CommandRun;
 use super::each::Each;
+use super::evaluator::Evaluator;
 use super::{FrameId, NodeId, Parent, Scope};
 use crate::agenda::Task;
 use crate::flow::{Mode, Next, PipeId, Producer, ReaderId};
@@ -10,7 +11,7 @@ use crate::marks::{self, Cut, End, Mark, Pos, Staging, Trouble};
 use crate::plan::{self, Plan, Step};
 use crate::{Engine, Outcome};
 use bytes::Bytes;
-use offshoot_graph::{Expr, Op, Piece, Value, eval, item};
+use offshoot_graph::{Op, Piece, Value, item};
 use offshoot_treatment::Fault;
 use std::sync::Arc;
 
@@ -61,6 +62,11 @@ impl Node {
         &self.readers[self.step().node.blocks.len()..]
     }
 
+    /// Which of its outputs a pipe is.
+    pub fn port_of(&self, out: PipeId) -> usize {
+        self.outs.iter().position(|&other| other == out).expect("it produces the pipe")
+    }
+
     pub(super) fn is_scope(&self) -> bool {
         matches!(self.step().node.op, Op::Scope { .. } | Op::If { .. })
     }
@@ -73,28 +79,6 @@ impl Node {
 pub(super) fn outcome(name: &str, fault: Fault) -> Outcome {
     let Outcome { status, message, .. } = fault.into();
     Outcome::of(name, status, &message)
-}
-
-/// Evaluates a step's expressions.
-pub(super) struct Evaluator {
-    variables: Vec<Value>,
-    value_bytes_max: usize,
-}
-
-impl Evaluator {
-    pub fn one(&self, expr: &Expr) -> Result<Value, Fault> {
-        Ok(eval(expr, &self.variables, self.value_bytes_max)?)
-    }
-
-    pub fn all(&self, exprs: &[Expr]) -> Result<Vec<Value>, Fault> {
-        exprs.iter().map(|expr| self.one(expr)).collect()
-    }
-
-    pub fn at_least(&self, least: u64, what: &str, expr: &Expr) -> Result<u64, Fault> {
-        let value = self.one(expr)?.as_int();
-        let refusal = || Fault::Failed(format!("`{what}` must be at least {least}, but is {value}"));
-        u64::try_from(value).ok().filter(|&value| value >= least).ok_or_else(refusal)
-    }
 }
 
 impl Engine {
@@ -203,6 +187,9 @@ impl Engine {
             return Ok(());
         }
         let node = &self.nodes[id];
+        if node.values.len() != node.blocks_ended {
+            return Err(Fault::Failed("what it was given makes no sense: a block without its one value".into()));
+        }
         let variables = [&self.frames[node.frame].variables[..], &node.values].concat();
         let values = Evaluator { variables, value_bytes_max: self.settings.limits.value_bytes_max as usize };
         let plan = node.plan.clone();

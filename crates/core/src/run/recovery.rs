@@ -153,7 +153,7 @@ impl Engine {
             self.reset(id);
             return self.restart_at(out, Pos::START);
         }
-        let port = node.outs.iter().position(|&other| other == out).expect("it produces the pipe");
+        let port = node.port_of(out);
         self.go_back(id, Going::ToReplay, |mark| mark.outs[port].offset <= offset);
     }
 

@@ -1,13 +1,13 @@
 //! A scope runs a plan on its own pipes: here, or on another engine. Its neighbours can't tell which.
 
-use super::node::Evaluator;
+use super::evaluator::Evaluator;
 use super::{FrameId, NodeId, Parent, State};
 use crate::flow::{Mode, PipeId, Producer};
 use crate::marks::Mark;
 use crate::plan::{PlanId, is_remote_path};
 use crate::tree::{Move, PoolId};
 use crate::{Engine, MoveReason, Peer};
-use offshoot_graph::{Expr, Needs, NeedsExpr, Place, Value};
+use offshoot_graph::{Needs, Place, Value};
 use offshoot_treatment::Fault;
 
 /// Where a scope is meant to run.
@@ -63,31 +63,6 @@ impl Scope {
     }
 }
 
-fn evaluate_needs(needs: &NeedsExpr, values: &Evaluator) -> Result<Needs, Fault> {
-    let text = |expr: &Option<Expr>| expr.as_ref().map(|expr| Ok::<_, Fault>(values.one(expr)?.to_text())).transpose();
-    let amount = |what, expr: &Option<Expr>| expr.as_ref().map(|expr| values.at_least(0, what, expr)).transpose();
-    let tags = needs.tags.as_ref().map(|expr| values.one(expr)).transpose()?;
-    let mut tags: Vec<String> = tags.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
-    tags.sort();
-    tags.dedup();
-    let needs = Needs {
-        tags,
-        os: text(&needs.os)?,
-        image: text(&needs.image)?,
-        cpus: amount("cpus", &needs.cpus)?,
-        memory: amount("memory", &needs.memory)?,
-        disk: amount("disk", &needs.disk)?,
-        gpus: amount("gpus", &needs.gpus)?,
-    };
-    if needs.is_too_long() {
-        return Err(Fault::OverLimit(format!(
-            "an engine's `tags`, `os` and `image` pass {} bytes",
-            Needs::TEXT_BYTES_MAX
-        )));
-    }
-    Ok(needs)
-}
-
 impl Engine {
     pub(crate) fn scope(&mut self, id: NodeId) -> &mut Scope {
         let State::Scope(scope) = &mut self.nodes[id].state else { unreachable!("it is a running scope") };
@@ -104,10 +79,10 @@ impl Engine {
     ) -> Result<(), Fault> {
         let home = match place {
             Place::Root if self.root.is_none() && !is_remote_path(&args) => Home::Root,
-            Place::Engine(needs) if !self.settings.single => Home::Engine(evaluate_needs(needs, values)?),
+            Place::Engine(needs) if !self.settings.single => Home::Engine(values.needs(needs)?),
             Place::Pool { needs, size, slots } if !self.settings.single => {
                 let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
-                Home::Pool(self.pool_for(id, evaluate_needs(needs, values)?, size as usize, slots as usize))
+                Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize))
             }
             _ => {
                 self.run_here(id, Scope::new(body, args), None);

@@ -32,7 +32,8 @@ impl Engine {
     }
 
     fn host(&mut self, owner: Peer, job: u64, start: Start) {
-        self.plans.extend(start.plans);
+        let latest = self.family.latest_jobs.entry(owner.id).or_default();
+        *latest = job.max(*latest);
         // The root's own floors are the true ones.
         let is_root = self.root.is_some();
         let marks = start.marks.into_iter().filter(|update| !(is_root && matches!(update, Update::Floor { .. })));

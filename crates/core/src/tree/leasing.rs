@@ -103,7 +103,9 @@ impl Engine {
                 self.answer(from.id);
             }
             Lease::Grant { sent, length } => {
-                let lease = self.family.lease.as_mut().filter(|_| from.id == self.family.parent.id);
+                // A parent echoes `sent`, so if that is in the future there is no telling which end is at fault.
+                let counts = from.id == self.family.parent.id && sent <= self.now;
+                let lease = self.family.lease.as_mut().filter(|_| counts);
                 if lease.is_some_and(|lease| lease.extend(sent, length)) {
                     self.act(Action::LeaseUntil(self.own_expiry()));
                     // Without a second answer, staleness would add up with depth.

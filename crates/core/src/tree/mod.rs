@@ -8,6 +8,7 @@ mod leasing;
 mod moving;
 mod owning;
 mod pools;
+mod screening;
 
 pub(crate) use moving::Move;
 pub(crate) use pools::PoolId;
@@ -59,6 +60,8 @@ pub(crate) struct Family {
     jobs: BTreeMap<u64, NodeId>,
     /// By owner and job.
     hosted: BTreeMap<(EngineId, u64), FrameId>,
+    /// The highest job that each owner has started here.
+    latest_jobs: BTreeMap<EngineId, u64>,
     pools: SlotMap<PoolId, Pool>,
     /// Scopes that wait for the root's leave to move.
     freezes: BTreeMap<u64, NodeId>,
@@ -79,6 +82,7 @@ impl Family {
             wants: BTreeMap::new(),
             jobs: BTreeMap::new(),
             hosted: BTreeMap::new(),
+            latest_jobs: BTreeMap::new(),
             pools: SlotMap::default(),
             freezes: BTreeMap::new(),
             peers: BTreeSet::new(),
@@ -140,6 +144,7 @@ impl Engine {
     }
 
     pub(crate) fn forget(&mut self, engine: EngineId) {
+        self.family.latest_jobs.remove(&engine);
         if self.family.peers.remove(&engine) {
             self.act(Action::Forget(engine));
         }

@@ -118,8 +118,9 @@ impl Engine {
         let place = self.body_place(id);
         let mut marks = self.marks.export(&place.path);
         marks.retain(|update| update.path().len() > place.path.len());
-        let start =
-            Start { plans: self.unsent_plans(host.id, plan), plan, place, args, inputs, suspects, marks, pooled };
+        let plans = self.unsent_plans(host.id, plan);
+        let mut start = Start { plans, plan, place, args, digest: 0, inputs, suspects, marks, pooled };
+        start.digest = start.compute_digest(job);
         self.tell_host(id, ToHost::Start(Box::new(start)));
     }
 
@@ -191,7 +192,7 @@ impl Engine {
         if matches!(self.nodes[id].state, State::Finished { .. }) {
             return self.reset(id);
         }
-        let port = self.nodes[id].outs.iter().position(|&other| other == out).expect("it produces the pipe") as u32;
+        let port = self.nodes[id].port_of(out) as u32;
         self.tell_host(id, ToHost::NeedOutput { port });
     }
 

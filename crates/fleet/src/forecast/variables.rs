@@ -1,6 +1,6 @@
 //! Evaluates expressions over variables that may be unknown.
 
-use offshoot_graph::{Expr, Needs, NeedsExpr, Value, eval};
+use offshoot_graph::{EvalError, Expr, Needs, NeedsExpr, Value, eval};
 
 /// A larger value is unlikely to decide how many engines are needed, and would make a forecast slow.
 const VALUE_BYTES_MAX: usize = 256 << 10;
@@ -39,21 +39,7 @@ impl Variables {
     }
 
     pub fn needs(&self, needs: &NeedsExpr) -> Option<Needs> {
-        let amount = |expr: &Option<Expr>| expr.as_ref().map_or(Some(None), |expr| self.amount(expr).map(Some));
-        let value = |expr: &Option<Expr>| expr.as_ref().map_or(Some(None), |expr| self.eval(expr).map(Some));
-        let mut tags: Vec<_> = value(&needs.tags)?.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
-        tags.sort();
-        tags.dedup();
-        let needs = Needs {
-            tags,
-            os: value(&needs.os)?.map(|os| os.to_text()),
-            cpus: amount(&needs.cpus)?,
-            memory: amount(&needs.memory)?,
-            disk: amount(&needs.disk)?,
-            gpus: amount(&needs.gpus)?,
-            image: value(&needs.image)?.map(|image| image.to_text()),
-        };
-        (!needs.is_too_long()).then_some(needs)
+        needs.evaluate(|expr| self.eval(expr).ok_or(EvalError::Failed(String::new()))).ok()
     }
 
     fn knows(&self, expr: &Expr) -> bool {

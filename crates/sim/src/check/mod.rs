@@ -9,8 +9,10 @@
 //! | 5. Orphans stop within a lease | By [`Leases`], on every action |
 
 mod leases;
+mod mangled;
 
 pub use leases::Leases;
+pub use mangled::Lie;
 
 use crate::oracle::{self, Ending, History, Reference, Saved};
 use crate::scenario::{Scenario, Weather};
@@ -18,6 +20,9 @@ use crate::storage::Disk;
 use offshoot_core::{Limits, Outcome, Status};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+/// The summary of an engine that never comes to rest.
+pub const SPINNING: &str = "an engine spins";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Check {
@@ -114,6 +119,7 @@ pub struct Record {
     pub disk_failed: bool,
     /// Whether a command has failed in a program that keeps going. What it skips may be a `once` command under way.
     pub kept_going: bool,
+    pub lie: Option<Lie>,
 }
 
 /// Checks that the faults explain how a root ended, after running for `age`.
@@ -132,6 +138,7 @@ pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Durati
         }
         Status::OverLimit => weather.spool_bytes.is_some() || record.disk_failed,
         Status::Failed if is_refusal(outcome) => true,
+        Status::Failed if outcome.message.contains("makes no sense") => record.lie.is_some(),
         Status::Failed if lost_once_command(outcome) => record.destruction || record.disk_failed || record.kept_going,
         Status::Failed
             if record.kept_going && (outcome.exit_code == Some(1) || outcome.message.contains("skipped")) =>

@@ -54,6 +54,8 @@ pub struct Reference {
     pub(super) alternatives: Vec<String>,
     /// Each reader of each wire, in every item and call.
     pub connections: u64,
+    /// How many of the narrowest windows it takes to carry everything to each of those readers.
+    pub windows: u64,
     /// The largest item or block. Bytes and files' bodies aren't items.
     pub item_bytes_max: u64,
 }
@@ -89,6 +91,12 @@ impl Interpreter<'_> {
                 None => self.node(graph, node, &variables, inputs, certain)?,
             };
             self.reference.connections += (node.inputs.len() + node.blocks.len()).max(1) as u64;
+            let (limits, read) =
+                (&self.scenario.settings.limits, node.inputs.iter().flat_map(|&wire| wires[wire as usize].iter()));
+            let window = limits.window_bytes_min.min(limits.chunk_bytes_max);
+            let windows =
+                |piece: &Piece| if let Piece::Data(data) = piece { (data.len() as u64).div_ceil(window) } else { 1 };
+            self.reference.windows += read.map(windows).sum::<u64>();
             for (wire, stream) in node.outputs.iter().zip(outputs) {
                 self.measure(&graph.wires[*wire as usize], &stream);
                 wires[*wire as usize] = stream;

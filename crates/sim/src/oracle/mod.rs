@@ -49,6 +49,11 @@ pub struct Judgement {
     pub difference: Option<(&'static str, String)>,
 }
 
+/// What a run gives with the likeliest attempt at each command.
+pub fn likeliest(scenario: &Scenario, history: &History) -> Result<Reference, String> {
+    interpreter::interpret(scenario, history, &Choice::new())
+}
+
 /// If the run `succeeded`, every output and checked command must be there. Otherwise what is there must be right.
 pub fn judge(
     scenario: &Scenario,

@@ -5,6 +5,7 @@ use super::machine::Task;
 use super::{Checked, Due, World};
 use crate::check::{Check, Failure};
 use crate::oracle::Ending;
+use crate::scenario::Plant;
 use crate::script::{Process, Script};
 use offshoot_core::{CommandOrder, EngineId, Input};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec};
@@ -79,6 +80,8 @@ impl World<'_> {
     }
 
     fn report(&mut self, engine: EngineId, id: u64, command: &mut Command, event: CommandEvent) {
+        let is_lost = self.scenario.plant == Some(Plant::EndlessLosses) && matches!(event, CommandEvent::Finished(_));
+        let event = if is_lost { CommandEvent::Finished(CommandOutcome::Lost) } else { event };
         command.events_at = command.events_at.max(self.soon(self.scenario.timing.job));
         self.at(command.events_at, Due::On(engine, Task::Input(Input::Command { id, event })));
     }

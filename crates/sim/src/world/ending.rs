@@ -3,7 +3,7 @@
 use super::orchestrator::Orchestrator;
 use super::{Checked, Due, World};
 use crate::check::{self, Check, Failure};
-use crate::oracle::Ending;
+use crate::oracle::{self, Ending};
 use crate::scenario::Weather;
 use offshoot_core::{Engine, EngineReport, Outcome, Request, Run, Status, Time};
 use offshoot_graph::{Node, OnFailure, Op};
@@ -12,6 +12,8 @@ use offshoot_graph::{Node, OnFailure, Op};
 const IDS_PER_INCARNATION: u64 = 1_000_000_000;
 /// A run that takes more steps is going round in circles. Ordinary runs take a few thousand.
 const STEPS_MAX: u64 = 600_000;
+/// Unless its program has so much data that this many steps for each window of it come to more.
+const STEPS_A_WINDOW_MAX: u64 = 8;
 /// More than this, with nothing else between them, means that an engine spins.
 const TIMERS_IN_A_ROW_MAX: u64 = 100_000;
 /// A run hangs if nothing moves for this many leases, and for [`RETRY_PATIENCE`] more.
@@ -111,7 +113,12 @@ impl World<'_> {
         match &self.phase {
             Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
             Phase::Lingering if idle > lease * LINGER_LEASES => return self.check_leaks().map(|()| true),
-            _ if self.steps > STEPS_MAX || self.timers_in_a_row > TIMERS_IN_A_ROW_MAX => {
+            _ if self.timers_in_a_row > TIMERS_IN_A_ROW_MAX => {
+                return Err(self.examine(Check::Liveness, check::SPINNING));
+            }
+            _ if self.steps > STEPS_MAX
+                && self.steps > *self.steps_for_data.get_or_init(|| self.count_steps_for_data()) =>
+            {
                 return Err(self.examine(Check::Liveness, "the run goes round in circles"));
             }
             _ if idle > self.weather.deadline.unwrap_or_default() + lease * PATIENCE_LEASES + RETRY_PATIENCE => {
@@ -124,6 +131,13 @@ impl World<'_> {
             _ => {}
         }
         Ok(false)
+    }
+
+    /// It comes from the reference interpreter, so nothing that the core does can raise it.
+    fn count_steps_for_data(&self) -> u64 {
+        let windows = oracle::likeliest(self.scenario, &self.history).map_or(0, |reference| reference.windows);
+        self.trace(format_args!("!! the program's data fills {windows} windows"));
+        windows * STEPS_A_WINDOW_MAX
     }
 
     fn close(&mut self, outcome: &Outcome, age: Time) -> Checked {

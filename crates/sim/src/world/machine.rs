@@ -3,7 +3,7 @@
 use super::command::Command;
 use super::spool::Spool;
 use super::{Checked, Due, World};
-use crate::check::{Check, Failure};
+use crate::check::{self, Check, Failure};
 use crate::scenario::Plant;
 use crate::storage;
 use offshoot_core::{Action, Engine, EngineId, Event, Input, Job, Peer, Reply, Settings, Setup, Time};
@@ -155,12 +155,23 @@ impl World<'_> {
         machine.greeted |= matches!(input, Input::Message { .. });
         machine.unpolled = true;
         machine.core.handle(now + machine.skew, input);
+        self.check_refusals(id)?;
         if self.dice.percent(self.scenario.timing.batch_percent) {
             let time = self.soon(self.scenario.timing.control);
             self.set_timer(id, time);
             return Ok(());
         }
         self.poll(id)
+    }
+
+    /// An engine may refuse another only once a message has been mangled.
+    fn check_refusals(&mut self, id: EngineId) -> Checked {
+        let Some((sender, why)) = self.machines[&id].core.refusals().first_key_value() else { return Ok(()) };
+        let Some(lie) = &mut self.record.lie else {
+            return Err(Failure::new(Check::Interface, format!("a false alarm: {why}"), format!("#{sender} to #{id}")));
+        };
+        lie.refused |= std::mem::take(&mut self.network.is_lying);
+        Ok(())
     }
 
     fn set_timer(&mut self, id: EngineId, time: Time) {
@@ -187,7 +198,7 @@ impl World<'_> {
             self.leases.acted(id, &action, self.now, skew)?;
             self.act(id, action)?;
         }
-        Err(Failure::new(Check::Liveness, "polling never ends", format!("on #{id}")))
+        Err(Failure::new(Check::Liveness, check::SPINNING, format!("on #{id}")))
     }
 
     fn rest(&mut self, id: EngineId) {
@@ -206,7 +217,7 @@ impl World<'_> {
 
     fn act(&mut self, id: EngineId, action: Action) -> Checked {
         match action {
-            Action::Send { to, message } => self.send(id, to.id, &message),
+            Action::Send { to, message } => self.send(id, to.id, message),
             Action::Forget(other) => self.may_lose_letters(id, other),
             Action::Run(job) => self.later(self.scenario.timing.job, id, Task::Run(job)),
             Action::Command { id: command, order } => self.order_command(id, command, order)?,

@@ -19,10 +19,12 @@ use crate::{Tally, Tracer};
 use ending::Phase;
 use journal::Journal;
 use machine::{Machine, Task};
+pub use network::Meddling;
 use network::{Letter, Network};
 use offshoot_core::{EngineId, Time};
 use offshoot_fleet::Order;
 use orchestrator::Orchestrator;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 type Checked = Result<(), Failure>;
@@ -52,6 +54,8 @@ pub struct World<'a> {
     now: Time,
     /// Everything that has come due but timers, so that strikes fall where there is work and not where it waits.
     steps: u64,
+    /// How many the program's data may take. It is worked out only for a run that takes very many.
+    steps_for_data: OnceCell<u64>,
     timers_in_a_row: u64,
     /// By time, and then in the order of scheduling.
     agenda: BTreeMap<(Time, u64), Box<Due>>,
@@ -59,6 +63,7 @@ pub struct World<'a> {
 
     machines: BTreeMap<EngineId, Machine>,
     network: Network,
+    meddling: Meddling<'a>,
     orchestrator: Orchestrator,
     storage: Storage,
     journal: Journal,
@@ -89,11 +94,13 @@ impl<'a> World<'a> {
             dice: Dice::new(scenario.seed, "world"),
             now: Time::ZERO,
             steps: 0,
+            steps_for_data: OnceCell::new(),
             timers_in_a_row: 0,
             agenda: BTreeMap::new(),
             scheduled: 0,
             machines: BTreeMap::new(),
             network: Network::default(),
+            meddling: Meddling::None,
             orchestrator: Orchestrator::default(),
             storage: Storage::new(scenario.inputs.clone(), scenario.plant == Some(Plant::SwappedPayloads)),
             journal: Journal::default(),
@@ -109,17 +116,40 @@ impl<'a> World<'a> {
         }
     }
 
+    pub fn with(self, meddling: Meddling<'a>) -> Self {
+        Self { calm: self.calm && !matches!(meddling, Meddling::Mangle(_)), meddling, ..self }
+    }
+
     /// Gives the number of steps until the first root ended.
     pub fn run(mut self) -> Result<u64, Failure> {
-        let name = if self.calm { "calm" } else { "stormy" };
+        let name = match self.meddling {
+            Meddling::Mangle(_) => "mangled",
+            _ if self.calm => "calm",
+            _ => "stormy",
+        };
         self.trace(format_args!("==== {name} run: {:?}", self.weather));
         self.count(&format!("{name} runs"));
         let result = self.run_to_end();
+        let result = self.judge_lie(result);
         *self.tally.entry("steps".into()).or_default() += self.steps;
         result.map(|()| self.length.unwrap_or(self.steps)).map_err(|failure| {
             let detail = format!("in the {name} run at {:.6?}: {}", self.now, failure.detail);
             Failure { detail, ..failure }
         })
+    }
+
+    /// Lets a failure pass that a believed lie explains, and counts it.
+    fn judge_lie(&mut self, result: Checked) -> Checked {
+        let Some(lie) = self.record.lie.clone() else { return result };
+        match result {
+            Ok(()) => self.count(if lie.refused { "lies refused" } else { "lies that did no harm" }),
+            Err(failure) if lie.excuses(&failure) => {
+                self.trace(format_args!("excused: {failure:?}"));
+                self.count(&format!("lies that broke {:?}", failure.check));
+            }
+            Err(failure) => return Err(Failure { detail: format!("after {lie:?}: {}", failure.detail), ..failure }),
+        }
+        Ok(())
     }
 
     fn run_to_end(&mut self) -> Checked {

@@ -2,7 +2,8 @@
 
 use super::machine::{Task, peer};
 use super::{Checked, Due, World};
-use crate::check::{Check, Failure};
+use crate::check::{Check, Failure, Lie};
+use crate::mangle::{Mangled, Mangling, Survey};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,14 @@ pub struct Letter {
     epoch: u64,
     /// For the checker of leases.
     vouch: Time,
+}
+
+/// What the network does to messages, besides delaying them.
+pub enum Meddling<'a> {
+    None,
+    Survey(&'a mut Survey),
+    /// Until it has done so.
+    Mangle(Option<Mangling<'a>>),
 }
 
 /// One direction between two engines.
@@ -51,6 +60,9 @@ impl Partition {
 pub struct Network {
     links: BTreeMap<(EngineId, EngineId), Link>,
     partitions: BTreeMap<u64, Partition>,
+    delivered: u64,
+    /// Whether the message that is being delivered is a mangled one.
+    pub is_lying: bool,
 }
 
 impl Network {
@@ -65,8 +77,9 @@ impl Network {
 }
 
 impl World<'_> {
-    pub(super) fn send(&mut self, from: EngineId, to: EngineId, message: &Message) {
-        let (timing, bulk) = (&self.scenario.timing, message.is_bulk());
+    pub(super) fn send(&mut self, from: EngineId, to: EngineId, mut message: Message) {
+        let (timing, has_data) = (&self.scenario.timing, message.pieces_mut().is_some_and(|pieces| !pieces.is_empty()));
+        let bulk = message.is_bulk() || (timing.overtaking && has_data && self.dice.percent(70));
         let mut time = self.soon(if bulk { timing.bulk } else { timing.control });
         let link = self.network.links.entry((from, to)).or_default();
         if !bulk {
@@ -95,7 +108,34 @@ impl World<'_> {
             self.progress();
         }
         self.leases.received(to, from, letter.vouch);
+        self.network.delivered += 1;
+        let place = self.network.delivered;
+        match &mut self.meddling {
+            Meddling::Survey(survey) => survey.note(place, &message),
+            Meddling::Mangle(mangling) => {
+                if let Some(mangling) = mangling.take_if(|mangling| mangling.place == place) {
+                    return self.deliver_mangled(from, to, mangling.apply(&message), message);
+                }
+            }
+            Meddling::None => {}
+        }
+        self.hand_over(from, to, message)
+    }
+
+    fn hand_over(&mut self, from: EngineId, to: EngineId, message: Message) -> Checked {
         self.perform(to, Task::Input(Input::Message { from: peer(from), message }))
+    }
+
+    fn deliver_mangled(&mut self, from: EngineId, to: EngineId, mangled: Mangled, original: Message) -> Checked {
+        self.trace(format_args!("!! {} is mangled in {original:?}", mangled.field));
+        if mangled.is_extra {
+            self.hand_over(from, to, original)?;
+        }
+        self.record.lie = Some(Lie { field: mangled.field, refused: false });
+        (self.record.destruction, self.network.is_lying) = (true, true);
+        let result = self.hand_over(from, to, mangled.message);
+        self.network.is_lying = false;
+        result
     }
 
     /// What is on its way may or may not arrive.

@@ -47,9 +47,7 @@ impl Spool {
 
 impl World<'_> {
     pub(super) fn write_page(&mut self, engine: EngineId, id: u64, pieces: Vec<Piece>) -> Checked {
-        let length =
-            |piece: &Piece| if let Piece::Data(data) | Piece::FileStart(data) = piece { data.len() } else { 0 };
-        let bytes = pieces.iter().map(length).sum::<usize>() as u64;
+        let bytes = pieces.iter().map(Piece::size).sum::<usize>() as u64;
         let spool = &mut self.machine(engine).spool;
         let earlier = spool.pages.insert(id, Page { pieces: None, saved: false, bytes, under_way: 1 });
         Failure::unless(earlier.is_none(), Check::Interface, "a page was written twice", (engine, id))?;

@@ -16,7 +16,7 @@ struct Freeze {
 }
 
 #[derive(Default)]
-pub(super) struct Claims {
+pub(super) struct OnceCommands {
     /// Every one that has ever been let start.
     pub started: BTreeSet<Path>,
     /// Those of this incarnation whose outputs aren't stored yet.
@@ -28,33 +28,33 @@ impl Engine {
     pub(super) fn on_claim(&mut self, from: Peer, id: u64, path: Path, name: &str) {
         let root = self.as_root();
         if let Some(freeze) =
-            root.claims.freezes.iter_mut().find(|freeze| freeze.granted && path.starts_with(&freeze.path))
+            root.once.freezes.iter_mut().find(|freeze| freeze.granted && path.starts_with(&freeze.path))
         {
             return freeze.held.push((from, id));
         }
-        if !root.claims.started.insert(path.clone()) {
+        if !root.once.started.insert(path.clone()) {
             let message = "this `once` command had started when it was lost, so it can't be run again";
             return self.end_run(Outcome::of(name, Status::Failed, message));
         }
-        root.claims.running.insert(path.clone());
+        root.once.running.insert(path.clone());
         root.broker.pin(from.id);
         self.journal_durably(vec![Entry::Claim(path)], Vec::new(), from, FromRoot::Granted { id });
     }
 
     /// The step at this path is part of an acknowledged cut.
     pub(super) fn on_stored(&mut self, path: &Path) {
-        if self.as_root().claims.running.remove(path) {
+        if self.as_root().once.running.remove(path) {
             self.grant_freezes();
         }
     }
 
     pub(super) fn on_freeze(&mut self, owner: Peer, id: u64, path: Path) {
-        self.as_root().claims.freezes.push(Freeze { owner, id, path, granted: false, held: Vec::new() });
+        self.as_root().once.freezes.push(Freeze { owner, id, path, granted: false, held: Vec::new() });
         self.grant_freezes();
     }
 
     fn grant_freezes(&mut self) {
-        let Claims { running, freezes, .. } = &mut self.as_root().claims;
+        let OnceCommands { running, freezes, .. } = &mut self.as_root().once;
         let mut grants = Vec::new();
         for freeze in freezes.iter_mut().filter(|freeze| !freeze.granted) {
             freeze.granted = !running.iter().any(|path| path.starts_with(&freeze.path));
@@ -66,7 +66,7 @@ impl Engine {
     /// Ends the freezes that `ended` picks by owner and number.
     pub(super) fn unfreeze(&mut self, ended: impl Fn(EngineId, u64) -> bool) {
         let root = self.as_root();
-        let ended = root.claims.freezes.extract_if(.., |freeze| ended(freeze.owner.id, freeze.id));
+        let ended = root.once.freezes.extract_if(.., |freeze| ended(freeze.owner.id, freeze.id));
         let held = ended.flat_map(|freeze| freeze.held).filter(|(from, _)| root.members.contains_key(&from.id));
         held.collect::<Vec<_>>().into_iter().for_each(|(from, id)| self.tell(from, FromRoot::ClaimAgain { id }));
     }

@@ -1,0 +1,45 @@
+//! Screens what engines tell the root.
+
+use crate::message::ToRoot;
+use crate::screening::{Sense, require};
+use crate::{Engine, EngineId, Peer, Status};
+use offshoot_graph::Op;
+
+impl Engine {
+    pub(crate) fn screen_engine_message(&self, from: Peer, message: &ToRoot) -> Sense {
+        let root = self.root.as_ref().expect("it is the root");
+        let is_own_or_gone = |engine: &EngineId| root.members.get(engine).is_none_or(|it| it.parent == Some(from.id));
+        match message {
+            ToRoot::Hello { .. } => require(!root.members.contains_key(&from.id), "a second greeting"),
+            ToRoot::Want(want) => {
+                let is_new = want.parent == from.id && !root.wants.contains_key(&(from.id, want.id));
+                let may_ask = root.members[&from.id].parent.is_some() && !want.needs.is_too_long();
+                require(is_new && may_ask && (want.optional || !want.moves), "an impossible request for an engine")
+            }
+            ToRoot::Started { engine, .. } | ToRoot::Release { engine } | ToRoot::Lost { engine, .. } => {
+                require(is_own_or_gone(engine), "word of another engine's child")
+            }
+            ToRoot::Faulty { engine, .. } => require(*engine != self.me.id, "a request to give up the root"),
+            ToRoot::Claim { path, .. } => {
+                let (_, step) = self.territory_of(path).step(path)?;
+                require(matches!(&step.node.op, Op::Command(command) if command.once), "a claim that needs none")
+            }
+            ToRoot::Freeze { path, .. } => self.territory_of(path).step(path).map(drop),
+            ToRoot::Fail(outcome) => {
+                let is_failure = matches!(outcome.status, Status::Failed | Status::Diverged | Status::OverLimit);
+                require(is_failure, "an ending that only the root decides")
+            }
+            ToRoot::Unwant { .. }
+            | ToRoot::Moved { .. }
+            | ToRoot::Working(_)
+            | ToRoot::Unfreeze { .. }
+            | ToRoot::Secrets { .. }
+            | ToRoot::Log { .. }
+            | ToRoot::Parted
+            | ToRoot::Redone(_)
+            | ToRoot::WhoIsGone(_)
+            | ToRoot::Report { .. }
+            | ToRoot::Moving { .. } => Ok(()),
+        }
+    }
+}
