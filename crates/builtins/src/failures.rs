@@ -3,7 +3,7 @@
 use crate::Entry;
 use crate::support::{Started, state};
 use bytes::Bytes;
-use offshoot_graph::{Failure, Piece, Shape, Value, item};
+use offshoot_graph::{Failure, Piece, Shape, Type, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Input, Output, Start, Treatment, Want};
 use serde::{Deserialize, Serialize};
 
@@ -101,7 +101,8 @@ struct Forward {
 }
 
 fn forward(start: &Start<'_>, rule: Rule) -> Started {
-    let place = state::decode(start)?.unwrap_or_default();
+    let place: Place = state::decode(start)?.unwrap_or_default();
+    state::require(!place.in_file || *start.output == Shape::Stream(Type::File))?;
     Ok(Box::new(Forward { rule, inputs: start.inputs.len(), place, held: None, failing: None }))
 }
 

@@ -9,7 +9,7 @@ use crate::support::{Stage, drive};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, max_subtree_len, merge_subtrees_non_root, merge_subtrees_root};
 use blake3::{CHUNK_LEN, Hasher};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fault, Output, Start};
 use serde::{Deserialize, Serialize};
 
 pub const BLAKE3: Entry = Entry {
@@ -96,5 +96,13 @@ impl Stage for Blake3 {
 
     fn restore(&mut self, saved: Self) {
         *self = saved;
+    }
+
+    /// Subtrees are merged late, so there may be more than the length calls for. The first is never the last.
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        let parts = self.subtrees.len() + usize::from(!self.tail.is_empty());
+        let is_covered = self.subtrees.len() >= self.hashed.count_ones() as usize && parts >= 2;
+        let is_whole = self.hashed.is_multiple_of(CHUNK_LEN as u64) && self.tail.len() <= CHUNK_LEN;
+        is_whole && if self.hashed == 0 { self.subtrees.is_empty() } else { is_covered }
     }
 }

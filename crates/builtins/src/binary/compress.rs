@@ -104,4 +104,8 @@ impl<Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault> + Send + 'static> Stage fo
     fn restore(&mut self, (frame, wrote_any): Self::State) {
         (self.frame, self.wrote_any) = (frame.into(), wrote_any);
     }
+
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        self.frame.len() < self.frame_bytes
+    }
 }

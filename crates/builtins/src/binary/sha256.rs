@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Stage, drive};
 use bytes::Bytes;
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fault, Output, Start};
 use serde::de::{Deserialize, Deserializer, Error};
 use serde::ser::{Serialize, Serializer};
 use sha2::Digest;
@@ -39,6 +39,11 @@ impl Stage for Sha256 {
 
     fn restore(&mut self, saved: Self) {
         *self = saved;
+    }
+
+    /// The library's state counts blocks in its bytes 32 to 40, and a count that no stream reaches would overflow.
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        self.0.serialize()[38..40] == [0, 0]
     }
 }
 

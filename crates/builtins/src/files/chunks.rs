@@ -15,7 +15,7 @@ pub const CHUNKS: Entry = Entry {
     cost: Cost::Light,
     start: |start| {
         let size = size(start)?;
-        chunks(start, move |(), filled, data| within(size - filled, data))
+        chunks(start, move |(), filled| filled < size, move |(), filled, data| within(size - filled, data))
     },
 };
 
@@ -31,10 +31,15 @@ pub const CHUNKS_AT: Entry = Entry {
             return Err(Fault::Failed(format!("the delimiter must have 1 to {DELIMITER_BYTES_MAX} bytes")));
         }
         let earliest_start = size.saturating_sub(delimiter.len() as u64);
-        chunks(start, move |tail, filled, data| {
-            let skipped = within(earliest_start.saturating_sub(filled), data)?;
-            Some(skipped + delimiter_end(tail, &data[skipped..], &delimiter)?)
-        })
+        let length = delimiter.len();
+        chunks(
+            start,
+            move |tail: &Vec<u8>, _| tail.len() < length,
+            move |tail, filled, data| {
+                let skipped = within(earliest_start.saturating_sub(filled), data)?;
+                Some(skipped + delimiter_end(tail, &data[skipped..], &delimiter)?)
+            },
+        )
     },
 };
 
@@ -47,15 +52,19 @@ pub const CONTENT_CHUNKS: Entry = Entry {
         let size = size(start)?;
         let (least, most) = (size / 4, size.saturating_mul(4));
         let threshold = u64::MAX / (size - least);
-        chunks(start, move |hash: &mut u64, filled, data| {
-            let skipped = within(least.saturating_sub(filled), data)?;
-            let forced = within(most - filled, data);
-            let found = data[skipped..forced.unwrap_or(data.len())].iter().position(|&byte| {
-                *hash = (*hash << 1).wrapping_add(GEAR[usize::from(byte)]);
-                *hash <= threshold
-            });
-            found.map(|place| skipped + place + 1).or(forced)
-        })
+        chunks(
+            start,
+            move |_, filled| filled < most,
+            move |hash: &mut u64, filled, data| {
+                let skipped = within(least.saturating_sub(filled), data)?;
+                let forced = within(most - filled, data);
+                let found = data[skipped..forced.unwrap_or(data.len())].iter().position(|&byte| {
+                    *hash = (*hash << 1).wrapping_add(GEAR[usize::from(byte)]);
+                    *hash <= threshold
+                });
+                found.map(|place| skipped + place + 1).or(forced)
+            },
+        )
     },
 };
 
@@ -95,17 +104,24 @@ fn delimiter_end(tail: &mut Vec<u8>, data: &[u8], delimiter: &[u8]) -> Option<us
 }
 
 /// `find_end` is given its state for this chunk, the chunk's length so far and more data. It says how much of that
-/// data completes the chunk, if any does.
-fn chunks<Search, FindEnd>(start: &Start<'_>, find_end: FindEnd) -> Started
+/// data completes the chunk, if any does. `is_sound` says whether it could have left such a state and length.
+fn chunks<Search, FindEnd>(
+    start: &Start<'_>,
+    is_sound: impl Fn(&Search, u64) -> bool + Send + 'static,
+    find_end: FindEnd,
+) -> Started
 where
     Search: Clone + Default + Serialize + DeserializeOwned + Send + 'static,
     FindEnd: Fn(&mut Search, u64, &[u8]) -> Option<usize> + Send + 'static,
 {
-    drive(start, Chunks { find_end, search: Search::default(), number: 0, filled: 0 })
+    drive(start, Chunks { find_end, is_sound: Box::new(is_sound), search: Search::default(), number: 0, filled: 0 })
 }
+
+type IsSound<Search> = dyn Fn(&Search, u64) -> bool + Send;
 
 struct Chunks<Search, FindEnd> {
     find_end: FindEnd,
+    is_sound: Box<IsSound<Search>>,
     search: Search,
     number: u64,
     /// Zero when no file is open.
@@ -152,5 +168,9 @@ where
 
     fn restore(&mut self, state: Self::State) {
         (self.search, self.number, self.filled) = state;
+    }
+
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        (self.is_sound)(&self.search, self.filled)
     }
 }

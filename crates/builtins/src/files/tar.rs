@@ -48,6 +48,8 @@ impl Tar {
 impl Stage for Tar {
     type State = ();
 
+    const TAKES_BODIES: bool = true;
+
     fn start_file(&mut self, header: FileHeader) {
         self.incoming = Some((header, spooled_tempfile_in(self.memory_bytes_max, &self.scratch)));
     }

@@ -8,7 +8,7 @@ use crate::Entry;
 use crate::support::{Limit, Stage, drive, state};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, Piece};
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fault, Output, Start};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tar::{EntryType, Header};
@@ -265,5 +265,14 @@ impl Stage for Untar {
 
     fn restore(&mut self, reader: Reader) {
         self.reader = reader;
+    }
+
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        let held = self.reader.held.len();
+        match self.reader.part {
+            Part::Header => held < BLOCK_BYTES,
+            Part::Extension { size, .. } => held <= size && size as u64 <= EXTENSION_BYTES_MAX,
+            Part::Body { .. } => held == 0,
+        }
     }
 }

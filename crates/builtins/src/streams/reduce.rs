@@ -1,10 +1,10 @@
 //! Built-ins that turn a stream into one block.
 
 use crate::Entry;
-use crate::support::{Encoding, Limit, Stage, drive, lambda, over_headers, state};
+use crate::support::{Encoding, Limit, Stage, drive, item_type, lambda, over_headers, state};
 use bytes::Bytes;
 use offshoot_graph::{Arena, Lambda, Value, View, item};
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fault, Output, Start};
 
 pub const COUNT: Entry = Entry {
     signature: "count<T>(items: Stream<T>) -> Block<Int>",
@@ -125,6 +125,10 @@ impl Stage for Collect {
     fn restore(&mut self, (encoded, count, footprint): Self::State) {
         self.list = ListBuilder { encoded: encoded.into(), count, footprint };
     }
+
+    fn is_sound(&self, start: &Start<'_>) -> bool {
+        item::count(&self.list.encoded, item_type(&start.inputs[0])) == Some(self.list.count)
+    }
 }
 
 /// Builds a list in its encoded form.
@@ -197,5 +201,9 @@ impl Stage for Fold {
 
     fn restore(&mut self, so_far: Value) {
         self.so_far = so_far;
+    }
+
+    fn is_sound(&self, start: &Start<'_>) -> bool {
+        item::count(&item::to_bytes(&self.so_far), item_type(start.output)).is_some()
     }
 }

@@ -13,7 +13,9 @@ pub const ZIP: Entry = Entry {
     start: |start| {
         over_headers(start, |start| {
             let encodings = [0, 1].map(|side| Encoding::of(&start.inputs[side]));
-            Ok(Box::new(Zip { encodings, unread: state::decode(start)?.unwrap_or_default(), ended: false }))
+            let unread: [Bytes; 2] = state::decode(start)?.unwrap_or_default();
+            state::require(unread.iter().zip(start.inputs).all(|(unread, shape)| state::is_readable(unread, shape)))?;
+            Ok(Box::new(Zip { encodings, unread, ended: false }))
         })
     },
 };

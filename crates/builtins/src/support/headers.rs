@@ -14,6 +14,7 @@ pub fn over_headers(start: &Start<'_>, start_inner: impl FnOnce(&Start<'_>) -> S
         return start_inner(start);
     }
     let (passing, inner_state): (bool, Option<Bytes>) = state::decode(start)?.unwrap_or_default();
+    state::require(!passing || is_files(start.output))?;
     Ok(Box::new(OverHeaders {
         inner: start_inner(&Start { state: inner_state.as_deref(), ..*start })?,
         takes_files: start.inputs.iter().map(is_files).collect(),

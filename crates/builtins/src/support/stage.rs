@@ -12,6 +12,9 @@ pub trait Stage: Send + 'static {
     /// Whether it can go a long way without a state to save.
     const MAY_HOLD_MUCH: bool = false;
 
+    /// Whether it is fed the bodies of files, and not their headers as items.
+    const TAKES_BODIES: bool = false;
+
     /// Takes some of `data`, which isn't empty. The rest comes again at the next step.
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault>;
 
@@ -45,6 +48,11 @@ pub trait Stage: Send + 'static {
     fn save(&self) -> Option<Self::State>;
 
     fn restore(&mut self, state: Self::State);
+
+    /// Whether it can carry on from what it has just restored.
+    fn is_sound(&self, _start: &Start<'_>) -> bool {
+        true
+    }
 }
 
 pub fn drive<S: Stage>(start: &Start<'_>, stage: S) -> Started {
@@ -52,6 +60,8 @@ pub fn drive<S: Stage>(start: &Start<'_>, stage: S) -> Started {
     if let Some((unread, state)) = state::decode(start)? {
         driver.unread = unread;
         driver.stage.restore(state);
+        let is_readable = S::TAKES_BODIES || state::is_readable(&driver.unread, &start.inputs[0]);
+        state::require(is_readable && driver.stage.is_sound(start))?;
     }
     Ok(driver)
 }

@@ -1,6 +1,8 @@
 //! Saved states.
 
+use super::{Encoding, item_type};
 use bytes::Bytes;
+use offshoot_graph::{Shape, item};
 use offshoot_treatment::{Fault, Start};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,4 +21,14 @@ pub fn encode(state: &impl Serialize) -> Option<Vec<u8>> {
 
 pub fn decode<State: DeserializeOwned>(start: &Start<'_>) -> Result<Option<State>, Fault> {
     start.state.map(|state| postcard::from_bytes(state).map_err(|_| Fault::StaleState)).transpose()
+}
+
+/// Refuses a state that decodes, but that the treatment could never have saved. The engine then tries an earlier one.
+pub fn require(is_sound: bool) -> Result<(), Fault> {
+    if is_sound { Ok(()) } else { Err(Fault::StaleState) }
+}
+
+/// Whether input that was saved unread can be read as items of this connection.
+pub fn is_readable(unread: &[u8], shape: &Shape) -> bool {
+    Encoding::of(shape) == Encoding::Raw || item::count(unread, item_type(shape)).is_some()
 }

@@ -10,6 +10,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
+const RESTARTS_MAX: usize = 50;
+
 pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     let mut registry = Registry::default();
     offshoot_builtins::register(&mut registry);
@@ -26,6 +28,7 @@ pub struct Call {
     lambdas: Vec<Expr>,
     value_bytes_max: usize,
     caught: bool,
+    damaged: bool,
 }
 
 pub fn builtin<const N: usize>(name: &'static str, inputs: [&Stream; N], output: Shape) -> Call {
@@ -39,6 +42,7 @@ pub fn builtin<const N: usize>(name: &'static str, inputs: [&Stream; N], output:
         lambdas: Vec::new(),
         value_bytes_max: 16 << 20,
         caught: false,
+        damaged: false,
     }
 }
 
@@ -77,6 +81,25 @@ impl Call {
     /// As inside a `try`.
     pub fn caught(self) -> Self {
         Self { caught: true, ..self }
+    }
+
+    /// Each state that it restarts from has a byte changed, unless it refuses that.
+    pub fn damaged(self) -> Self {
+        Self { damaged: true, ..self }
+    }
+
+    fn restart(&self, state: Option<&[u8]>, scratch: &Path, random: &mut Rng) -> Result<Box<dyn Treatment>, Fault> {
+        let Some(mut damaged) = state.filter(|state| self.damaged && !state.is_empty()).map(Vec::from) else {
+            return self.start(state, scratch);
+        };
+        // Counts and lengths are mostly at either end.
+        let reach = damaged.len().min(1 << random.u32(0..8));
+        let place = if random.bool() { random.usize(..reach) } else { damaged.len() - 1 - random.usize(..reach) };
+        damaged[place] = random.u8(..);
+        match self.start(Some(&damaged), scratch) {
+            Err(Fault::StaleState) => self.start(state, scratch),
+            started => started,
+        }
     }
 
     pub fn start(&self, state: Option<&[u8]>, scratch: &Path) -> Result<Box<dyn Treatment>, Fault> {
@@ -135,7 +158,7 @@ impl Call {
         let inputs = self.inputs.iter().map(|input| cut(input, random)).collect();
         let room_max = 1 << random.u32(0..18);
         let room_min = 1 + self.inputs.iter().map(|input| data_bytes(&input.pieces)).sum::<usize>() / 20_000;
-        self.drive(inputs, random, room_min..=room_min + room_max, 50)
+        self.drive(inputs, random, room_min..=room_min + room_max, RESTARTS_MAX)
     }
 
     fn drive(
@@ -160,7 +183,9 @@ impl Call {
                 }
                 Want::Room => Input::Room,
                 Want::Input(index) => {
-                    assert!(read[index] <= inputs[index].len(), "{} reads past an end", self.name);
+                    // A damaged state may take it back to an input that has ended, and an engine then says so again.
+                    let ends_max = if self.damaged { RESTARTS_MAX } else { 0 };
+                    assert!(read[index] <= inputs[index].len() + ends_max, "{} reads past an end", self.name);
                     read[index] += 1;
                     inputs[index].get(read[index] - 1).cloned().map_or(Input::End, Input::Piece)
                 }
@@ -177,7 +202,7 @@ impl Call {
                 // A restart from the very start redoes everything, so a run has few of those.
                 restarts_left = restarts_left.saturating_sub(if mark.state.is_some() { 1 } else { 20 });
                 trace.restores += usize::from(mark.state.is_some());
-                treatment = self.start(mark.state.as_deref(), scratch.path())?;
+                treatment = self.restart(mark.state.as_deref(), scratch.path(), random)?;
                 read.clone_from(&mark.read);
                 written.truncate(mark.written);
             }

@@ -65,7 +65,10 @@ fn calls(random: &mut Rng) -> Vec<Call> {
     let (data, files) = (Stream::of_bytes(some_noise(random, 15)), some_files(random));
     let strings = Stream::of_items(STRINGS, (0..random.u32(..200)).map(|_| text(some_noise(random, 9))));
     let ints = Stream::of_items(INTS, (0..random.u32(..200)).map(|_| int(random.i64(0..256))));
-    let lists = Stream::of_items(OTHER, ints.items().chunks(3).map(|chunk| list(chunk.to_vec())));
+    let lists = Stream::of_items(
+        Shape::Stream(Type::List(Type::Int.into())),
+        ints.items().chunks(3).map(|chunk| list(chunk.to_vec())),
+    );
     let twice = |name, level| {
         let frame = builtin(name, [&data], BYTES).arg(int(level)).run();
         builtin("concat", [&frame, &frame], BYTES).run()
@@ -124,6 +127,19 @@ fn cuts_room_and_restarts_change_nothing() {
     for name in REGISTRY.iter().map(|builtin| builtin.name()) {
         assert_eq!(restores.get(name).map(|count| *count > 0), Some(!UNSAVED.contains(&name)), "{name}");
     }
+}
+
+/// Such a state may give other output, which only the engine's digests can notice. But it must not panic or never end.
+#[test]
+fn a_damaged_state_is_refused_or_carried_on_from() {
+    let mut restores = 0;
+    for seed in 0..SEEDS {
+        let mut random = Rng::with_seed(seed);
+        for call in calls(&mut random).into_iter().map(Call::damaged) {
+            restores += call.run_roughly(&mut random).map_or(0, |(_, trace)| trace.restores);
+        }
+    }
+    assert!(restores > 1000, "only {restores} restarts");
 }
 
 /// With one byte changed, or cut short.
