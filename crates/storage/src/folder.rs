@@ -53,6 +53,11 @@ impl Folder {
         self.mirror.is_some()
     }
 
+    /// Fails if another root has taken it over, which only a mirrored folder allows.
+    pub fn check_ours(&self) -> Result<()> {
+        self.mirror.as_ref().map_or(Ok(()), Mirror::check_unfenced)
+    }
+
     /// The mirror, if there is one, and its name for a path in the folder.
     fn mirror_of(&self, path: &Path) -> Option<(&Mirror, String)> {
         let mirror = self.mirror.as_ref()?;

@@ -137,6 +137,11 @@ impl Store {
         root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
     }
 
+    /// Fails if another root has taken the run over. Without this, only the next sync would find that out.
+    pub fn check_ours(&self) -> Result<(), Fault> {
+        self.root()?.folder.check_ours()
+    }
+
     /// Replaces all earlier records by this one, in one step.
     pub fn compact(&self, snapshot: &[u8]) -> Result<(), Fault> {
         let root = self.root()?;

@@ -4,8 +4,9 @@
 #[path = "../../../storage/tests/remote/seaweed.rs"]
 pub mod seaweed;
 
-use crate::support::{Service, assert_contains};
+use crate::support::{HELD, Process, Service, assert_contains, eventually};
 use std::cell::RefCell;
+use std::process::{Command, Stdio};
 
 type Settings = Vec<(&'static str, String)>;
 
@@ -35,7 +36,7 @@ fn another_service_takes_over_a_run_whose_machine_is_gone() {
         let id = first.submit(&submission);
         second.await_starts("a", 1);
         let state = format!("s3://test/runs/{id}");
-        crate::support::eventually("the record", || {
+        eventually("the record", || {
             second.offshoot(&["status", &state]).output().ok().filter(|it| it.status.success())
         });
         offshoot_os::kill_process(first.root_pid(&id)).unwrap();
@@ -56,5 +57,24 @@ fn another_service_takes_over_a_run_whose_machine_is_gone() {
         second.expect(moved.trim(), "succeeded");
         second.write("show.flow", "treatment main() { read(\"s3://test/a.out\") | stdout() }");
         assert_eq!(second.command(&["run", "show.flow"], 0).0, "DONE\n");
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_is_taken_over_ends_though_it_has_nothing_to_save() {
+    seaweed::with_bucket(|| {
+        let (old, new) = (Service::stopped(), Service::stopped());
+        old.write("held.flow", HELD);
+        old.write("a.hold", "");
+        let (gate, state) = (format!("gate={}", old.path("a").display()), "s3://test/idle");
+        let start = |command: &mut Command| Process(command.stderr(Stdio::null()).spawn().unwrap());
+        let mut first =
+            start(&mut old.offshoot(&["run", "held.flow", &gate, "out=s3://test/idle.out", "--state", state]));
+        old.await_starts("a", 1);
+        let mut second = start(&mut new.offshoot(&["resume", state]));
+        assert_eq!(eventually("the old root to end", || first.0.try_wait().unwrap()).code(), Some(1));
+        old.release("a");
+        assert!(second.0.wait().unwrap().success());
     });
 }

@@ -15,6 +15,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 use tokio::runtime::Handle;
 
 /// Each incarnation of the root numbers its engines within a range of its own.
@@ -59,6 +60,7 @@ impl Live {
         let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
         let forecast =
             if settings.single { Vec::new() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
+        let lease = settings.lease;
         let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
         let run = Run {
             program,
@@ -70,8 +72,8 @@ impl Live {
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
 
-        let (writers, journal, log) =
-            Writers::start(root, &driver, launch.events, launch.echo).map_err(cannot("write in the state folder"))?;
+        let (writers, journal, log) = Writers::start(root, &driver, lease, launch.events, launch.echo)
+            .map_err(cannot("write in the state folder"))?;
         let asked = driver.clone();
         let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
         let control = control.map_err(cannot("open the control endpoint"))?;
@@ -125,6 +127,7 @@ impl Writers {
     fn start(
         root: &Root,
         driver: &Driver,
+        lease: Duration,
         copy: Option<EventFile>,
         echo: Box<dyn io::Write + Send>,
     ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
@@ -134,7 +137,7 @@ impl Writers {
         let (store, events) = (root.store(), root.events.clone());
 
         let journal = spawn("journal", driver, move |driver| {
-            journal::write(&store, driver.openings(), order_queue, |inputs| driver.hand_in(inputs));
+            journal::write(&store, driver.openings(), lease, order_queue, |inputs| driver.hand_in(inputs));
         })?;
         let log = spawn("log", driver, move |driver| {
             let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));

@@ -118,7 +118,7 @@ impl Mirror {
         let mut state = self.state.lock();
         let number = state.next;
         if !wait(self.put(number, name, offset, data.into()))? {
-            return fail(format!("another root has taken over the run in `{}`", self.series));
+            return self.taken_over();
         }
         state.next += 1;
         state.objects.push((number, name.into()));
@@ -127,6 +127,17 @@ impl Mirror {
             self.remove_where(|other, file| other < number && file == name);
         }
         Ok(())
+    }
+
+    /// Fails if another root's fence is there. A store that can't be reached is left for the next save to report.
+    pub fn check_unfenced(&self) -> Result<()> {
+        let state = self.state.lock();
+        let fence = wait(self.object(state.next)?.head());
+        if matches!(fence, Ok(Some(_))) { self.taken_over() } else { Ok(()) }
+    }
+
+    fn taken_over(&self) -> Result<()> {
+        fail(format!("another root has taken over the run in `{}`", self.series))
     }
 
     /// Removes a file, or all that is in a folder.
