@@ -6,7 +6,7 @@ import sys
 import urllib.request
 from pathlib import Path
 
-from scale import cases, load, root
+from scale import cases, load, reports, root
 from scale.data import Wrong, check_stream
 from scale.service import Service
 
@@ -31,7 +31,13 @@ def objects(options: argparse.Namespace) -> root.Figures:
 def many_runs(options: argparse.Namespace) -> root.Figures:
     service = Service(options.url, options.token_file.read_text().split()[0])
     pace = (options.rate, options.runs, options.held, options.held_rate)
-    return load.measure(load.Load(service, options.folder.resolve(), *pace, options.seed, options.timeout))
+    share = (options.part, options.parts, options.start_at)
+    work = load.Load(service, options.folder.resolve(), *pace, options.seed, options.timeout, *share)
+    return reports.combine([load.measure(work)])
+
+
+def combine(options: argparse.Namespace) -> root.Figures:
+    return reports.combine([json.loads(path.read_text()) for path in options.reports])
 
 
 def parse() -> argparse.Namespace:
@@ -70,6 +76,13 @@ def parse() -> argparse.Namespace:
     many.add_argument("--held", type=int, default=1500, help="how many runs stay open meanwhile")
     many.add_argument("--held-rate", type=float, default=15, help="how many of those start, and later end, a second")
     many.add_argument("--seed", type=int, default=1)
+    many.add_argument("--parts", type=int, default=1, help="how many services share the load")
+    many.add_argument("--part", type=int, default=0, help="which of them this is, from 0")
+    many.add_argument("--start-at", type=float, help="the Unix time at which all of them begin")
+
+    total = tests.add_parser("combine", help="the figures of a load that several services shared")
+    total.set_defaults(test=combine)
+    total.add_argument("reports", type=Path, nargs="+", help="each one's report.json")
     return parser.parse_args()
 
 

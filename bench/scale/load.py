@@ -1,12 +1,12 @@
 """Many runs through the run service: a steady stream of timed ones, beside others that are held open."""
 
+import json
 import random
 import shutil
 import statistics
 import time
-from collections import Counter
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from multiprocessing import get_context
 from os import nice
 from pathlib import Path
@@ -36,6 +36,10 @@ class Load:
     held_rate: float
     seed: int
     timeout_s: float
+    part: int
+    """Which of the services that share the load this one is. It gets every run whose number leaves that remainder."""
+    parts: int
+    start_at: float | None
 
 
 @dataclass
@@ -112,17 +116,17 @@ def act(load: Load, jobs: list[Job]) -> None:
         request.result()
 
 
-def play(load: Load, jobs: list[Job]) -> tuple[int, list[str]]:
-    """Gives the most runs that were running at once, and everything that was wrong."""
+def play(load: Load, jobs: list[Job]) -> tuple[dict[str, int], list[str]]:
+    """Gives how many runs were running in each second of the clock, and everything that was wrong."""
     Thread(target=act, args=(load, jobs), daemon=True).start()
     deadline = max(max(job.due, job.until) for job in jobs) + load.timeout_s
-    left, checks, at_once = list(jobs), [], 0
+    left, checks, at_once = list(jobs), [], {}
     with ProcessPoolExecutor(CHECKERS, get_context("spawn"), nice, (19,)) as checkers:
         while left and time.time() < deadline:
             time.sleep(POLL_PERIOD_S)
             submitted = [job for job in left if job.id]
             queued, running = load.service.ids("queued"), load.service.ids("running")
-            at_once = max(at_once, len(running))
+            at_once[f"{time.time():.0f}"] = len(running)
             for job in submitted:
                 if job.id in queued or job.id in running:
                     continue
@@ -145,21 +149,23 @@ def time_alone(load: Load, kind: str, number: int) -> float:
     return statistics.median(job.seconds for job in jobs)
 
 
-def spread(seconds: list[float]) -> Figures:
-    ranked = sorted(seconds)
-    shares = {"median": 0.5, "p99": 0.99, "max": 1} if ranked else {}
-    return {"runs": len(ranked)} | {
-        name: round(ranked[min(int(share * len(ranked)), len(ranked) - 1)], 2) for name, share in shares.items()
-    }
+def alone_times(load: Load) -> dict[str, float]:
+    """Kept in the folder, so that services which share hosts can take turns to measure them."""
+    saved = load.folder / "alone.json"
+    if not saved.exists():
+        saved.write_text(json.dumps({kind: time_alone(load, kind, load.held + load.runs) for kind in MIX}))
+    times: dict[str, float] = json.loads(saved.read_text())
+    return times
 
 
 def measure(load: Load) -> Figures:
+    """Gives this service's report, and saves it in the folder."""
     for index in range(TREE_FILES):
         make_file(load.folder / "source" / f"{index}.bin", FILE_BYTES["tree"], index)
     rng = random.Random(load.seed)
     held, timed = draw(load.held, 0, ["small", "medium"], rng), draw(load.runs, load.held, list(MIX), rng)
-    alone = {kind: time_alone(load, kind, load.held + load.runs) for kind in MIX}
-    start = time.time()
+    alone = alone_times(load)
+    start = load.start_at or time.time()
     stream_start = start + load.held / load.held_rate
     for index, job in enumerate(timed):
         job.due = stream_start + index / load.rate
@@ -167,18 +173,9 @@ def measure(load: Load) -> Figures:
         job.due = start + index / load.held_rate
         job.until = int(stream_start + load.runs / load.rate + index / load.held_rate) + 1
     print(f"alone: {alone}; timed runs start at {stream_start:.0f}", flush=True)
-    at_once, wrong = play(load, held + timed)
-
-    def added(jobs: list[Job], *kinds: str) -> Figures:
-        ended = [job for job in jobs if job.fate == "succeeded" and job.kind in kinds and job.seconds]
-        return spread([job.seconds - alone[job.kind] for job in ended])
-
-    return {
-        "runs": Counter(job.fate for job in held + timed),
-        "running_at_once": at_once,
-        "alone_s": {kind: round(seconds, 2) for kind, seconds in alone.items()},
-        "added_s": {"all": added(timed, *MIX)} | {kind: added(timed, kind) for kind in MIX},
-        "held_added_s": added(held, *MIX),
-        "wrong": len(wrong),
-        "first_wrong": wrong[:5],
-    }
+    jobs = (held + timed)[load.part :: load.parts]
+    running, wrong = play(load, jobs) if jobs else ({}, [])
+    runs = [asdict(job) | {"held": job.number < load.held} for job in jobs]
+    report = {"alone_s": alone, "running": running, "runs": runs, "wrong": wrong}
+    (load.folder / "report.json").write_text(json.dumps(report))
+    return report
