@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 
 from check_outputs import first_rewind
 from kinds import ENGINE_LOSSES, HARMFUL, MOVES, ROOT_ABSENCES, ROOT_KILLS
@@ -11,6 +12,8 @@ from record import Fault, History, Json, Trace
 KILL_SLACK_SECONDS = 0.25
 # An engine that has stopped working may take this much longer to exit.
 EXIT_SLACK_SECONDS = 2.0
+# Time for a root to ask object storage whether it has been replaced, and to stop its commands.
+REQUEST_SLACK_SECONDS = 2.0
 REDONE_BYTES_MAX = 256_000_000
 _CUTS = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES
 
@@ -69,7 +72,7 @@ def once_runs_once(history: History) -> Iterator[str]:
 
 
 def saved_work_stays_done(history: History) -> Iterator[str]:
-    """A command whose output has been shown never starts again, except on an orphan whose lease hasn't run out."""
+    """A command whose output has been shown never starts again, unless its engine or root can't know that yet."""
     if "liar" in history.traits:
         return
     for trace in history.traces:
@@ -79,6 +82,7 @@ def saved_work_stays_done(history: History) -> Iterator[str]:
             and trace.what == "start"
             and shown < trace.time < first_rewind(history)
             and not _is_on_fresh_orphan(history, trace)
+            and not may_be_of_replaced_root(history, trace)
         ):
             yield f"{trace.name} started again {trace.time - shown:.2f} s after its output was saved"
 
@@ -122,6 +126,20 @@ def drained_engines_leave(history: History) -> Iterator[str]:
 def restarted(history: History) -> list[str]:
     starts = Counter(trace.name for trace in history.traces if trace.what == "start")
     return [name for name, count in starts.items() if count > 1]
+
+
+def may_be_of_replaced_root(history: History, trace: Trace) -> bool:
+    """A root that was taken over ends within a lease of running and reaching the store again."""
+    for replaced, taker in pairwise(history.holders):
+        halts = [
+            fault.until
+            for fault in history.faults
+            if fault.time < trace.time
+            and (fault.kind.startswith("store_") or (fault.machine == replaced.machine and "root" in fault.kind))
+        ]
+        if taker.since < trace.time <= max([taker.since, *halts]) + history.settings.lease + REQUEST_SLACK_SECONDS:
+            return True
+    return False
 
 
 def _is_on_fresh_orphan(history: History, trace: Trace) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from check_endings import STATUSES
+from check_engines import KILL_SLACK_SECONDS, may_be_of_replaced_root
 from kinds import CANCELS
 from record import STDOUT, History, Holder
 
@@ -59,6 +60,16 @@ def closed_runs_are_not_taken(history: History) -> Iterator[str]:
         successor = min((time for time in times if time > holder.since), default=-math.inf)
         if holder.closed is not None and successor > holder.closed and not _failed_without_store(history, holder):
             yield f"it was taken over {successor - holder.closed:.1f} s after {holder.machine} had closed it"
+
+
+def replaced_roots_stop(history: History) -> Iterator[str]:
+    """A root that was taken over stops its commands within a lease of running and reaching the store again."""
+    successes = [finish["time"] for finish in history.events("run_finished") if finish["status"] == "succeeded"]
+    for trace in history.traces if len(history.holders) > 1 and successes else []:
+        # Only after the run's end is it sure whose commands they are. Its own engines may take a lease to stop.
+        late = trace.time - successes[0]
+        if late > history.settings.lease + KILL_SLACK_SECONDS and not may_be_of_replaced_root(history, trace):
+            yield f"{trace.name} wrote {late:.1f} s after the run had succeeded"
 
 
 def taken_stdout_continues(history: History) -> Iterator[str]:

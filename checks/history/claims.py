@@ -61,6 +61,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_standbys.lost_runs_are_taken_over,
     check_standbys.live_runs_are_left_alone,
     check_standbys.taken_runs_are_given_up,
+    check_standbys.replaced_roots_stop,
     check_standbys.closed_runs_are_not_taken,
 ]
 

@@ -196,6 +196,7 @@ _NEAR_MISSES: list[Edits] = [
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
     [_take_over],
+    [_take_over, lambda h: _restart(h, "build", 15.5)],
     [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
     [lambda h: _lose_holder(h, "succeeded")],
     [lambda h: _serve(h, followed=h.roots[0].stdout)],
@@ -306,6 +307,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("taken_runs_are_given_up", [lambda h: _take_over(h, status="failed", message="it was taken over")]),
     ("closed_runs_are_not_taken", [_take_over, lambda h: setattr(h.holders[0], "closed", 1)]),
     ("closed_runs_are_not_taken", [lambda h: _take_over(h, closed=13), lambda h: h.take_overs.append(25)]),
+    ("replaced_roots_stop", [_take_over, lambda h: h.traces.append(Trace(COMMAND_PID, 16.5))]),
+    ("saved_work_stays_done", [_take_over, lambda h: _restart(h, "build", 16.5)]),
     ("taken_stdout_continues", [lambda h: _take_over(h, stdout_offset=4)]),
     ("taken_stdout_continues", [_take_over, lambda h: setattr(h.holders[1], "stdout", h.holders[1].stdout[:-1])]),
 ]
