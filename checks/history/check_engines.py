@@ -14,6 +14,7 @@ KILL_SLACK_SECONDS = 0.25
 EXIT_SLACK_SECONDS = 2.0
 # Time for a root to ask object storage whether it has been replaced, and to stop its commands.
 REQUEST_SLACK_SECONDS = 2.0
+CLOCK_SKEW_SECONDS_MAX = 0.1
 REDONE_BYTES_MAX = 256_000_000
 _CUTS = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES
 
@@ -65,9 +66,9 @@ def once_runs_once(history: History) -> Iterator[str]:
     """A `once` command never starts twice, and what runs `after` it starts only once it has ended."""
     if "deploy" in restarted(history):
         yield "the once command started twice"
-    ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
+    ends = [trace for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
     for trace in history.traces:
-        if trace.name == "smoke" and not any(end <= trace.time for end in ends):
+        if trace.name == "smoke" and not any(_may_precede(end, trace) for end in ends):
             yield "a command started before the one that it runs after had ended"
 
 
@@ -140,6 +141,10 @@ def may_be_of_replaced_root(history: History, trace: Trace) -> bool:
         if taker.since < trace.time <= max([taker.since, *halts]) + history.settings.lease + REQUEST_SLACK_SECONDS:
             return True
     return False
+
+
+def _may_precede(first: Trace, second: Trace) -> bool:
+    return first.time <= second.time + (CLOCK_SKEW_SECONDS_MAX if first.machine != second.machine else 0)
 
 
 def _is_on_fresh_orphan(history: History, trace: Trace) -> bool:

@@ -115,6 +115,8 @@ class Trace:
     what: str = "tick"
     # The pid of the engine that ran it.
     engine: int = 0
+    # Whose clock gave the time.
+    machine: str = ""
 
 
 @dataclass

@@ -96,6 +96,10 @@ def _restart(history: History, name: str, time: float = 0.6) -> None:
     history.traces += [Trace(201, time, name, OTHER, "start")] * 2
 
 
+def _start_early(history: History, seconds: float, machine: str) -> None:
+    history.traces += [Trace(0, 5, "deploy", SAVED, "end"), Trace(0, 5 - seconds, "smoke", SAVED, "start", 0, machine)]
+
+
 def _restart_on_orphan(history: History, struck: float) -> None:
     history.faults.append(Fault("kill", struck, 0, struck, [1]))
     history.traces.append(Trace(COMMAND_PID, 8.5, "build", OTHER, "start"))
@@ -195,6 +199,7 @@ _NEAR_MISSES: list[Edits] = [
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
+    [lambda h: _start_early(h, 0.05, "other")],
     [_take_over],
     [_take_over, lambda h: _restart(h, "build", 15.5)],
     [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
@@ -252,6 +257,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("no_false_death", [_give_back, lambda h: _restart(h, "work[0]")]),
     ("once_runs_once", [lambda h: _restart(h, "deploy")]),
     ("once_runs_once", [lambda h: _restart(h, "smoke")]),
+    ("once_runs_once", [lambda h: _start_early(h, 0.01, "")]),
+    ("once_runs_once", [lambda h: _start_early(h, 0.15, "other")]),
     ("saved_work_stays_done", [lambda h: _restart(h, "build", 8.5)]),
     ("saved_work_stays_done", [lambda h: _restart_on_orphan(h, 7.4)]),
     ("saved_work_stays_done", [lambda h: _restart_on_orphan(h, 7.8), lambda h: _restart(h, "build", 8.5)]),

@@ -122,6 +122,7 @@ def _add_traces(run: Run, owners: dict[Path, Log]) -> None:
             is_waking = any(abs(trace.time - wake) < WAKING_SECONDS for wake in wakes)
             # The engine stands for its command. A trace with no process is held to no lease.
             trace.pid = id(engine) if engine and not is_waking else 0
+            trace.machine = log.name
             run.history.traces.append(trace)
     run.history.traces.sort(key=lambda trace: trace.time)
 
