@@ -110,7 +110,8 @@ fn a_stretched_lease_breaks_promise_5() {
 fn a_mangled_message_crashes_nothing_and_one_that_is_refused_costs_only_time() {
     let (mut options, mut refused) = (Options { mangled_runs: 8, ..Options::default() }, 0);
     options.recipe.steps_max = 8;
-    for seed in 0..MANGLED_SEEDS {
+    // In the last two, a replay diverges in a sink that the root runs for another engine.
+    for seed in (0..MANGLED_SEEDS).chain([1470, 1526]) {
         let verdict = simulate(seed, &options, None);
         assert_eq!(verdict.failure, None, "replay with --seed {seed} --size 8 --mangle 8");
         refused += verdict.tally.get("lies refused").unwrap_or(&0);

@@ -12,7 +12,7 @@ pub(crate) const OFFSET_MAX: u64 = 1 << 53;
 
 /// The digest of a value's encoding.
 pub(crate) fn digest_of(value: &impl Serialize) -> u64 {
-    crc_fast::crc64_nvme(&postcard::to_stdvec(value).expect("it always encodes"))
+    crc_fast::crc64_nvme(&postcard::to_extend(value, Vec::with_capacity(128)).expect("it always encodes"))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

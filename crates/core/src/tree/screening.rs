@@ -84,6 +84,10 @@ impl Engine {
                 let territory = territory();
                 updates.iter().try_for_each(|update| territory.screen_update(update))
             }
+            // Each item of a pool ends with one, and few hold paths.
+            ToOwner::Sealed(mark) if mark.inner.is_empty() => {
+                Territory::new(&self.plans, scope.body, &[]).screen_seal(mark)
+            }
             ToOwner::Sealed(mark) => territory().screen_seal(mark),
             ToOwner::Commit { cut, .. } => territory().screen_cut(cut),
             ToOwner::Displaced => require(from.id == self.family.root.id, "what only the root may say"),

@@ -103,37 +103,39 @@ impl World<'_> {
             return Ok(());
         }
         let undecodable = || Failure::new(Check::Interface, "a message can't be decoded", format!("#{from} to #{to}"));
-        let message = Message::decode(letter.bytes).ok_or_else(undecodable)?;
+        let message = Message::decode(letter.bytes.clone()).ok_or_else(undecodable)?;
         if message.is_bulk() {
             self.progress();
         }
-        self.leases.received(to, from, letter.vouch);
         self.network.delivered += 1;
         let place = self.network.delivered;
         match &mut self.meddling {
             Meddling::Survey(survey) => survey.note(place, &message),
             Meddling::Mangle(mangling) => {
                 if let Some(mangling) = mangling.take_if(|mangling| mangling.place == place) {
-                    return self.deliver_mangled(from, to, mangling.apply(&message), message);
+                    return self.deliver_mangled(&letter, mangling.apply(&message), message);
                 }
             }
             Meddling::None => {}
         }
-        self.hand_over(from, to, message)
+        self.hand_over(&letter, message)
     }
 
-    fn hand_over(&mut self, from: EngineId, to: EngineId, message: Message) -> Checked {
-        self.perform(to, Task::Input(Input::Message { from: peer(from), message }))
+    fn hand_over(&mut self, letter: &Letter, message: Message) -> Checked {
+        self.leases.received(letter.to, letter.from, letter.vouch);
+        self.perform(letter.to, Task::Input(Input::Message { from: peer(letter.from), message }))
     }
 
-    fn deliver_mangled(&mut self, from: EngineId, to: EngineId, mangled: Mangled, original: Message) -> Checked {
+    fn deliver_mangled(&mut self, letter: &Letter, mangled: Mangled, original: Message) -> Checked {
         self.trace(format_args!("!! {} is mangled in {original:?}", mangled.field));
         if mangled.is_extra {
-            self.hand_over(from, to, original)?;
+            self.hand_over(letter, original)?;
         }
         self.record.lie = Some(Lie { field: mangled.field, refused: false });
         (self.record.destruction, self.network.is_lying) = (true, true);
-        let result = self.hand_over(from, to, mangled.message);
+        // It vouches for nothing, since it may have taken the place of an adoption.
+        let input = Input::Message { from: peer(letter.from), message: mangled.message };
+        let result = self.perform(letter.to, Task::Input(input));
         self.network.is_lying = false;
         result
     }

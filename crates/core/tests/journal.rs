@@ -1,0 +1,43 @@
+//! A root refuses a journal whose marks don't fit its program.
+
+use offshoot_core::{Engine, Limits, Peer, Run, Settings, Setup, Time};
+use offshoot_graph::{Expr, Graph, Node, Op, Program, Shape, Type, Value};
+
+/// Starts a program of one step, which gives a value.
+fn start(record: &[u8]) -> Result<Engine, String> {
+    let args = vec![Expr::Const(Value::Int(1))];
+    let node = Node { label: "one".into(), op: Op::Value, blocks: vec![], args, inputs: vec![], outputs: vec![0] };
+    let graph = Graph { wires: vec![Shape::Block(Type::Int)], nodes: vec![node], ..Graph::default() };
+    let program = Program { graphs: vec![graph], main: 0, parameters: vec![], finally: None };
+    let settings = Settings {
+        single: true,
+        lease: Time::from_secs(10),
+        attempts: 1,
+        direct: true,
+        timeout: None,
+        finally_timeout: Time::MAX,
+        grace: Time::ZERO,
+        policy: Default::default(),
+        limits: Limits::new(Limits::MEMORY_MIN, 1),
+    };
+    let me = Peer { id: 0, address: ([127, 0, 0, 1], 1).into() };
+    let setup = Setup { me, pid: 1, settings, registry: Default::default(), scratch: Default::default() };
+    let records = vec![record.into()];
+    let run = Run { program, arguments: vec![], secrets: Default::default(), records, forecast: vec![], seed: 0 };
+    Engine::root(setup, run, Time::ZERO)
+}
+
+/// A floor for a step of `main`: a last mark with no inputs, and this many outputs that ended with nothing in them.
+fn floor(step: u8, outputs: u8) -> Vec<u8> {
+    let empty_end = postcard::to_stdvec(&(0_u64, u64::MAX, 1_u8)).unwrap();
+    let (outs, saved) = (empty_end.repeat(outputs.into()), vec![0; outputs.into()]);
+    [&[1, 1, 1, step, 0, outputs], &outs[..], &[0, 1, 1, 0, 0, outputs], &saved, &[0, 0, 0, 0]].concat()
+}
+
+#[test]
+fn marks_must_fit_their_steps() {
+    let refusal = |record: Vec<u8>| start(&record).err();
+    assert_eq!(refusal(floor(0, 1)), None);
+    assert_eq!(refusal(floor(0, 2)).unwrap(), "the journal is damaged: it holds a mark with other connections");
+    assert_eq!(refusal(floor(1, 1)).unwrap(), "the journal is damaged: it holds a path that leads to no step");
+}
