@@ -20,6 +20,8 @@ const TIMERS_IN_A_ROW_MAX: u64 = 100_000;
 const PATIENCE_LEASES: u32 = 10;
 /// Longer than the pause before asking again for a refused engine.
 const RETRY_PATIENCE: Time = Time::from_secs(60);
+/// A lie that reached the journal may fail each resume in the same way.
+const INCARNATIONS_AFTER_A_LIE_MAX: u64 = 20;
 /// Every engine must be gone this many leases after its root.
 const LINGER_LEASES: u32 = 3;
 
@@ -148,6 +150,8 @@ impl World<'_> {
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
         self.progress();
         if !succeeded && !check::lost_once_command(outcome) {
+            let is_hopeless = self.record.lie.is_some() && self.incarnation > INCARNATIONS_AFTER_A_LIE_MAX;
+            Failure::unless(!is_hopeless, Check::Status, "every resume fails", outcome)?;
             // The user mends what ended the run, and resumes it. Strikes that are still to come stay.
             self.weather = Weather { strikes: std::mem::take(&mut self.weather.strikes), ..Weather::calm() };
             self.resume();
