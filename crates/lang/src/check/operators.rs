@@ -26,7 +26,10 @@ impl Checker<'_> {
         let (a, b) = (a?, b?);
         let (types, span) = ((a.0.clone(), b.0.clone()), left.span.to(right.span));
         // All that is in a graph starts at once, so a `fail` that may not be needed gets a branch of its own.
-        let holds_fail = self.fail_calls > fail_calls;
+        // So does a `let` that could fail.
+        let mut lets =
+            draft.values.iter().map(|(_, value)| value).chain(draft.nodes.iter().flat_map(|node| &node.args));
+        let holds_fail = self.fail_calls > fail_calls || draft.is_pure() && lets.any(can_fail);
         let is_branch = match operator {
             _ if self.edition == Edition::First => false,
             Operator::Plain(op) => holds_fail && matches!(op, BinaryOp::And | BinaryOp::Or),

@@ -3,6 +3,7 @@
 use super::ast::{Argument, Call, Expr, ExprKind, Name, Operator};
 use super::lexer::{Kind, Token};
 use super::parser::Parser;
+use crate::Edition;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::limits::TYPE_NESTING_MAX;
 use crate::units::{parse_duration, parse_whole};
@@ -75,6 +76,8 @@ impl Parser<'_> {
             {
                 self.advance();
                 self.deepen()?;
+                // `??` groups to the right, since its left side is written out twice.
+                let own = own - u8::from(operator == Operator::OrElse && self.edition > Edition::First);
                 ExprKind::Binary(operator, left.into(), self.nested(|parser| parser.binary(own))?.into())
             } else {
                 break;

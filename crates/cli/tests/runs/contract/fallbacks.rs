@@ -14,8 +14,16 @@ fn a_right_side_that_is_not_needed_does_not_fail() {
         let e = late == 4 && (late == 5 || fail("neither"))
         let f = items(["7", "8"]) | map(text => parse_int(text) ?? to_int("x{text}")) | collect()
         let g = ports["ftp"] ?? ports["{late - 1}"] ?? late * 7
-        "{a} {b} {c} {d} {e} {f} {g}" | bytes() | stdout()"#;
-    assert_eq!(printed(body), "80 80 80 true false [7, 8] 21");
+        let h = ports["http"] ?? { let share = 1 / (late - 3); share }
+        let i = late == 3 || { let share = 1 / (late - 3); share > 0 }
+        "{a} {b} {c} {d} {e} {f} {g} {h} {i}" | bytes() | stdout()"#;
+    assert_eq!(printed(body), "80 80 80 true false [7, 8] 21 80 true");
+}
+
+#[test]
+fn a_long_chain_of_fallbacks_stays_small() {
+    let links: String = (0..30).map(|at| format!("parse_int(words[{}]) ?? ", at / 29)).collect();
+    assert_eq!(printed(&format!(r#"let words = split("a,7", ","); "{{{links}0}}" | bytes() | stdout()"#)), "7");
 }
 
 #[test]
