@@ -48,4 +48,8 @@ times. The history check found it once it wrote to object storage.
 |---|---|
 | Ask the reader for a state after its first piece, and spool if it has none | Built. It mended uploads, but a compressor's first small frame can be saved and its later ones can't. |
 | Keep every such stream back to its reader's last mark | Not built: it would hold up to 4 MiB for each connection of every tree of commands, though most steps always mark. |
-| Each treatment says whether it can be counted on to mark | Chosen. Only the items' output that goes into one of the others is spooled, and one item runs again. |
+| Each treatment says whether it can be counted on to mark | Chosen. The items' output that goes into one of the others is kept back to that reader's last mark, and one item runs again. |
+
+Keeping all of it, as the first version did, doubled the time of a `fold` over 3.2 GB from commands that cost nothing. With
+the limit of the last mark, it takes 2.4 s against 2.2. A compressor hardly ever marks, so its input is still spooled whole:
+`zstd(1)` over the same data takes 3.3 to 3.7 s and 15 to 18 CPU-s, against 2.0 s and 5 (two runs each, on a loaded machine).

@@ -131,6 +131,8 @@ pub(crate) struct Reader {
     pub pos: Pos,
     /// The lowest offset that must stay in the pipe for it: behind `pos` while data is on its way.
     pub pin: u64,
+    /// Its step may have to go back to here, so what it has read since is retained.
+    pub rereads_from: Option<u64>,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a mark at or before this offset.
@@ -223,6 +225,18 @@ impl Engine {
             Producer::Item(..) => unreachable!("an item's body is made here"),
         };
         &plan.wires[wire as usize].shape
+    }
+
+    /// The lowest offset that the pipe keeps although it has been read.
+    fn retained_from(&self, pipe: &Pipe) -> Option<u64> {
+        let rereads = pipe.readers.iter().filter_map(|&reader| self.readers[reader].rereads_from);
+        if pipe.retained {
+            Some(0)
+        } else if pipe.tainted {
+            rereads.min()
+        } else {
+            None
+        }
     }
 
     /// Has the pipe looked at soon.

@@ -44,6 +44,7 @@ impl Engine {
             pipe,
             node,
             slot: None,
+            rereads_from: None,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,

@@ -72,10 +72,11 @@ impl Engine {
     /// Lets go of what no reader needs.
     pub(super) fn trim(&mut self, id: PipeId) {
         let pin = self.pin(id);
+        let retained_from = self.retained_from(&self.pipes[id]);
         let pipe = &mut self.pipes[id];
-        let kept = pipe.retained && pipe.stall.overflows == 0;
-        if !kept && pipe.head.offset > self.settings.limits.whole_bytes_max {
-            pipe.buffer.trim(pin, &mut self.spool.dropped);
+        let kept_from = retained_from.filter(|_| pipe.stall.overflows == 0);
+        if kept_from != Some(0) && pipe.head.offset > self.settings.limits.whole_bytes_max {
+            pipe.buffer.trim(kept_from.map_or(pin, |from| from.min(pin)), &mut self.spool.dropped);
         }
         while pipe.boundaries.get(PASSED_BOUNDARIES_MAX).is_some_and(|boundary| boundary.offset < pin) {
             pipe.boundaries.pop_front();
@@ -135,7 +136,8 @@ impl Engine {
     fn write_page(&mut self, pressed: bool) -> bool {
         let limits = &self.settings.limits;
         let candidates = self.pipes.iter().filter(|(_, pipe)| {
-            let waits_long = pipe.retained || pipe.eager || pipe.stall.draining || pipe.head.ended();
+            let waits_long =
+                self.retained_from(pipe).is_some() || pipe.eager || pipe.stall.draining || pipe.head.ended();
             pipe.buffer.loose_bytes > if pipe.stall.draining { 0 } else { limits.whole_bytes_max }
                 && (pressed || waits_long || pipe.usage.unread > pipe.window)
         });
@@ -226,7 +228,11 @@ impl Engine {
         }
         // Producers that wait for memory may go on.
         for at in 0..self.blocked.len() {
-            if self.pipes.get(self.blocked[at]).is_some_and(|pipe| pipe.eager || pipe.retained || pipe.stall.draining) {
+            if self
+                .pipes
+                .get(self.blocked[at])
+                .is_some_and(|pipe| pipe.eager || self.retained_from(pipe).is_some() || pipe.stall.draining)
+            {
                 self.touch(self.blocked[at]);
             }
         }

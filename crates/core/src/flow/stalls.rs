@@ -63,7 +63,8 @@ impl Engine {
     /// Whether the pipe must wait for a slow disk. What it retains piles up however fast its readers are.
     pub(super) fn waits_for_spool(&self, id: PipeId) -> bool {
         let (pipe, limits) = (&self.pipes[id], &self.settings.limits);
-        let piling_up = pipe.retained && pipe.buffer.unsaved_bytes() > limits.window_bytes_min + self.lag(id);
+        let piling_up =
+            self.retained_from(pipe).is_some() && pipe.buffer.unsaved_bytes() > limits.window_bytes_min + self.lag(id);
         piling_up && self.usage.memory >= limits.buffer_bytes && !self.spool.is_idle()
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct BuiltinRun {
     moved: u64,
     marked: u64,
     marked_at: Time,
+    /// Whether it couldn't mark where the last item ended, so that later marks don't replace the one before that.
+    missed_boundary: bool,
 }
 
 impl BuiltinRun {
@@ -75,7 +77,18 @@ impl Engine {
             scratch: self.scratch.clone(),
         };
         let (treatment, job, feeding, marked_at) = (None, None, None, self.now);
-        let run = BuiltinRun { treatment, job, started: false, feeding, cost, role, moved: 0, marked: 0, marked_at };
+        let run = BuiltinRun {
+            treatment,
+            job,
+            started: false,
+            feeding,
+            cost,
+            role,
+            moved: 0,
+            marked: 0,
+            marked_at,
+            missed_boundary: false,
+        };
         self.nodes[id].state = State::Builtin(Box::new(run));
         self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking)?;
         self.run_builtin(id)
@@ -252,20 +265,22 @@ impl Engine {
     }
 
     /// A step that has no mark where an item ends goes further back when the next item is lost. Without their output
-    /// at hand, the earlier items would then run again.
-    fn keep_items_unless_it_marks(&mut self, id: NodeId) {
-        if self.builtin(id).treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
+    /// at hand, the earlier items would then run again. So its inputs are retained from where it stands, which is a mark.
+    fn keep_items_from_here(&mut self, id: NodeId) {
+        let run = self.builtin(id);
+        if run.missed_boundary || run.treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
             return;
         }
         let node = &self.nodes[id];
         for (&wire, &reader) in node.step().node.inputs.iter().zip(node.inputs()) {
-            self.pipes[self.readers[reader].pipe].retained |= node.plan.wires[wire as usize].itemised;
+            let reader = &mut self.readers[reader];
+            reader.rereads_from = node.plan.wires[wire as usize].itemised.then_some(reader.pos.offset);
         }
     }
 
     fn on_started(&mut self, id: NodeId) {
-        self.keep_items_unless_it_marks(id);
         self.seek_inputs(id);
+        self.keep_items_from_here(id);
         if self.nodes[id].is_sink() && self.on_sink_started(id) {
             // The sink has checked its staged data against its last mark alone.
             let marks = &mut self.nodes[id].marks;
@@ -285,7 +300,9 @@ impl Engine {
 
     /// Marks where an item of an `each` ended, and passes the boundary on.
     fn mark_at_boundary(&mut self, id: NodeId) -> bool {
-        if self.mark_builtin(id, true) {
+        let marked = self.mark_builtin(id, true);
+        self.builtin(id).missed_boundary = !marked;
+        if marked {
             self.mark_boundary(self.nodes[id].outs[0]);
         }
         true
@@ -307,6 +324,8 @@ impl Engine {
         let mark = Mark { sealed, ..self.mark_here(id, state.into()) };
         self.add_mark(id, mark);
         self.note_progress(bytes);
+        self.builtin(id).missed_boundary &= !at_boundary;
+        self.keep_items_from_here(id);
         true
     }
 }
