@@ -6,6 +6,7 @@
 //! | `state/` | The state folder, or the local part of one in object storage. |
 //! | `work/` | The working directory, if the submission names none. |
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote. |
+//! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. |
 
@@ -66,14 +67,11 @@ impl RunFolder {
         self.path.join("root.pid")
     }
 
-    /// Cuts `stdout` back to where the next root would carry on, since a power loss can leave zeros in place of the last
-    /// write. No root may be running.
-    pub fn cut_unconfirmed_stdout(&self, state: &Path) -> Result {
-        let path = self.file(RunFile::Stdout);
-        let Some(len) = path.metadata().ok().map(|file| file.len()).filter(|&len| len > 0) else { return Ok(()) };
-        let offset = offshoot_storage::stdout_offset(state).map_err(Error::cannot("read the run's state"))?;
-        let cut = |offset| File::options().write(true).open(&path)?.set_len(offset);
-        offset.filter(|&offset| offset < len).map_or(Ok(()), cut).map_err(Error::cannot("mend the run's stdout"))
+    /// Removes what a power loss may have left at the end of `stdout`. Its root must have died.
+    pub fn mend_stdout(&self, state: &Path) -> Result {
+        let confirmed = || offshoot_storage::stdout_offset(state).map_err(|error| io::Error::other(error.to_string()));
+        offshoot_storage::mend_own_stdout(&self.file(RunFile::Stdout), confirmed)
+            .map_err(Error::cannot("mend the run's stdout"))
     }
 
     /// The last event, if it ends the run. It may be that of an earlier root.

@@ -105,6 +105,11 @@ impl Root {
         format!(".offshoot-{:016x}-", self.run_id)
     }
 
+    /// A hidden folder in `dir`, for a sink to stage in.
+    pub fn staging_in(&self, dir: &Path, sink: u64) -> PathBuf {
+        dir.join(format!("{}{sink:016x}", self.staging_tag()))
+    }
+
     /// A hidden name beside `path`, for a sink to stage under.
     pub fn staging_beside(&self, path: &Path, sink: u64) -> PathBuf {
         const NAME_CHARS_MAX: usize = 48;

@@ -6,7 +6,7 @@ use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Header, Journal};
 use crate::remote::{Mirror, is_object};
 use crate::root::Root;
-use crate::sinks::Sinks;
+use crate::sinks::{Kind, Sinks};
 use crate::sources::Identities;
 use offshoot_os::{create_private_dir, path_bytes, sync_dir};
 use offshoot_treatment::Fault;
@@ -83,9 +83,19 @@ impl Store {
         });
         let (mut records, mut identities, mut sinks) =
             (Vec::new(), Identities::new(&folder.path), Sinks::new(&folder.path));
+        // The trees that the last commit settled. Its root may have died before it removed their staging folders.
+        let mut untidy = Vec::new();
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
-            Entry::Record(record) | Entry::Commit { record, .. } => records.push(record.to_vec()),
-            Entry::Settled(state) => sinks.settle(state),
+            Entry::Begin(_) => untidy.clear(),
+            Entry::Record(record) => records.push(record.to_vec()),
+            Entry::Commit { record, .. } => {
+                records.push(record.to_vec());
+                untidy.clear();
+            }
+            Entry::Settled(state) => {
+                sinks.settle(state);
+                untidy.extend((state.kind == Kind::Tree).then(|| (state.path.clone(), state.id)));
+            }
             entry => identities.recall(entry),
         })?;
         let root = Root::new(folder, journal, &header, summary.incarnation + 1, observer);
@@ -94,6 +104,9 @@ impl Store {
         let root = store.root()?;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;
+        untidy
+            .into_iter()
+            .for_each(|(dir, sink)| _ = std::fs::remove_dir_all(root.staging_in(&root.locate(&dir), sink)));
         commit::recover(root, summary).map_err(Error::Run)?;
         Ok((store, Recovered { run: header.run, records }))
     }

@@ -136,7 +136,7 @@ impl Queue {
         let (row, has_ended) = self.change(id, rows::cancel).await?;
         if has_ended {
             self.count_finished(Status::Cancelled);
-        } else if row.run.cancelling {
+        } else if row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled) {
             succession::bar_heirs(&row).await?;
         }
         Ok(self.located(row).run)

@@ -119,7 +119,7 @@ fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tok
     let output = |file| File::options().append(true).create(true).open(folder.file(file));
     command.stdin(lock).stdout(output(RunFile::Stdout)?).stderr(output(RunFile::Stderr)?);
     offshoot_os::sync_dir(&folder.path)?;
-    command.env(offshoot_storage::OWN_STDOUT_VARIABLE, "1");
+    command.env(offshoot_storage::OWN_STDOUT_VARIABLE, folder.file(RunFile::Stdout));
     command.env(offshoot_engine::LOCAL_STATE_VARIABLE, &folder.local_state).env_remove(TOKEN_VARIABLE);
     offshoot_os::own_process_group(&mut command);
     // Emptied first, so that it never names an earlier root.

@@ -20,6 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 const ROLL_PERIOD: Duration = Duration::from_secs(2);
 /// However often runs start and end.
 const REWRITE_PAUSE: Duration = Duration::from_millis(200);
+/// The request itself goes on being retried after this.
+const BAR_WAIT_MAX: Duration = Duration::from_secs(3);
+pub const TAKEN_OVER: &str = "another service took it over while this one was silent";
 const ROLL_VERSION: u32 = 1;
 const NONCE_BYTES: usize = 8;
 /// Stands in place of an heir's identity, so that there can be none.
@@ -85,7 +88,15 @@ pub async fn has_heir(row: &Row) -> Result<bool> {
 /// Keeps others from resuming a run that is cancelled or has failed, though the last roll may still list it.
 pub async fn bar_heirs(row: &Row) -> Result {
     let Some(url) = Turn::of(row).map(|turn| turn.heir_url()) else { return Ok(()) };
-    in_store("keep other services from resuming the run", move || notes::write_if_new(&url, NO_HEIR.into())).await
+    let bar = move || notes::write_if_new(&url, NO_HEIR.into()).and_then(|()| notes::read(&url));
+    match timeout(BAR_WAIT_MAX, in_store("bar heirs", bar)).await {
+        Ok(Ok(Some(heir))) if heir != NO_HEIR => Err(Error::Conflict(TAKEN_OVER.into())),
+        Ok(Ok(Some(_))) => Ok(()),
+        _ => Err(Error::Busy(format!(
+            "run {} is stopped here, but its state can't be reached, so a standby could resume it. Cancel it again later",
+            row.run.id
+        ))),
+    }
 }
 
 impl Succession {

@@ -2,10 +2,11 @@
 
 use super::root::Root;
 use super::rows::{self, Row};
+use super::succession::TAKEN_OVER;
 use super::{Queue, persist, succession};
 use crate::changes::Listener;
 use crate::folder::{Ending, RunFolder};
-use crate::{Result, blocking, now};
+use crate::{Error, Result, blocking, now};
 use offshoot_core::{Request, Status};
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,11 +47,12 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
         this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
         match verdict(&this.row, ending, &how, this.queue.options.resumes) {
             Some((status, message)) => return this.finish(status, message, time).await,
-            None if persist(|| succession::has_heir(&this.row)).await => {
-                let message = "another service took it over while this one was silent".into();
-                return this.finish(Status::Failed, message, time).await;
-            }
+            None if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
             None => this.mourn(&how, time).await,
+        }
+        // This machine may have stood still during the pause, and a new root would take the run back.
+        if this.has_heir().await {
+            return this.finish(Status::Failed, TAKEN_OVER.into(), time).await;
         }
     }
 }
@@ -75,6 +77,10 @@ impl Supervisor {
         self.row = persist(|| self.queue.row(&self.row.run.id)).await;
     }
 
+    async fn has_heir(&self) -> bool {
+        persist(|| succession::has_heir(&self.row)).await
+    }
+
     async fn adopt(&mut self, adoption: Adoption) -> Result<String> {
         let find = || {
             let (folder, watcher) = (self.folder.clone(), self.queue.watcher.clone());
@@ -84,8 +90,10 @@ impl Supervisor {
             drop(adoption);
             return Ok(self.watch(root).await);
         }
-        let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
-        blocking(move || folder.cut_unconfirmed_stdout(state.as_ref())).await?;
+        if self.new_ending().await.is_none() {
+            let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
+            blocking(move || folder.mend_stdout(state.as_ref())).await?;
+        }
         Ok("it was gone when the service started".into())
     }
 
@@ -143,7 +151,7 @@ impl Supervisor {
     async fn finish(self, status: Status, message: String, ending: Option<f64>) {
         // The store may be why it failed, so the ending doesn't wait for it to come back.
         if status != Status::Succeeded
-            && let Err(error) = succession::bar_heirs(&self.row).await
+            && let Err(error @ Error::Busy(_)) = succession::bar_heirs(&self.row).await
         {
             log!("{error}");
         }

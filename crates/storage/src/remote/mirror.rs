@@ -19,6 +19,7 @@ use offshoot_os::{create_private_dir, path_bytes, write_at};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use std::time::Duration;
 use tempfile::TempDir;
 
 const VERSION: u8 = 1;
@@ -28,6 +29,8 @@ const NUMBER_DIGITS: usize = 20;
 const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
 const TRIES_MAX: usize = 50;
+/// The end of a run waits for a check that is under way.
+const FENCE_CHECK_WAIT_MAX: Duration = Duration::from_secs(1);
 const DOWNLOADS_MAX: usize = 4;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
@@ -131,9 +134,11 @@ impl Mirror {
 
     /// Fails if another root's fence is there. A store that can't be reached is left for the next save to report.
     pub fn check_unfenced(&self) -> Result<()> {
-        let state = self.state.lock();
-        let fence = wait(self.object(state.next)?.head());
-        if matches!(fence, Ok(Some(_))) { self.taken_over() } else { Ok(()) }
+        let next = self.state.lock().next;
+        let place = self.object(next)?;
+        let found = wait(async { Ok(tokio::time::timeout(FENCE_CHECK_WAIT_MAX, place.head()).await) })?;
+        // It is this root's own object if a save has taken that number meanwhile.
+        if matches!(found, Ok(Ok(Some(_)))) && self.state.lock().next == next { self.taken_over() } else { Ok(()) }
     }
 
     fn taken_over(&self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
+use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, continue_at};
 use super::{Kind, SinkState};
 use crate::error::{Context, Result, fail};
 use crate::journal::{Entry, Journal, Summary};
@@ -17,18 +18,12 @@ use std::time::Duration;
 
 /// The sink waits while this much is acknowledged and not printed.
 const BACKLOG_BYTES_MAX: u64 = 8 << 20;
-/// The most that a resumed run prints twice after the root was killed.
+/// The most that a resumed run prints twice after the root was killed, unless standard output is a file.
 const WRITE_BYTES_MAX: u64 = 64 << 10;
-/// The same if standard output is a file, where each write is synced.
-const FILE_WRITE_BYTES_MAX: u64 = 2 << 20;
 /// How often a waiting step checks whether it has been replaced.
 const FENCE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a run that has failed waits for a reader that takes nothing.
 const STALL_MAX: Duration = Duration::from_secs(1);
-
-/// Says that standard output is a file that holds this run's `stdout()` and nothing else. A resumed run then cuts it
-/// back to where it continues from, so that nothing is repeated.
-pub const OWN_STDOUT_VARIABLE: &str = "OFFSHOOT_OWN_STDOUT";
 
 /// The acknowledged state of a stopped run's `stdout`, if it has one, and how much of it is known to be printed.
 pub fn printed_part<'a>(state_folder: &Path, summary: &'a Summary) -> Result<Option<(&'a SinkState, u64)>> {
@@ -47,8 +42,8 @@ enum Destination {
 impl Destination {
     fn stdout(printed: u64) -> io::Result<Self> {
         let Some(file) = offshoot_os::stdout_file() else { return Ok(Self::Stream(Box::new(io::stdout()))) };
-        if std::env::var_os(OWN_STDOUT_VARIABLE).is_some() && file.metadata()?.len() > printed {
-            file.set_len(printed)?;
+        if let Some(path) = std::env::var_os(OWN_STDOUT_VARIABLE) {
+            continue_at(path.as_ref(), &file, printed)?;
         }
         Ok(Self::File(file))
     }

@@ -54,7 +54,7 @@ impl Tree {
         if !dir.is_dir() {
             return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
         }
-        let staging = dir.join(format!("{}{:016x}", root.staging_tag(), state.id));
+        let staging = root.staging_in(&dir, state.id);
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
         let layout = Layout { sink: state.id, dir, staging };
         let current = (FileKind::File, PathBuf::new());

@@ -153,10 +153,25 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
         assert_eq!(recovered.records.len(), usize::from(is_journalled));
         assert_eq!(["a", "x", "y"].map(|name| out.join(name).exists()), [is_journalled; 3]);
         assert!(outputs(&state).unwrap().iter().all(|output| output.complete == is_journalled));
+        assert_eq!(outputs(&state).unwrap()[1].acknowledged_bytes, u64::from(is_journalled));
         engine.store.commit(b"again", &acks.each_ref().map(|ack| &ack[..])).unwrap();
         let contents: Vec<_> = files_below(&out).iter().map(|path| fs::read_to_string(path).unwrap()).collect();
         assert_eq!(contents, ["a", "0123456789", "xx", "yyy"]);
     }
+}
+
+#[test]
+fn a_crash_after_a_tree_has_settled_leaves_no_staging_folder() {
+    let base = tempdir().unwrap();
+    let (engine, out) = (Engine::create(base.path()), base.path().join("out"));
+    let state = engine.stage("write_files", 1, "out", &file("x", b"xx")).unwrap();
+    let manifest = files_below(&out).into_iter().find(|path| path.ends_with("manifest")).unwrap();
+    engine.commit(&state).unwrap();
+    drop(engine);
+    fs::create_dir(manifest.parent().unwrap()).unwrap();
+    fs::write(manifest, "").unwrap();
+    Engine::resume(base.path());
+    assert_eq!(files_below(&out), [out.join("x")]);
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! A standard output that is a file of its own for a run's `stdout()`, which successive roots keep free of repeats.
+//!
+//! A run that has moved from another machine starts its file part-way through the stream. A file beside it then holds
+//! the offset of its first byte.
+
+use offshoot_os::{read_at, replace_private_file};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Gives the path of such a file, if the root's standard output is one.
+pub const OWN_STDOUT_VARIABLE: &str = "OFFSHOOT_OWN_STDOUT";
+/// The most that is written to a file between two syncs.
+pub(super) const FILE_WRITE_BYTES_MAX: u64 = 2 << 20;
+
+fn start_path(path: &Path) -> PathBuf {
+    path.with_extension("start")
+}
+
+fn first_offset(path: &Path) -> io::Result<u64> {
+    let text = crate::error::found(fs::read_to_string(start_path(path)))?;
+    text.map_or(Ok(0), |text| text.parse().map_err(io::Error::other))
+}
+
+/// Gets the file ready for the stream's bytes from `offset` on.
+pub(super) fn continue_at(path: &Path, file: &File, offset: u64) -> io::Result<()> {
+    let (first, len) = (first_offset(path)?, file.metadata()?.len());
+    let kept = offset.saturating_sub(first).min(len);
+    if kept < len {
+        file.set_len(kept)?;
+    }
+    if kept == 0 && offset != first {
+        replace_private_file(&start_path(path), offset.to_string().as_bytes())
+    } else {
+        Ok(())
+    }
+}
+
+/// Cuts off the zeros that a power loss may have left in place of a dead root's last write, and what follows them.
+/// `confirmed` gives the offset that the next root would continue from, and is called only if there are any.
+pub fn mend_own_stdout(path: &Path, confirmed: impl FnOnce() -> io::Result<Option<u64>>) -> io::Result<()> {
+    let Some(file) = crate::error::found(File::options().read(true).write(true).open(path))? else { return Ok(()) };
+    let start = file.metadata()?.len().saturating_sub(FILE_WRITE_BYTES_MAX);
+    let tail = read_at(&file, start, FILE_WRITE_BYTES_MAX as usize)?;
+    let Some(offset) = tail.contains(&0).then(confirmed).transpose()?.flatten() else { return Ok(()) };
+    let sure = offset.saturating_sub(first_offset(path)?);
+    let torn = (start..).zip(tail).find(|&(at, byte)| at >= sure && byte == 0);
+    torn.map_or(Ok(()), |(at, _)| file.set_len(at))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+
+    #[test]
+    fn a_file_that_starts_part_way_is_cut_by_the_streams_offsets() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("stdout");
+        let print = |offset, text: &str| {
+            let mut file = File::options().append(true).create(true).open(&path).unwrap();
+            continue_at(&path, &file, offset).unwrap();
+            file.write_all(text.as_bytes()).unwrap();
+            fs::read_to_string(&path).unwrap()
+        };
+        assert_eq!(print(100, "ab\0d"), "ab\0d");
+        assert_eq!(print(103, "de\0\0"), "ab\0de\0\0");
+        mend_own_stdout(&path, || Ok(Some(104))).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "ab\0de");
+        assert_eq!(print(104, "ef"), "ab\0def");
+    }
+}
