@@ -122,10 +122,17 @@ def nothing_left(history: History) -> Iterator[str]:
 
 
 def _is_late(history: History, began: float, ended: float) -> bool:
-    kinds = _HALTS | _STORAGE_HALTS if history.needs_store else _HALTS
-    halts = (fault for fault in history.faults_of(kinds) if fault.machine)
-    is_held_up = any(halt.time < ended and began < halt.until + _BOOT_SECONDS for halt in halts)
-    return not is_held_up and ended - began > history.settings.lease + ENDING_SLACK_SECONDS
+    allowed = history.settings.lease + ENDING_SLACK_SECONDS
+    due = began + allowed
+    for halt in history.faults:
+        if not halt.machine or halt.time > due:
+            continue
+        if halt.kind in _HALTS:
+            due = max(due, halt.until + _BOOT_SECONDS + allowed)
+        elif halt.kind in _STORAGE_HALTS and history.needs_store:
+            # Pauses between retries double, so the next may come as long after the fault as that lasted.
+            due = max(due, halt.until + (halt.until - halt.time) + _BOOT_SECONDS + allowed)
+    return ended > due
 
 
 def _finish(history: History, root: Root) -> Json:

@@ -87,8 +87,9 @@ def taken_stdout_continues(history: History) -> Iterator[str]:
 
 
 def needs_a_standby(history: History) -> bool:
-    """Whether the run has saved something, wasn't cancelled, and hasn't ended by its state."""
-    has_ended = bool(history.statuses) and (history.statuses[-1].answer or {}).get("status") in ENDED
+    """Whether the run has saved something, but not everything, and wasn't cancelled."""
+    outputs = (history.statuses[-1].answer or {}).get("outputs", []) if history.statuses else []
+    has_ended = {output["path"] for output in outputs if output["complete"]} == history.sinks.keys()
     return bool(history.acknowledgements) and not history.faults_of(CANCELS) and not has_ended
 
 

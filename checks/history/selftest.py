@@ -145,6 +145,11 @@ def _clean_up(history: History, status: str) -> None:
     history.traces.append(Trace(COMMAND_PID, 8.5, "finally", OTHER, status))
 
 
+def _cancel_while(history: History, kind: str, until: float) -> None:
+    history.traits.append("state_in_bucket")
+    history.faults += [Fault("cancel", 0.5, 0, 0.5), Fault(kind, 1, 0, until, machine="a")]
+
+
 def _cancel_late(history: History) -> None:
     history.faults.append(Fault("cancel", 8, 0, 8))
     history.traces.append(Trace(COMMAND_PID, 8.1, "build", SAVED, "stopped"))
@@ -170,9 +175,8 @@ def _take_over(history: History, outage: float = 12, **fields: object) -> None:
     vars(history.holders[1]).update(fields)
 
 
-def _lose_holder(history: History, status: str) -> None:
+def _lose_holder(history: History) -> None:
     history.holders = [Holder("a", "1", 0, "missing")]
-    (history.statuses[-1].answer or {})["status"] = status
 
 
 def _lose_once(history: History, time: float) -> None:
@@ -203,11 +207,13 @@ _NEAR_MISSES: list[Edits] = [
     [_take_over],
     [_take_over, lambda h: _restart(h, "build", 15.5)],
     [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
-    [lambda h: _lose_holder(h, "succeeded")],
+    [_lose_holder],
     [lambda h: _serve(h, followed=h.roots[0].stdout)],
     [lambda h: _lose_once(h, 5.5)],
     [lambda h: _restart_on_orphan(h, 7.8)],
     [_cancel_late],
+    [lambda h: _cancel_while(h, "store_paused", 2.5)],
+    [lambda h: _cancel_while(h, "freeze_service", 4)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
     [lambda h: _serve(h, "queued", "cancel", "cancelling", "cancelled", "resume", "running", "succeeded")],
 ]
@@ -286,6 +292,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("events_are_well_formed", [lambda h: _lose(h, 2, 5)]),
     ("one_root", [lambda h: h.faults.append(Fault("second_root", 0.5, 0, exit_code=0))]),
     ("cancel_is_prompt", [lambda h: _strike(h, "cancel")]),
+    ("cancel_is_prompt", [lambda h: _cancel_while(h, "store_paused", 1.5)]),
+    ("cancel_is_prompt", [lambda h: _cancel_while(h, "freeze_service", 2)]),
     ("success_is_prompt", [lambda h: h.roots[0].events.insert(4, _event("engine_finished", 1, engine=1))]),
     ("nothing_left", [lambda h: h.remains[0].processes.append("102 offshoot engine")]),
     ("nothing_left", [lambda h: h.remains[0].scratch.append("state/scratch/spool")]),
@@ -307,7 +315,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("served_stdout_is_whole", [_serve, lambda h: setattr(h.roots[0], "stdout", b"")]),
     ("followed_stdout_is_whole", [lambda h: _serve(h, followed=h.roots[0].stdout[:5] + h.roots[0].stdout)]),
     ("followed_stdout_is_whole", [lambda h: _serve(h, followed=h.roots[0].stdout[:-1])]),
-    ("lost_runs_are_taken_over", [lambda h: _lose_holder(h, "interrupted")]),
+    ("lost_runs_are_taken_over", [_lose_holder, lambda h: _listed(h).update(complete=False)]),
     ("live_runs_are_left_alone", [lambda h: _take_over(h, outage=3)]),
     ("live_runs_are_left_alone", [_take_over, lambda h: setattr(h.faults[0], "machine", "b")]),
     ("taken_runs_are_given_up", [_take_over, lambda h: setattr(h.holders[0], "message", "a step failed")]),

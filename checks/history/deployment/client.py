@@ -51,7 +51,7 @@ class Client(ABC):
         self.url = f"s3://{BUCKET}/{seed}/"
         self._bucket = Bucket(site.store or "")
         self._storage = self.draw_storage() if site.store else []
-        name, self.workload = self._draw_workload()
+        name, self.workload = self.draw_workload()
         self._sources = self.workload.move_to(self.url) if IN_BUCKET in self._storage else []
         self._cancel_after = self.random.uniform(0, self.workload.seconds)
         self._may_cancel = self.random.random() < _CANCEL_CHANCE and not saved.exists()
@@ -142,7 +142,7 @@ class Client(ABC):
         with self._saving:
             _replace(self.record / CHECKPOINT, self.history)
 
-    def _draw_workload(self) -> tuple[str, Workload]:
+    def draw_workload(self) -> tuple[str, Workload]:
         names = [name for name in WORKLOADS if name not in _ONE_MACHINE_ONLY]
         while True:
             name = self.random.choices(names, [WORKLOADS[name][1] for name in names])[0]

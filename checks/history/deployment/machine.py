@@ -54,7 +54,10 @@ class Machine:
         self._boot()
         self._witness.start()
         strikes = Watchers()
-        strikes.every(0, Striker(self._site, self._witness).strike)
+        striker = Striker(self._site, self._witness)
+        strikes.every(0, striker.strike)
+        if self._site.role == sites.STANDBY:
+            strikes.every(0.1, striker.strike_heirs)
         while not self._stopping.wait(0.02):
             self._keep_daemon_up()
             self._keep_clients_busy()

@@ -11,7 +11,7 @@ from deployment.service_api import ServiceApi
 from deployment.site import SERVICE_PORT, STANDBY_STATE, Site
 from observer import parse, stdout_offset
 from record import IN_BUCKET, STATE_IN_BUCKET, Holder, Json, Served
-from workloads import Workload
+from workloads import Workload, printed
 
 _EXIT_CODES = {status: code for code, status in STATUSES.items()}
 _FOLLOWING = re.compile(rb"following run (\w+)")
@@ -32,6 +32,9 @@ class StandbyClient(Client):
 
     def draw_storage(self) -> list[str]:
         return [IN_BUCKET, STATE_IN_BUCKET]
+
+    def draw_workload(self) -> tuple[str, Workload]:
+        return ("printed", printed()) if self.random.random() < 0.3 else super().draw_workload()
 
     def suits(self, name: str, workload: Workload) -> bool:
         # Files on this machine are out of a standby's reach.
@@ -111,7 +114,6 @@ class StandbyClient(Client):
     def _ending_of_wait(self, exit_code: int) -> int | None:
         first = self.history.holders[0]
         if self._apis[first.machine].get(f"runs/{first.id}")[0] == _NOT_FOUND:
-            first.status = MISSING
             return None
         self._served.endings.append((exit_code, first.status))
         return exit_code

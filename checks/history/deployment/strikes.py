@@ -1,9 +1,11 @@
 """Faults that a machine deals to its own processes."""
 
+import contextlib
 import signal
 import threading
 import time
 from collections import Counter
+from pathlib import Path
 from random import Random
 
 import processes
@@ -47,6 +49,7 @@ class Striker:
         self._random = Random(f"{site.seed} {site.name} {time.time()}")
         self._thaws: dict[int, threading.Timer] = {}
         self._struck_roots: Counter[str] = Counter()
+        self._struck_heirs: set[Path] = set()
 
     def strike(self) -> None:
         random = self._random
@@ -65,6 +68,19 @@ class Striker:
             if run := run_of(victim):
                 self._struck_roots[run] += 1
             self._hit(kind, victim.pid)
+
+    def strike_heirs(self) -> None:
+        """Kills a root that has taken a run over, once it has printed. A random strike seldom finds one."""
+        if "kill_root" not in self._site.strikes:
+            return
+        for root in (process for process in processes.descendants(str(self._site.binary)) if process.role == "root"):
+            with contextlib.suppress(OSError):
+                stdout = Path(f"/proc/{root.pid}/fd/1").resolve()
+                is_heir = stdout.parent.name != run_of(root)
+                if is_heir and stdout.stat().st_size and stdout not in self._struck_heirs:
+                    self._struck_heirs.add(stdout)
+                    self._witness.look()
+                    self._hit("kill_root", root.pid)
 
     def _hit(self, kind: str, pid: int) -> None:
         number, seconds = STRIKES[kind][1], 0.0
