@@ -47,6 +47,8 @@ fn rare_seeds_still_pass() {
         (3_123_912, "later items fill a pool, and data that can't be spooled fills the buffer"),
         (5_511_552, "one engine vanishes before any has arrived, and another after"),
         (5_725_128, "an engine is frozen past its lease just as it is to start a command"),
+        (8_005_733, "the spool fills for an `each` whose file waits for a pool's slot"),
+        (8_048_826, "a pool's engine goes on from an earlier item to the one that lacks a place"),
     ];
     for (seed, story) in seeds {
         assert_eq!(simulate(seed, &options, None).failure, None, "{story}");

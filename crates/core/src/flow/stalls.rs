@@ -161,7 +161,10 @@ impl Engine {
                     let hindmost = self.hindmost(out).filter(|_| self.lag(out) >= self.window(out));
                     hindmost.is_some_and(|(next, _)| depth == CHAIN_LENGTH_MAX || self.is_stuck(next, depth + 1))
                 };
-                self.waits_for_other_input(node, id) || self.nodes[node].outs.iter().any(blocked_by_stuck)
+                // A file that waits for a pool which is merely busy will move, however full the spool is by then.
+                let body = self.body_being_filled(node).filter(|_| self.has_jammed_pool());
+                let mut outs = self.nodes[node].outs.iter().chain(body);
+                self.waits_for_other_input(node, id) || outs.any(blocked_by_stuck)
             }
             (None, None) => true,
         }

@@ -215,6 +215,11 @@ pub(crate) enum ToRoot {
         subgraph: String,
         items: Vec<u64>,
     },
+    /// A pool's engine has finished its earliest item, and this is the next that it runs.
+    Advanced {
+        engine: EngineId,
+        items: Vec<u64>,
+    },
     Release {
         engine: EngineId,
     },

@@ -128,6 +128,7 @@ impl Engine {
                 self.as_root().broker.working_on(engine, items);
                 self.on_started_on(engine, subgraph);
             }
+            ToRoot::Advanced { engine, items } => self.as_root().broker.working_on(engine, items),
             ToRoot::Release { engine } => self.release_engine(engine),
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
             ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),

@@ -16,9 +16,10 @@ impl Engine {
                 let may_ask = root.members[&from.id].parent.is_some() && !want.needs.is_too_long();
                 require(is_new && may_ask && (want.optional || !want.moves), "an impossible request for an engine")
             }
-            ToRoot::Started { engine, .. } | ToRoot::Release { engine } | ToRoot::Lost { engine, .. } => {
-                require(is_own_or_gone(engine), "word of another engine's child")
-            }
+            ToRoot::Started { engine, .. }
+            | ToRoot::Advanced { engine, .. }
+            | ToRoot::Release { engine }
+            | ToRoot::Lost { engine, .. } => require(is_own_or_gone(engine), "word of another engine's child"),
             ToRoot::Faulty { engine, .. } => require(*engine != self.me.id, "a request to give up the root"),
             ToRoot::Claim { path, .. } => {
                 let (_, step) = self.territory_of(path).step(path)?;

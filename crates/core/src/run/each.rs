@@ -206,6 +206,12 @@ impl Engine {
         }
     }
 
+    /// The pipe that an `each` is copying a file's body to.
+    pub(crate) fn body_being_filled(&self, id: NodeId) -> Option<&PipeId> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        each.filling.as_ref()
+    }
+
     pub(crate) fn width_of(&self, id: NodeId) -> u64 {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         each.width

@@ -2,6 +2,7 @@
 
 use super::Purpose;
 use crate::agenda::Errand;
+use crate::message::ToRoot;
 use crate::plan::{Contents, PlanId};
 use crate::run::{NodeId, Parent};
 use crate::{Engine, EngineId, MoveReason, Time};
@@ -207,7 +208,12 @@ impl Engine {
 
     pub(super) fn free_pool_slot(&mut self, id: PoolId, engine: EngineId, scope: NodeId) {
         let member = self.family.pools[id].members.get_mut(&engine).expect("it is a member");
+        let was_oldest = member.running.first() == Some(&scope);
         member.running.retain(|&other| other != scope);
+        // Otherwise later items would go on waiting for a place that an earlier one seems about to free.
+        if let Some(&next) = member.running.first().filter(|_| was_oldest) {
+            self.tell_root(ToRoot::Advanced { engine, items: self.item_numbers(next) });
+        }
         self.review_pool(id);
     }
 
@@ -289,14 +295,25 @@ impl Engine {
         idle.into_iter().for_each(|engine| self.release_child(engine));
     }
 
+    fn stands_still(&self, pool: &Pool) -> bool {
+        let worked = pool.members.keys().map(|engine| self.family.children[engine].worked_at);
+        self.now >= worked.fold(pool.placed_at, Time::max) + PREEMPT_PATIENCE.max(self.settings.lease)
+    }
+
+    /// Whether items wait for a pool whose engines are all taken, and do nothing.
+    pub(crate) fn has_jammed_pool(&self) -> bool {
+        self.family
+            .pools
+            .iter()
+            .any(|(id, pool)| !pool.waiting.is_empty() && self.is_pool_full(id) && self.stands_still(pool))
+    }
+
     /// Later items may hold every slot and be unable to finish, their output having no more room to wait its turn.
     /// Then the latest gives its slot to an earlier item that needs one.
     pub(super) fn preempt_pools(&mut self) {
         for id in self.family.pools.keys().collect::<Vec<_>>() {
             let pool = &self.family.pools[id];
-            let worked = pool.members.keys().map(|engine| self.family.children[engine].worked_at);
-            let still = self.now >= worked.fold(pool.placed_at, Time::max) + PREEMPT_PATIENCE.max(self.settings.lease);
-            let Some((urgent, _)) = pool.waiting.first().filter(|_| still) else {
+            let Some((urgent, _)) = pool.waiting.first().filter(|_| self.stands_still(pool)) else {
                 continue;
             };
             let running: Vec<(Vec<u64>, NodeId)> =
