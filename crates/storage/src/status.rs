@@ -13,6 +13,8 @@ pub struct OutputStatus {
     /// As the program gave it.
     pub path: String,
     pub acknowledged_bytes: u64,
+    /// How much of `staging` a resumed run needs. It is more only after a root has died in mid-acknowledgement.
+    pub needed_bytes: u64,
     pub complete: bool,
     /// Where an unfinished output's bytes are.
     pub staging: Option<PathBuf>,
@@ -43,14 +45,14 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     let mut outputs = Vec::new();
     let (header, summary) = journal::read(dir, |entry| {
         if let Entry::Settled(state) = entry {
-            outputs.extend(describe(state, None));
+            outputs.extend(describe(state, state, None));
         }
     })?;
     let base = path_from_bytes(&header.base);
     for sink in summary.sinks.values() {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
         let state = shown(sink, header.run_id, &base, staging.as_deref());
-        outputs.extend(describe(&state, staging.filter(|_| !state.complete)));
+        outputs.extend(describe(&state, &sink.acknowledged, staging.filter(|_| !state.complete)));
     }
     outputs.sort_by(|a, b| a.path.cmp(&b.path));
     outputs.dedup();
@@ -75,7 +77,13 @@ fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> S
     SinkState { complete: state.complete && !(state.kind == Kind::File && staging.is_some()), ..state.clone() }
 }
 
-fn describe(state: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {
+fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {
     let path = state.shown_path()?;
-    Some(OutputStatus { path, acknowledged_bytes: state.received.len, complete: state.complete, staging })
+    Some(OutputStatus {
+        path,
+        acknowledged_bytes: state.received.len,
+        needed_bytes: journalled.received.len,
+        complete: state.complete,
+        staging,
+    })
 }

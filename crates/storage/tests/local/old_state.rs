@@ -77,10 +77,11 @@ fn status_shows_nothing_that_a_restored_folder_could_replace() {
             offshoot_os::set_label(&fs::File::open(path).unwrap(), &label).unwrap();
         }
 
-        let shown = || offshoot_storage::outputs(&state).unwrap()[0].acknowledged_bytes;
-        assert_eq!(shown(), 2, "{kind}");
+        let shown =
+            || offshoot_storage::outputs(&state).unwrap().pop().map(|it| (it.acknowledged_bytes, it.needed_bytes));
+        assert_eq!(shown(), Some((2, 4)), "{kind}");
         Engine::resume(base.path());
-        assert_eq!(shown(), 4, "{kind}");
+        assert_eq!(shown(), Some((4, 4)), "{kind}");
     }
 }
 

@@ -30,14 +30,17 @@ pub fn render(report: &Report) -> String {
 struct Output<'a> {
     path: &'a str,
     acknowledged_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    needed_bytes: Option<u64>,
     complete: bool,
     staging: Option<std::borrow::Cow<'a, str>>,
 }
 
 impl<'a> From<&'a OutputStatus> for Output<'a> {
-    fn from(OutputStatus { path, acknowledged_bytes, complete, staging }: &'a OutputStatus) -> Self {
+    fn from(OutputStatus { path, acknowledged_bytes, needed_bytes, complete, staging }: &'a OutputStatus) -> Self {
         let staging = staging.as_ref().map(|staging| staging.to_string_lossy());
-        Self { path, acknowledged_bytes: *acknowledged_bytes, complete: *complete, staging }
+        let needed_bytes = Some(*needed_bytes).filter(|needed| needed > acknowledged_bytes);
+        Self { path, acknowledged_bytes: *acknowledged_bytes, needed_bytes, complete: *complete, staging }
     }
 }
 

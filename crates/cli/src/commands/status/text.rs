@@ -24,7 +24,7 @@ pub fn render(report: &Report, state: &Path) -> String {
     lines.join("\n") + "\n"
 }
 
-fn output(OutputStatus { path, acknowledged_bytes, complete, staging }: &OutputStatus) -> String {
+fn output(OutputStatus { path, acknowledged_bytes, complete, staging, .. }: &OutputStatus) -> String {
     let progress = if *complete { "complete" } else { "unfinished" };
     let staging = staging.as_ref().map(|staging| format!(", staged in {}", staging.display())).unwrap_or_default();
     format!("  {path}: {acknowledged_bytes} bytes acknowledged, {progress}{staging}")
