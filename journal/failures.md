@@ -46,3 +46,11 @@ The keyed built-ins are still left out: where `fold_by` meets an error depends o
 **A wrong output.** One seed in a million ended as a success with a short output. A `repeatable` command that kept going
 failed, its engine was lost, and the next attempt passed. The first attempt's failed end had reached a reader, and nothing
 retracted it, since the connection counted as repeatable. A command that keeps going is now never repeatable.
+
+## The last lines of a stopped command
+
+A cancel or a failure used to end the root at once, so lines on their way were lost, and so was everything printed during
+the grace period. Letting every killed command go on logging would have mixed its lines into its next attempt's. So only
+the end of a run is heard out: no attempt can follow it. A success waits for nothing, and any other ending waits one
+round trip, or as long as its commands take to stop. In 17 endings compared with the earlier behaviour, none took more than
+0.6 s longer.

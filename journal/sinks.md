@@ -83,3 +83,17 @@ is alive isn't enough, since a dropped attempt's last step may still be running.
 then the later sink goes on and the earlier one fails at its next step, and the engine ignores the faults of attempts
 that it has dropped. The price is that one of two real writers may be acknowledged before the run fails: with two
 one-byte `write`s to one path, 100 of 100 runs failed, and 15 left a file.
+
+## What `status` may count
+
+A commit is a journal record and then a label on the staging file. `status` read the record, so after a death between the
+two it counted bytes that an old copy of the state folder would replace. The history check saw that in 2 of 2,200 runs.
+
+| Option | Outcome |
+|---|---|
+| Label first | Wrong. If the record never follows, the run's own folder looks like an old copy, and a command that runs again ends as `diverged`. |
+| Show only what the journal has as published | Wrong. That record isn't synced, so a power loss would take back an event. |
+| Show what the label covers, and sync the label before the event | Chosen. It costs one more sync for each commit of an unfinished file. |
+
+The first version left `resume` needing bytes that nothing had named, which the check found twice in its next 2,200 runs.
+`status` now gives them as `needed_bytes`.
