@@ -1,11 +1,16 @@
 """How fast bytes, records and items move."""
 
+import secrets
 import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from harness import checks, inputs
-from harness.delay_line import ADDRESS, ONE_WAY_SECONDS, delay_line, plain_tcp_command
+from harness.delay_line import NEAR, ONE_WAY_SECONDS, delay_line, plain_tcp_command
 from harness.failure import require
+from harness.processes import MemoryWatch
 from harness.rows import Figure, Row, Samples, limit, rate
 from harness.run import Run, start, timed
 from harness.settings import GB, GIB, KIB, MIB
@@ -83,20 +88,41 @@ def small_items(trial: Trial, flags: tuple[str, ...] = ()) -> Samples:
         return {"items/s": count / run.seconds}
 
 
+@contextmanager
+def far_host(trial: Trial, near: list[str], far: list[str]) -> Iterator[tuple[list[str], MemoryWatch]]:
+    """An orchestrator at the near end with one host at the far end. Gives a run's options, and the host's memory."""
+    with ExitStack() as stack:
+        folder = stack.enter_context(temporary_folder(trial.fast))
+        (folder / "token").write_text(secrets.token_hex(24))
+        url, token = f"tls://{NEAR}:7400", ["--token-file", str(folder / "token")]
+        daemons = [
+            (near, ["orchestrator", "--listen", f"{NEAR}:7400"], b"tls://"),
+            (far, ["host", url, "--scratch", str(folder)], b"offshoot: joined"),
+        ]
+        for place, words, ready in daemons:
+            command = trial.pinned(*place, trial.binary, *words, *token)
+            daemon = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+            stack.callback(daemon.terminate)
+            require(daemon.stdout and daemon.stdout.readline().startswith(ready), f"the {words[0]} didn't start")
+        memory = MemoryWatch(daemon.pid)
+        stack.callback(memory.stop)
+        yield ["--orchestrator", url, *token, "--listen", NEAR], memory
+
+
 def long_link(trial: Trial) -> Samples:
     size = trial.scaled(GIB, 128 * MIB)
     source = trial.random_file(size)
-    with delay_line() as inside:
-        plain_seconds, round_trip = map(float, timed(trial, *inside, *plain_tcp_command(size))[1].split())
+    with delay_line() as (near, far), far_host(trial, near, far) as (flags, far_memory):
+        plain_seconds, round_trip = map(float, timed(trial, *near, *plain_tcp_command(size, far))[1].split())
         require(round_trip >= 2 * ONE_WAY_SECONDS, "the delay isn't in the path")
-        with start(trial, "one_hop", "--listen", ADDRESS, prefix=inside, watched=True, source=source) as run:
+        with start(trial, "one_hop", *flags, prefix=near, watched=True, source=source) as run:
             run.finish()
             checks.check_bytes(run.out, checks.as_lines([trial.once(checks.file_sha256, source)]))
     return {
         "GB/s": size / GB / run.seconds,
         "GB/s of plain TCP": size / GB / plain_seconds,
         "÷ plain TCP": plain_seconds / run.seconds,
-        "peak MiB": run.memory.highest_mib(),
+        "peak MiB": max(run.memory.highest_mib(), far_memory.highest_mib()),
     }
 
 
@@ -119,6 +145,6 @@ ROWS = [
     Row("each-single", "200,000 items of 1 KiB through sha256, on one engine",
         partial(small_items, flags=("--single",)), [rate("items/s", 50_000)]),
     Row("each-pool", "The same on a pool of 4", small_items, [rate("items/s", 20_000)]),
-    Row("long-link", "1 GiB over a 40 ms round trip (needs root)", long_link,
+    Row("long-link", "1 GiB to another host, over a 40 ms round trip (needs root)", long_link,
         [rate("GB/s"), rate("GB/s of plain TCP"), rate("÷ plain TCP", 0.8), limit("peak MiB", 256)]),
 ]  # fmt: skip

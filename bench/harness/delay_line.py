@@ -1,9 +1,11 @@
-"""A network namespace in which every packet to ADDRESS takes 20 ms, so that a round trip takes 40.
+"""Two network namespaces, NEAR and FAR, between which every packet takes 20 ms, so that a round trip takes 40.
 
-The packets leave through a TUN device and are written back later, which needs root but not netem. The namespace has
-no way out, and ends with the process that holds it.
+To engines they are two machines, so streams between them are throttled as on a real network. Each packet leaves through
+a TUN device and is written to the other one later, which needs root but not netem. The namespaces have no other way
+out, and end with the process that holds them.
 """
 
+import ctypes
 import fcntl
 import os
 import queue
@@ -15,51 +17,52 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
-ADDRESS = "192.0.2.1"
+NEAR, FAR = "192.0.2.1", "192.0.2.2"
 ONE_WAY_SECONDS = 0.02
 # Large packets keep this program from being the limit.
 PACKET_BYTES = 65000
 PACKETS_MAX = 10_000
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
-# The rule for local addresses moves behind one that sends our own packets through the device.
-SETUP = f"""
-link set lo up
-link set slow mtu {PACKET_BYTES} txqueuelen {PACKETS_MAX} up
-address add {ADDRESS}/32 dev slow
-route add {ADDRESS}/32 dev slow table 100
-rule add priority 10 iif lo to {ADDRESS} lookup 100
-rule add priority 20 lookup local
-rule delete priority 0
-"""
+CLONE_NEWNET = 0x40000000
+PLAIN_PORT = 7000
 
 
 @contextmanager
-def delay_line() -> Iterator[list[str]]:
-    """Gives the words that run a command inside the namespace."""
-    command = ["unshare", "--net", sys.executable, "-P", __file__, "hold"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        if not (holder.stdout and holder.stdout.readline()):
-            raise OSError("can't make a network namespace with a TUN device, which needs root")
-        yield ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+def delay_line() -> Iterator[tuple[list[str], list[str]]]:
+    """Gives the words that run a command at NEAR, and those that run one at FAR."""
+    command = [sys.executable, "-P", __file__, "hold"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as holder:
+        if not (holder.stdout and (namespaces := holder.stdout.readline().split())):
+            raise OSError("can't make network namespaces with TUN devices, which needs root")
+        near, far = (["nsenter", f"--net=/proc/{holder.pid}/fd/{namespace}"] for namespace in namespaces)
+        yield near, far
 
 
-def plain_tcp_command(size: int) -> list[str]:
-    """A command that sends `size` bytes over one connection, and prints the seconds for that and for connecting."""
-    return [sys.executable, "-P", __file__, str(size)]
+def plain_tcp_command(size: int, far: list[str]) -> list[str]:
+    """A command for NEAR that sends `size` bytes to FAR, and prints the seconds for that and for connecting."""
+    return [sys.executable, "-P", __file__, "send", str(size), *far]
 
 
-def hold() -> None:
+def enter_namespace(address: str) -> tuple[int, int]:
+    """Moves this thread to a new namespace, and gives the descriptors of that and of its device."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        sys.exit(1)
     device = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"slow", IFF_TUN | IFF_NO_PI))
-    subprocess.run(["ip", "-batch", "-"], input=SETUP, text=True, check=True)
-    for setting, value in ("slow/accept_local", "1"), ("slow/rp_filter", "0"), ("all/rp_filter", "0"):
-        Path("/proc/sys/net/ipv4/conf", setting).write_text(value)
+    setup = f"""
+        link set lo up
+        link set slow mtu {PACKET_BYTES} txqueuelen {PACKETS_MAX} up
+        address add {address}/24 dev slow"""
+    subprocess.run(["ip", "-batch", "-"], input=setup, text=True, check=True)
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY), device
+
+
+def carry(source: int, target: int) -> None:
     travelling: queue.Queue[tuple[float, bytes]] = queue.Queue(PACKETS_MAX)
 
     def take() -> None:
-        while packet := os.read(device, PACKET_BYTES):
+        while packet := os.read(source, PACKET_BYTES):
             travelling.put((time.monotonic() + ONE_WAY_SECONDS, packet))
 
     def give() -> None:
@@ -67,29 +70,44 @@ def hold() -> None:
             due, packet = travelling.get()
             if (early := due - time.monotonic()) > 0:
                 time.sleep(early)
-            os.write(device, packet)
+            os.write(target, packet)
 
     for work in take, give:
         threading.Thread(target=work, daemon=True).start()
-    print("ready", flush=True)
+
+
+def hold() -> None:
+    (near, near_device), (far, far_device) = enter_namespace(NEAR), enter_namespace(FAR)
+    carry(near_device, far_device)
+    carry(far_device, near_device)
+    print(near, far, flush=True)
     sys.stdin.read()
 
 
-def send_plain(size: int) -> None:
-    server = socket.create_server((ADDRESS, 0))
-    began = time.monotonic()
-    client = socket.create_connection(server.getsockname())
-    round_trip = time.monotonic() - began
-    threading.Thread(target=client.sendall, args=[bytes(size)], daemon=True).start()
+def send_plain(size: int, far: list[str]) -> None:
+    with subprocess.Popen([*far, sys.executable, "-P", __file__, "receive"], stdout=subprocess.PIPE) as receiver:
+        assert receiver.stdout and receiver.stdout.readline()
+        began = time.monotonic()
+        connection = socket.create_connection((FAR, PLAIN_PORT))
+        round_trip = time.monotonic() - began
+        connection.sendall(bytes(size))
+        connection.shutdown(socket.SHUT_WR)
+        assert int(receiver.stdout.readline()) == size
+        print(time.monotonic() - began, round_trip)
+
+
+def receive_plain() -> None:
+    server = socket.create_server((FAR, PLAIN_PORT))
+    print("ready", flush=True)
     connection, _ = server.accept()
     buffer = bytearray(1 << 20)
-    while size > 0:
-        size -= connection.recv_into(buffer)
-    print(time.monotonic() - began, round_trip)
+    print(sum(iter(lambda: connection.recv_into(buffer), 0)), flush=True)
 
 
 if __name__ == "__main__":
     if sys.argv[1] == "hold":
         hold()
+    elif sys.argv[1] == "send":
+        send_plain(int(sys.argv[2]), sys.argv[3:])
     else:
-        send_plain(int(sys.argv[1]))
+        receive_plain()
