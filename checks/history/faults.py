@@ -144,7 +144,7 @@ class Injector:
         observer = self._session.observer
         for output in observer.staging_files(observer.ask_status(at_rest=True)):
             with contextlib.suppress(FileNotFoundError):
-                self._lose_tail(output["staging"], output["acknowledged_bytes"])
+                self._lose_tail(output["staging"], max(output["acknowledged_bytes"], output.get("needed_bytes") or 0))
         shutil.rmtree(Path(STATE, "scratch"), ignore_errors=True)
         self._session.resume()
 
@@ -289,10 +289,10 @@ class Injector:
         session.await_root()
         return hit
 
-    def _lose_tail(self, path: str, acknowledged: int) -> None:
+    def _lose_tail(self, path: str, synced: int) -> None:
         size = os.path.getsize(path)
-        if size > acknowledged:
-            os.truncate(path, self._random.choice([acknowledged, self._random.randrange(acknowledged, size)]))
+        if size > synced:
+            os.truncate(path, self._random.choice([synced, self._random.randrange(synced, size)]))
             self._record("lost_staged_bytes")
 
 
