@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
-from harness import checks, inputs
+from harness import checks
 from harness.delay_line import NEAR, ONE_WAY_SECONDS, delay_line, plain_tcp_command
 from harness.failure import require
 from harness.processes import MemoryWatch
@@ -37,7 +37,7 @@ def stream(trial: Trial, program: str, flags: tuple[str, ...] = (), on_disk: boo
 
 
 def tree(trial: Trial, flags: tuple[str, ...] = ()) -> Samples:
-    source = trial.once(inputs.tree_folder, trial.fast / "tree", stream_size(trial))
+    source = trial.tree_folder(stream_size(trial))
     with start(trial, "tree", *flags, source=source) as run:
         run.finish()
         checks.check_tree(source, run.out)

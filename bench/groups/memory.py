@@ -57,7 +57,7 @@ def stream(trial: Trial, program: str, fault: Callable[[Run], None] | None = Non
 
 
 def tree(trial: Trial) -> Run:
-    source = trial.once(inputs.tree_folder, trial.fast / "tree", stream_size(trial))
+    source = trial.tree_folder(stream_size(trial))
     with limited(trial, "tree", source=source) as run:
         run.finish()
         checks.check_tree(source, run.out)
@@ -178,7 +178,7 @@ def idle(trial: Trial) -> Samples:
 
 
 def tree_levels(trial: Trial) -> Samples:
-    source = trial.once(inputs.tree_folder, trial.fast / "tree", trial.settings.long_size)
+    source = trial.tree_folder(trial.settings.long_size)
     with start(trial, "tree", state_on_disk=True, watched=True, source=source) as run:
         run.finish()
         checks.check_tree(source, run.out)

@@ -13,7 +13,7 @@ from statistics import median
 from typing import TypeVar
 
 from groups.data import MASKS
-from harness import checks, inputs
+from harness import checks
 from harness.rows import Figure, Row, Samples, limit
 from harness.run import Run, start
 from harness.settings import GIB, MIB
@@ -57,7 +57,7 @@ def over_seeds(trial: Trial, work: Callable[[list[str]], T], busy_seconds: float
             started = []
             for seed in range(settings.first_seed, settings.first_seed + settings.seeds):
                 started.append(threads.submit(work, slow_starts(trial, seed)))
-                time.sleep(1.5 * busy_seconds)
+                time.sleep(1.5 * busy_seconds if at_once > 1 else 0)
                 for finished in filter(lambda run: run.done(), started):
                     finished.result()
             return [run.result() for run in started]
@@ -81,7 +81,7 @@ def kill_at_random(run: Run, size: int, deaths: int, dice: random.Random) -> lis
 
 def run_once(trial: Trial, program: str, size: int, flags: list[str], deaths: int = 0) -> Cost:
     is_tree = program.startswith("tree")
-    source = trial.once(inputs.tree_folder, trial.fast / "tree", size) if is_tree else trial.random_file(size)
+    source = trial.tree_folder(size) if is_tree else trial.random_file(size)
     with start(trial, program, *flags, state_on_disk=True, source=source) as run:
         depths = kill_at_random(run, size, deaths, random.Random(" ".join(flags)))
         end = run.finish(losses=min(1, deaths))

@@ -47,6 +47,9 @@ class Trial:
     def log_file(self, lines: int, on_disk: bool = False) -> Path:
         return self.once(inputs.log_file, (self.disk if on_disk else self.fast) / f"log-{lines}", lines)
 
+    def tree_folder(self, size: int) -> Path:
+        return self.once(inputs.tree_folder, self.fast / "tree", size)
+
     def pinned(self, *command: str | Path) -> list[str]:
         pin = ["taskset", "-c", self.settings.cpus] if self.settings.cpus else []
         return [*pin, *map(str, command)]
