@@ -31,7 +31,7 @@ def objects(options: argparse.Namespace) -> root.Figures:
 def many_runs(options: argparse.Namespace) -> root.Figures:
     service = Service(options.url, options.token_file.read_text().split()[0])
     pace = (options.rate, options.runs, options.held, options.held_rate)
-    share = (options.part, options.parts, options.start_at)
+    share = (options.part, options.parts, options.trees_apart, options.start_at)
     work = load.Load(service, options.folder.resolve(), *pace, options.seed, options.timeout, *share)
     return reports.combine([load.measure(work)])
 
@@ -78,6 +78,7 @@ def parse() -> argparse.Namespace:
     many.add_argument("--seed", type=int, default=1)
     many.add_argument("--parts", type=int, default=1, help="how many services share the load")
     many.add_argument("--part", type=int, default=0, help="which of them this is, from 0")
+    many.add_argument("--trees-apart", action="store_true", help="part 0 runs each tree.flow, and nothing else")
     many.add_argument("--start-at", type=float, help="the Unix time at which all of them begin")
 
     total = tests.add_parser("combine", help="the figures of a load that several services shared")

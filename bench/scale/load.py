@@ -37,8 +37,9 @@ class Load:
     seed: int
     timeout_s: float
     part: int
-    """Which of the services that share the load this one is. It gets every run whose number leaves that remainder."""
+    """Which of the services that share the load this one is."""
     parts: int
+    trees_apart: bool
     start_at: float | None
 
 
@@ -158,6 +159,12 @@ def alone_times(load: Load) -> dict[str, float]:
     return times
 
 
+def part_of(load: Load, job: Job) -> int:
+    if not load.trees_apart:
+        return job.number % load.parts
+    return 0 if job.kind == "tree" else 1 + job.number % (load.parts - 1)
+
+
 def measure(load: Load) -> Figures:
     """Gives this service's report, and saves it in the folder."""
     for index in range(TREE_FILES):
@@ -173,7 +180,7 @@ def measure(load: Load) -> Figures:
         job.due = start + index / load.held_rate
         job.until = int(stream_start + load.runs / load.rate + index / load.held_rate) + 1
     print(f"alone: {alone}; timed runs start at {stream_start:.0f}", flush=True)
-    jobs = (held + timed)[load.part :: load.parts]
+    jobs = [job for job in held + timed if part_of(load, job) == load.part]
     running, wrong = play(load, jobs) if jobs else ({}, [])
     runs = [asdict(job) | {"held": job.number < load.held} for job in jobs]
     report = {"alone_s": alone, "running": running, "runs": runs, "wrong": wrong}
