@@ -15,7 +15,7 @@ checked in Python.
 | The same with unrepeatable leaves, and without killing the orchestrator | Right in 165 s, with 12 lost. Another run lost power at the root, and was right after `resume`. |
 | 1,000 children of one root | Right. The root took 27 MiB, and 0.6 cores in its busiest second. |
 | 200 GB through 50 trees of 20 engines, losing 419 | Right in 206 s. The root took 45 MiB and 0.54 cores. |
-| 8 levels | Right, but at only 48 MB/s. Why wasn't found out. Between network namespaces on one machine it later gave 260 to 370 MB/s, against 500 for one level, so depth alone isn't the cause. |
+| 8 levels | Right, but at only 48 MB/s. [The second round](#the-second-round) found why. |
 | 500 runs while 5 of 46 hosts die silently | All ended as they should. The time added was 3.2 s at the median, and 62 s for the slowest 1%. |
 
 ## What failed
@@ -25,7 +25,7 @@ about twice what its link carries. Hardly any finished in two minutes. With no f
 to leases, runs used up their attempts, and 971 of 1,400 had failed or were unfinished at the deadline. The kernel held
 22,000 TCP sockets, 12,800 of them orphans, and had been under memory pressure. The likely cause is that a connection
 that is silent for 2.5 s is closed and replaced, so the kernel goes on sending its queue while its successor sends the
-same data again. Leases then wait behind all that. [The fix](overload.md) came later, and hasn't run on separate machines.
+same data again. Leases then wait behind all that. [The fix](overload.md) came later.
 400 runs let go at 8 a second were all right.
 
 **The slowest 1% missed 2 s.** With 1,500 runs open and 5 new a second, it was 4.3 s on one service and 8.2 s on the
@@ -45,7 +45,7 @@ That is 22% of linear. The limit is the store or its network, so whether Offshoo
 
 **A cache filled the disk.** With the state folder and an output on an 8 GiB disk, the root's spool grew toward its
 50 GiB quota, and the sink ended the run as `over_limit`. `resume --spool 1GiB` finished it, with right outputs. The
-spool now leaves room on its disk, which hasn't been measured here.
+spool now leaves room on its disk.
 
 **A host that came back quickly kept dead engines' folders.** Its one sweep passed over folders younger than a minute.
 It now sweeps when it starts, and needs no age where the engine's record shows that it had started. A power loss
@@ -53,6 +53,24 @@ can still leave an empty folder, as on 3 machines of 5.
 
 **Four healthy engines moved at once**, with their subtrees, and 2 GB was redone. The answer was right. They were on that
 full disk, and an engine leaves when its disk fails it, so that is the likely cause.
+
+## The second round
+
+The misses ran again at 23e3c59, on 20 hosts with 43 cores and up to four services of 8 cores.
+[The benchmarks](../docs/benchmarks.md#many-machines) have the figures.
+
+- **The collapse is gone.** The same 1,400 runs lost no engine, and the kernel held at most about 10,000 sockets, with
+  hardly any orphans.
+- **The spool left room.** When the root lost power, its 8 GB disk had 1 GB free. One `resume` finished the run.
+- **The slowest 1% is still over 2 s**, at 2.3 s on four services. One run in a hundred is a `tree.flow`, so the target is
+  in effect about those. A wrong guess: giving them a service of their own would spare them the other runs' traffic. It
+  gave 7.0 s, because they come at random and then share one link with each other. The other runs were then all within 1.5 s.
+- **8 levels are as slow as the network.** A few lines of Python that copy plain TCP round nine machines got 65 to 76 MB/s,
+  and Offshoot 55 to 119. Delay isn't the cause: with a round trip of 2 ms between namespaces, it got 417.
+- **Losing a first-level engine redid its whole stream**, in both runs that lost one: 4 and 5 GB, with right outputs.
+  Thinning dropped every other old mark, always including the oldest, so no list reached back more than about 170 marks, or
+  700 MB. An `each` of large items gets further ahead than that while one item is stalled, as it is during a lease. Kills
+  on one machine had never shown it, since nothing stalls there.
 
 ## Mistakes in the tests
 
