@@ -64,8 +64,22 @@ At a load of 500, one stream through 8 levels then took 140 s instead of 10. Sta
 likely cause is that it sat at the floor. Now a late answer doesn't shrink a window below 1 MiB while the kernel reports
 a quick path with no loss. That load wasn't tried again.
 
+## Steady random loss
+
+On VMs with 1% loss, 1% reordering and 15 to 25 ms of delay each way, one hop carried 10 MB/s against plain TCP's 17. Four
+levels with `--relay` and a 2 s lease lost no engine, but took 43 s for 100 MB, and their output paused for 16 s. A run of
+the history check under those conditions once paused for 40 s.
+
+A trace between namespaces showed how a hop gets slow. A lost ping is a late answer. A hop that waits for another goes
+idle, and starts again from 16 KiB. TCP's resends of the last large write then count against that small window, which was
+halved four times in a row and took 3 s to recover.
+
+Counting resends against a slowly falling figure for recent writes made no clear difference, so it wasn't kept. In eight
+runs each, the median was 18.8 s against 20.4, and the longest pause 9.0 s against 5.9.
+
 ## What is left
 
+- Under steady loss, a chain of hops pauses for seconds.
 - Batches under 16 KiB ride on the control pipe, and aren't slowed.
 - Only Linux reports losses and round trips, so other systems go by pings alone.
 - Streams yield to any other traffic that keeps a queue 150 ms longer than it was when they began.

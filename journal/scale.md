@@ -64,7 +64,8 @@ The misses ran again at 23e3c59, on 20 hosts with 43 cores and up to four servic
 - **The spool left room.** When the root lost power, its 8 GB disk had 1 GB free. One `resume` finished the run.
 - **The slowest 1% is still over 2 s**, at 2.3 s on four services. One run in a hundred is a `tree.flow`, so the target is
   in effect about those. A wrong guess: giving them a service of their own would spare them the other runs' traffic. It
-  gave 7.0 s, because they come at random and then share one link with each other. The other runs were then all within 1.5 s.
+  gave 7.0 s. Two of the five overlapped on that link, but the others were 7 to 8 s late too, so the busy hosts are the
+  likelier limit. There were 18 by then, against 20 for the times alone. The other runs were all within 1.5 s.
 - **8 levels are as slow as the network.** A few lines of Python that copy plain TCP round nine machines got 65 to 76 MB/s,
   and Offshoot 55 to 119. Delay isn't the cause: with a round trip of 2 ms between namespaces, it got 417.
 - **Losing a first-level engine redid its whole stream**, in both runs that lost one: 4 and 5 GB, with right outputs.
