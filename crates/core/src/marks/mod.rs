@@ -97,25 +97,28 @@ pub(crate) fn push(marks: &mut Vec<Arc<Mark>>, mark: Arc<Mark>) {
     while marks.pop_if(|last| last.progress() >= progress).is_some() {}
     marks.push(mark);
     if marks.len() > MARKS_MAX {
-        let (mut places, old) = (0.., marks.len() - DENSE_MARKS);
-        marks.retain(|_| places.next().is_some_and(|place| place >= old || place % 2 == 1));
+        remove_least_missed(marks, marks.len() - DENSE_MARKS, |_| true);
     }
 }
 
-/// Cuts a list down to a few marks if it is one of many, so that together they stay small. The gaps that are left grow
-/// with the distance from the newest. Sealed marks stay, since cuts are made of them.
+/// Cuts a list down to a few marks if it is one of many, so that together they stay small. Sealed marks stay, since cuts
+/// are made of them.
 pub(crate) fn thin_in_a_crowd(marks: &mut Vec<Arc<Mark>>, steps: usize) {
-    while steps > CROWD_STEPS && marks.len() > CROWD_MARKS_MAX {
-        let progress = |at: usize| marks[at].progress() as f64;
-        let newest = progress(marks.len() - 1);
-        let loss = |&at: &usize| {
-            let (before, after) = (at.checked_sub(1).map_or(0.0, progress), progress(at + 1));
-            (after - before) / (newest - progress(at))
-        };
-        let loose = (0..marks.len() - 1).filter(|&at| !marks[at].sealed);
-        let Some(at) = loose.min_by(|a, b| loss(a).total_cmp(&loss(b))) else { return };
-        marks.remove(at);
-    }
+    while steps > CROWD_STEPS
+        && marks.len() > CROWD_MARKS_MAX
+        && remove_least_missed(marks, marks.len() - 1, |mark| !mark.sealed)
+    {}
+}
+
+/// Removes one of the `oldest` marks that `may_go`, if there is any, so that gaps grow with the distance from the newest.
+fn remove_least_missed(marks: &mut Vec<Arc<Mark>>, oldest: usize, may_go: impl Fn(&Mark) -> bool) -> bool {
+    // A last mark has no distance from the others.
+    let newest = marks.iter().rfind(|mark| !mark.done).map_or(0, |mark| mark.progress()) as f64;
+    let places: Vec<f64> = marks[..=oldest].iter().map(|mark| (mark.progress() as f64).min(newest)).collect();
+    let loss =
+        |at: usize| (places[at + 1] - at.checked_sub(1).map_or(0.0, |before| places[before])) / (newest - places[at]);
+    let losses = (0..oldest).filter(|&at| may_go(&marks[at])).map(|at| (loss(at), at));
+    losses.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, at)| marks.remove(at)).is_some()
 }
 
 /// Puts a mark in its place in a list.
@@ -123,5 +126,24 @@ pub(crate) fn insert(marks: &mut Vec<Arc<Mark>>, mark: Arc<Mark>) {
     match marks.binary_search_by_key(&mark.progress(), |other| other.progress()) {
         Ok(at) => marks[at] = mark,
         Err(at) => marks.insert(at, mark),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn going_back_any_distance_costs_little_more_than_that_distance() {
+        const COUNT: u64 = 50_000;
+        let mut marks = Vec::new();
+        for offset in 1..=COUNT {
+            push(&mut marks, Arc::new(Mark { outs: vec![Pos { offset, ..Pos::START }], ..Mark::default() }));
+        }
+        assert_eq!(marks.len(), MARKS_MAX);
+        for wanted in 1..COUNT {
+            let found = marks.iter().map(|mark| mark.outs[0].offset).rfind(|&offset| offset <= wanted).unwrap_or(0);
+            assert!((COUNT - found) * 2 <= (COUNT - wanted) * 3, "going back to {wanted} ends at {found}");
+        }
     }
 }
