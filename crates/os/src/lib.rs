@@ -30,4 +30,4 @@ pub use session::lead_own_session;
 pub use signals::StopSignals;
 pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
-pub use stdio::{grow_stdin_pipe, stdout_file};
+pub use stdio::{file_behind, grow_stdin_pipe};

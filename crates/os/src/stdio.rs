@@ -2,6 +2,10 @@
 
 use std::fs::File;
 use std::io;
+#[cfg(unix)]
+use std::os::fd::AsFd as Stream;
+#[cfg(windows)]
+use std::os::windows::io::AsHandle as Stream;
 
 /// Lets a pipe on standard input hold this much, where the system allows it.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
@@ -10,11 +14,11 @@ pub fn grow_stdin_pipe(bytes: usize) {
     let _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), bytes);
 }
 
-/// Standard output, if it is a regular file.
-pub fn stdout_file() -> Option<File> {
+/// A standard stream, if it is a regular file.
+pub fn file_behind(stream: impl Stream) -> Option<File> {
     #[cfg(unix)]
-    let own = std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned();
+    let own = stream.as_fd().try_clone_to_owned();
     #[cfg(windows)]
-    let own = std::os::windows::io::AsHandle::as_handle(&io::stdout()).try_clone_to_owned();
+    let own = stream.as_handle().try_clone_to_owned();
     own.ok().map(File::from).filter(|file| file.metadata().is_ok_and(|metadata| metadata.is_file()))
 }

@@ -41,9 +41,15 @@ enum Destination {
 
 impl Destination {
     fn stdout(printed: u64) -> io::Result<Self> {
-        let Some(file) = offshoot_os::stdout_file() else { return Ok(Self::Stream(Box::new(io::stdout()))) };
+        let Some(file) = offshoot_os::file_behind(io::stdout()) else {
+            return Ok(Self::Stream(Box::new(io::stdout())));
+        };
         if let Some(path) = std::env::var_os(OWN_STDOUT_VARIABLE) {
             continue_at(path.as_ref(), &file, printed)?;
+            if printed > 0 {
+                // Its reader learns from there at which offset the file starts.
+                offshoot_os::file_behind(io::stderr()).map_or(Ok(()), |notices| notices.sync_data())?;
+            }
         }
         Ok(Self::File(file))
     }
