@@ -71,7 +71,8 @@ The misses ran again at 23e3c59, on 20 hosts with 43 cores and up to four servic
 - **Losing a first-level engine redid its whole stream**, in both runs that lost one: 4 and 5 GB, with right outputs.
   Thinning dropped every other old mark, always including the oldest, so no list reached back more than about 170 marks, or
   700 MB. An `each` of large items gets further ahead than that while one item is stalled, as it is during a lease. Kills
-  on one machine had never shown it, since nothing stalls there.
+  on one machine had never shown it, since nothing stalls there. Thinning now keeps gaps in proportion to their distance.
+  On one machine, a 3 GB stream with a stall of 3 s and then a kill redoes 1.1 GB, against all of it (one run each).
 
 ## Mistakes in the tests
 
