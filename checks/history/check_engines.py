@@ -132,6 +132,10 @@ def restarted(history: History) -> list[str]:
 def may_be_of_replaced_root(history: History, trace: Trace) -> bool:
     """A root that was taken over ends within a lease of running and reaching the store again."""
     for replaced, taker in pairwise(history.holders):
+        # From the take-over on, the recorded events are the taker's.
+        takers = {start["pid"] for start in history.events("engine_started") if start["time"] > taker.since}
+        if trace.machine == taker.machine or (trace.pid and trace.pid in takers):
+            continue
         halts = [
             fault.until
             for fault in history.faults

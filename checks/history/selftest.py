@@ -175,6 +175,11 @@ def _take_over(history: History, outage: float = 12, **fields: object) -> None:
     vars(history.holders[1]).update(fields)
 
 
+def _restart_on_heirs_engine(history: History) -> None:
+    history.roots[0].events.insert(4, _started(3, 0, 1, "work[0]") | {"time": 12.5})
+    history.traces.append(Trace(103, 13, "build", OTHER, "start"))
+
+
 def _lose_holder(history: History) -> None:
     history.holders = [Holder("a", "1", 0, "missing")]
 
@@ -324,6 +329,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("closed_runs_are_not_taken", [lambda h: _take_over(h, closed=13), lambda h: h.take_overs.append(25)]),
     ("replaced_roots_stop", [_take_over, lambda h: h.traces.append(Trace(COMMAND_PID, 16.5))]),
     ("saved_work_stays_done", [_take_over, lambda h: _restart(h, "build", 16.5)]),
+    ("saved_work_stays_done", [_take_over, _restart_on_heirs_engine]),
+    ("saved_work_stays_done", [_take_over, lambda h: h.traces.append(Trace(0, 13, "build", OTHER, "start", 0, "b"))]),
     ("taken_stdout_continues", [lambda h: _take_over(h, stdout_offset=4)]),
     ("taken_stdout_continues", [_take_over, lambda h: setattr(h.holders[1], "stdout", h.holders[1].stdout[:-1])]),
 ]
