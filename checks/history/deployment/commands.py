@@ -40,6 +40,7 @@ def main(default_binary: Path) -> bool:
     lab.add_argument("--outages", nargs="*", default=list(OUTAGES), choices=OUTAGES, metavar="KIND")
     lab.add_argument("--outage-every", type=float, default=6.0, metavar="SECONDS")
     lab.add_argument("--victims", nargs="+", default=site.ROLES, choices=site.ROLES, metavar="ROLE", help="of outages")
+    lab.add_argument("--aim-at-heirs", action="store_true", help="cut a standby's power after each take-over instead")
     lab.add_argument("--folder", type=Path, help=argparse.SUPPRESS)
     lab.set_defaults(act=_lab)
 
@@ -70,6 +71,8 @@ def main(default_binary: Path) -> bool:
     arguments = parser.parse_args()
     if "binary" in arguments and not arguments.binary.is_file():
         parser.error(f"{arguments.binary} doesn't exist")
+    if getattr(arguments, "aim_at_heirs", False) and not arguments.weed:
+        parser.error("--aim-at-heirs needs --weed")
     return bool(arguments.act(arguments))
 
 
@@ -94,7 +97,8 @@ def _lab_in_namespaces(arguments: argparse.Namespace) -> bool:
     options = [f"--binary={arguments.binary}", f"--jobs={arguments.jobs}", f"--strike-every={arguments.strike_every}"]
     options += ["--strikes", *arguments.strikes] + [f"--capacity={arguments.capacity}"] * bool(arguments.capacity)
     outages = (arguments.outages, arguments.outage_every, arguments.victims)
-    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, *outages, options)
+    heirs_of = arguments.binary if arguments.aim_at_heirs else None
+    lab = Lab(arguments.folder, arguments.seed, arguments.seconds, *outages, options, heirs_of)
     return verify(lab.run(arguments.weed))
 
 

@@ -16,6 +16,7 @@ from deployment import site
 from deployment.client import SILENCE_SECONDS_MAX
 from deployment.disk import Disk
 from deployment.machine import DONE
+from deployment.strikes import heirs_that_printed
 from network import require_own_namespace, tool
 
 # Each with its weight in the draw.
@@ -27,6 +28,11 @@ _OUTAGE_SECONDS = (1.2, 7.0)
 _STANDBY_OUTAGE_SECONDS = (1.2, 20.0)
 # Object storage is trusted to keep what it has taken.
 _STORE_OUTAGES = ("cut_off", "paused", "split")
+# Long enough for a take-over, and for the heir to print.
+_SILENCE_FOR_AN_HEIR_SECONDS = 17.0
+_HEIR_GRACE_SECONDS = (0.0, 1.5)
+# Time for both standbys to start runs again.
+_REST_SECONDS = (3.0, 6.0)
 _ENDING_SECONDS_MAX = 3 * SILENCE_SECONDS_MAX
 _CHECK = Path(__file__).resolve().parents[1]
 
@@ -109,6 +115,8 @@ class Lab:
     victims: list[str]
     # Options for every machine.
     options: list[str]
+    # If given, the outages are aimed at this binary's roots that have taken a run over.
+    heirs_of: Path | None
 
     def run(self, weed: Path | None) -> list[Path]:
         """Gives the machines' records. With `weed`, there are also a store and standbys."""
@@ -129,7 +137,11 @@ class Lab:
                 box.options += [f"--orchestrator={boxes[-1].name}", "--peers", *(box.name for box in boxes)]
                 box.others = [other.name for other in boxes if other is not box]
                 box.boot()
-            self._deal_outages([box for box in boxes if box.role in self.victims], until)
+            if self.heirs_of:
+                self._cut_power_of_heirs([box for box in boxes if box.role == site.STANDBY], self.heirs_of, until)
+            else:
+                self._deal_outages([box for box in boxes if box.role in self.victims], until)
+            time.sleep(max(0, until - time.time()))
             if crashes:
                 raise RuntimeError(crashes)
             _shut_down(boxes)
@@ -163,7 +175,24 @@ class Lab:
                 busy[box].start()
         for outage in busy.values():
             outage.join()
-        time.sleep(max(0, until - time.time()))
+
+    def _cut_power_of_heirs(self, standbys: list[_Box], binary: Path, until: float) -> None:
+        """Silences one standby, and cuts the other's power once it has printed for a run that it took over."""
+        random = Random(self.seed)
+        struck: set[Path] = set()
+        while (rest := random.uniform(*_REST_SECONDS)) + _SILENCE_FOR_AN_HEIR_SECONDS < until - time.time():
+            time.sleep(rest)
+            first, heir = random.sample(standbys, 2)
+            silence = random.choice([first.paused, first.cut_off])
+            outage = threading.Thread(target=silence, args=[_SILENCE_FOR_AN_HEIR_SECONDS])
+            outage.start()
+            while outage.is_alive():
+                time.sleep(0.02)
+                if fresh := heirs_that_printed(binary, heir.process.pid).keys() - struck:
+                    struck |= fresh
+                    time.sleep(random.uniform(*_HEIR_GRACE_SECONDS))
+                    heir.power_loss(_OUTAGE_SECONDS[0])
+                    outage.join()
 
 
 def _shut_down(boxes: list[_Box]) -> None:

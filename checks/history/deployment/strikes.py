@@ -42,6 +42,17 @@ _WEIGHT_OF_A_DRAW = 14
 _STRIKES_ON_A_RUNS_ROOTS_MAX = 3
 
 
+def heirs_that_printed(binary: Path, top: int | None = None) -> dict[Path, int]:
+    """The `stdout` files of the roots that have taken a run over and printed, each with its root's pid."""
+    heirs = {}
+    for root in (process for process in processes.descendants(str(binary), top) if process.role == "root"):
+        with contextlib.suppress(OSError):
+            stdout = Path(f"/proc/{root.pid}/fd/1").resolve()
+            if stdout.parent.name != run_of(root) and stdout.stat().st_size:
+                heirs[stdout] = root.pid
+    return heirs
+
+
 class Striker:
     def __init__(self, site: Site, witness: Witness) -> None:
         self._site = site
@@ -73,14 +84,11 @@ class Striker:
         """Kills a root that has taken a run over, once it has printed. A random strike seldom finds one."""
         if "kill_root" not in self._site.strikes:
             return
-        for root in (process for process in processes.descendants(str(self._site.binary)) if process.role == "root"):
-            with contextlib.suppress(OSError):
-                stdout = Path(f"/proc/{root.pid}/fd/1").resolve()
-                is_heir = stdout.parent.name != run_of(root)
-                if is_heir and stdout.stat().st_size and stdout not in self._struck_heirs:
-                    self._struck_heirs.add(stdout)
-                    self._witness.look()
-                    self._hit("kill_root", root.pid)
+        for stdout, pid in heirs_that_printed(self._site.binary).items():
+            if stdout not in self._struck_heirs:
+                self._struck_heirs.add(stdout)
+                self._witness.look()
+                self._hit("kill_root", pid)
 
     def _hit(self, kind: str, pid: int) -> None:
         number, seconds = STRIKES[kind][1], 0.0
