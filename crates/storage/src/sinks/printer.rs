@@ -40,13 +40,13 @@ enum Destination {
 }
 
 impl Destination {
-    fn stdout(printed: u64) -> io::Result<Self> {
+    fn stdout(printed: u64, is_resumed: bool) -> io::Result<Self> {
         let Some(file) = offshoot_os::file_behind(io::stdout()) else {
             return Ok(Self::Stream(Box::new(io::stdout())));
         };
         if let Some(path) = std::env::var_os(OWN_STDOUT_VARIABLE) {
             continue_at(path.as_ref(), &file, printed)?;
-            if printed > 0 {
+            if is_resumed {
                 // Its reader learns from there at which offset the file starts.
                 offshoot_os::file_behind(io::stderr()).map_or(Ok(()), |notices| notices.sync_data())?;
             }
@@ -84,6 +84,7 @@ struct State {
     printed: u64,
     fault: Option<Fault>,
     is_running: bool,
+    has_named_offset: bool,
 }
 
 impl Printer {
@@ -97,7 +98,17 @@ impl Printer {
         let mut state = self.state.lock();
         (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received.len);
         drop(state);
-        (root.observer)(OutputEvent::Notice(format!("stdout continues from offset {printed}")));
+        self.name_offset(root);
+    }
+
+    /// A resumed root says where it starts, once, even if no earlier one got as far as starting the sink.
+    pub fn name_offset(&self, root: &Root) {
+        let mut state = self.state.lock();
+        let (printed, was_named) = (state.printed, std::mem::replace(&mut state.has_named_offset, true));
+        drop(state);
+        if root.incarnation > 1 && !was_named {
+            (root.observer)(OutputEvent::Notice(format!("stdout continues from offset {printed}")));
+        }
     }
 
     pub fn check(&self) -> Result<()> {
@@ -154,7 +165,7 @@ impl Printer {
         let folder = root.folder.clone();
         let output = match state.output.take() {
             Some(stream) => Destination::Stream(stream),
-            None => Destination::stdout(state.printed).cant("write to", Path::new("stdout"))?,
+            None => Destination::stdout(state.printed, root.incarnation > 1).cant("write to", Path::new("stdout"))?,
         };
         let run = move || {
             if let Err(fault) = printer.print(&journal, &folder.quota, segments, output) {

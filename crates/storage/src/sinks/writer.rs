@@ -25,6 +25,9 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     if state.first() != first {
         return Err(Fault::StaleState);
     }
+    if kind == Kind::Stdout {
+        root.stdout.name_offset(root);
+    }
     let sink = Sinks::find(root, &state).map_err(|_| Fault::StaleState)?;
     let mut writer = Writer {
         store: store.clone(),

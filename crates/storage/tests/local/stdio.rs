@@ -141,3 +141,13 @@ fn a_full_quota_holds_back_a_sink_whose_bytes_are_being_shown() {
         assert!(printed == content && std::fs::read(base.path().join("append")).unwrap() == content);
     });
 }
+
+#[test]
+fn a_resumed_root_names_its_offset_though_no_earlier_one_started_stdout() {
+    let base = tempdir().unwrap();
+    drop(Engine::create(base.path()));
+    let (engine, _) = Engine::resume(base.path());
+    (0..2).for_each(|_| drop(engine.start("stdout", 1, &[], None).unwrap()));
+    let notice = offshoot_storage::OutputEvent::Notice("stdout continues from offset 0".into());
+    assert_eq!(*engine.events.lock().unwrap(), [notice]);
+}
