@@ -150,11 +150,16 @@ impl Supervisor {
 
     async fn finish(self, status: Status, message: String, ending: Option<f64>) {
         // The store may be why it failed, so the ending doesn't wait for it to come back.
-        if status != Status::Succeeded
-            && let Err(error @ Error::Busy(_)) = succession::bar_heirs(&self.row).await
-        {
-            log!("{error}");
-        }
+        let barred = if status == Status::Succeeded { Ok(()) } else { succession::bar_heirs(&self.row).await };
+        let message = match barred {
+            // A replaced root may fail in any way before it finds that out.
+            Err(Error::Conflict(_)) if message != TAKEN_OVER => format!("{TAKEN_OVER}. Its root here said: {message}"),
+            Err(error @ Error::Busy(_)) => {
+                log!("{error}");
+                message
+            }
+            _ => message,
+        };
         let save = || {
             let message = message.clone();
             self.queue.change(&self.row.run.id, move |db, id| rows::finish(db, id, status, &message, ending))
