@@ -1,7 +1,6 @@
 //! The standard streams of this process.
 
 use std::fs::File;
-use std::io;
 #[cfg(unix)]
 use std::os::fd::AsFd as Stream;
 #[cfg(windows)]
@@ -11,7 +10,7 @@ use std::os::windows::io::AsHandle as Stream;
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn grow_stdin_pipe(bytes: usize) {
     #[cfg(target_os = "linux")]
-    let _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), bytes);
+    let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdin(), bytes);
 }
 
 /// A standard stream, if it is a regular file.
