@@ -300,10 +300,11 @@ impl Engine {
 
     /// Marks where an item of an `each` ended, and passes the boundary on.
     fn mark_at_boundary(&mut self, id: NodeId) -> bool {
-        let marked = self.mark_builtin(id, true);
-        self.builtin(id).missed_boundary = !marked;
-        if marked {
+        self.builtin(id).missed_boundary = false;
+        if self.mark_builtin(id, true) {
             self.mark_boundary(self.nodes[id].outs[0]);
+        } else {
+            self.builtin(id).missed_boundary = true;
         }
         true
     }
@@ -324,7 +325,6 @@ impl Engine {
         let mark = Mark { sealed, ..self.mark_here(id, state.into()) };
         self.add_mark(id, mark);
         self.note_progress(bytes);
-        self.builtin(id).missed_boundary &= !at_boundary;
         self.keep_items_from_here(id);
         true
     }

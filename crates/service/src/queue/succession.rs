@@ -88,8 +88,7 @@ pub async fn has_heir(row: &Row) -> Result<bool> {
 /// Keeps others from resuming a run that is cancelled or has failed, though the last roll may still list it.
 pub async fn bar_heirs(row: &Row) -> Result {
     let Some(url) = Turn::of(row).map(|turn| turn.heir_url()) else { return Ok(()) };
-    let bar = move || notes::write_if_new(&url, NO_HEIR.into()).and_then(|()| notes::read(&url));
-    match timeout(BAR_WAIT_MAX, in_store("bar heirs", bar)).await {
+    match timeout(BAR_WAIT_MAX, propose_heir(url, NO_HEIR.into())).await {
         Ok(Ok(Some(heir))) if heir != NO_HEIR => Err(Error::Conflict(TAKEN_OVER.into())),
         Ok(Ok(Some(_))) => Ok(()),
         _ => Err(Error::Busy(format!(
@@ -169,9 +168,7 @@ impl Succession {
             log!("cannot take over a run whose service is gone: {error}");
             return Ok(true);
         }
-        let (url, identity) = (turn.heir_url(), self.identity.clone().into_bytes());
-        let claim = move || notes::write_if_new(&url, identity).and_then(|()| notes::read(&url));
-        let heir = in_store("claim a run", claim).await?.unwrap_or_default();
+        let heir = propose_heir(turn.heir_url(), self.identity.clone().into_bytes()).await?.unwrap_or_default();
         if heir != self.identity.as_bytes() {
             return Ok(heir == NO_HEIR);
         }
@@ -188,6 +185,11 @@ impl Succession {
     fn roll_url(&self, service: &str) -> String {
         format!("{}/{service}", self.rolls)
     }
+}
+
+/// Names a run's heir unless it has one, and gives whichever was named first.
+async fn propose_heir(url: String, heir: Vec<u8>) -> Result<Option<Vec<u8>>> {
+    in_store("claim a run", move || notes::write_if_new(&url, heir).and_then(|()| notes::read(&url))).await
 }
 
 async fn in_store<T: Send + 'static>(
