@@ -32,3 +32,10 @@ and a hand-off.
   puts the 40,000-line program out of range.
 - Widening `Byte` to `Int` while inferring made `concat(bytes, ints)` blame the bytes. A stream of bytes has its own
   form on the wire, so it now fixes its type parameter.
+
+## Editions
+
+`resume` compiles the stored text again, and marks are kept by the numbers of steps. Giving `fail` on the right of `??` a
+branch of its own renumbers steps, so an earlier run's marks would have met the wrong ones. A fingerprint of the graph would
+only have refused such runs, and harmless changes too. So the record names an edition, which switches three rules. The
+first lazy `??` wrote its left side out twice, which refused a chain of 16 links; it now groups to the right.

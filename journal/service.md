@@ -69,3 +69,16 @@ The service is in the same binary as every engine.
 The token goes in a header from the tab's own storage, not in a cookie, so no other site can act with it. The graph has
 a small layout of its own, in columns within nested boxes, since the libraries that handle nesting are large and would
 have to be copied in. Its flaw is that a long connection may pass behind a step.
+
+## `stdout` after a power loss
+
+The last write to a run's `stdout` can come back as zeros. The first cure cut the file to the journal's offset whenever a
+root was gone. That erased served output of a run that had failed meanwhile, since object storage lags behind what is
+printed. Holding back the last 2 MiB instead was not built: a run that is never resumed would hide them for good. Now only
+zeros past the confirmed offset are cut, and only after a root died without an ending.
+
+## Cancels and standbys
+
+A dead service's last roll could still list a cancelled run. Writing the roll before answering would race with the periodic
+writer, so a cancel takes the heir's note instead. At first it waited out the store's retries, which made a cancel take 28
+to 58 s during an outage. It now waits 3 s, and then says that it isn't confirmed.
