@@ -77,5 +77,5 @@ fn parse_patience(text: &str) -> Result<Duration, String> {
 
 fn parse_prefix(text: &str) -> Result<String, &'static str> {
     let prefix = text.trim_end_matches('/');
-    offshoot_storage::is_object(prefix.as_bytes()).then(|| prefix.into()).ok_or("expected s3://BUCKET/PREFIX")
+    offshoot_graph::Location::is_object(prefix.as_bytes()).then(|| prefix.into()).ok_or("expected s3://BUCKET/PREFIX")
 }

@@ -1,11 +1,12 @@
 //! The built-ins of this crate, as the compiler and the reference page see them.
 
 use crate::error::{Result, fail};
-use crate::remote::{self, is_object, is_web};
+use crate::remote;
 use crate::sinks::{self, Kind};
 use crate::sources;
 use crate::store::Store;
-use offshoot_treatment::{Builtin, Cost, Registry, Role, Start, Treatment};
+use offshoot_graph::Location;
+use offshoot_treatment::{Builtin, Cost, Fault, Registry, Role, Start, Treatment};
 use std::sync::Arc;
 
 type Starter = fn(&Arc<Store>, Start) -> Result<Box<dyn Treatment>>;
@@ -72,25 +73,32 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
 }
 
 fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    match start.args[0].as_bytes() {
-        path if is_object(path) => remote::objects::read(store, start),
-        path if is_web(path) => remote::web::read(store, start),
-        _ => sources::file::start(store, start),
+    match location(&start)? {
+        Location::Object(url) => remote::objects::read(store, &url, start),
+        Location::Web(url) => remote::web::read(store, url, start),
+        Location::Path(_) => sources::file::start(store, start),
     }
 }
 
 fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    match start.args[0].as_bytes() {
-        glob if is_object(glob) => remote::listing::read_files(store, start),
-        glob if is_web(glob) => fail("a web address can't be listed. Use `read` for each file"),
-        _ => sources::tree::start(store, start),
+    match location(&start)? {
+        Location::Object(glob) => remote::listing::read_files(store, &glob, start),
+        Location::Web(_) => fail("a web address can't be listed. Use `read` for each file"),
+        Location::Path(_) => sources::tree::start(store, start),
     }
 }
 
 fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
-    match start.args.first().filter(|_| kind != Kind::Stored).map(|path| path.as_bytes()) {
-        Some(path) if is_object(path) => remote::upload::start(store, kind, start),
-        Some(path) if is_web(path) => fail("a web address can't be written to. Use a path or `s3://`"),
-        _ => sinks::start(store, kind, start),
+    if matches!(kind, Kind::Stdout | Kind::Stored) {
+        return sinks::start(store, kind, start);
     }
+    match location(&start)? {
+        Location::Object(url) => remote::upload::start(store, &url, kind, start),
+        Location::Web(_) => fail("a web address can't be written to. Use a path or `s3://`"),
+        Location::Path(_) => sinks::start(store, kind, start),
+    }
+}
+
+fn location<'a>(start: &Start<'a>) -> Result<Location<'a>> {
+    Location::parse(start.args[0].as_bytes()).map_err(Fault::Failed)
 }

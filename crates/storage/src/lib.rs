@@ -26,7 +26,7 @@ mod table;
 
 pub use builtins::register;
 pub use error::Error;
-pub use remote::{is_object, notes};
+pub use remote::notes;
 pub use sinks::{OWN_STDOUT_VARIABLE, mend_own_stdout};
 pub use status::{OutputStatus, outputs, recorded_run, stdout_offset};
 pub use store::{Observer, OutputEvent, Recovered, Store};

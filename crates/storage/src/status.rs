@@ -2,9 +2,10 @@
 
 use crate::error::Error;
 use crate::journal::{self, Entry, OpenSink};
-use crate::remote::{Mirror, is_object};
+use crate::remote::Mirror;
 use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
 use crate::staging::Label;
+use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::path::{Path, PathBuf};
 
@@ -22,7 +23,7 @@ pub struct OutputStatus {
 
 /// What the run was created with, or `None` if nothing of a run was ever saved. The run may be live.
 pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
-    if is_object(path_bytes(dir)) {
+    if Location::is_object(path_bytes(dir)) {
         return Mirror::peek(dir, false)?.map_or(Ok(None), |copy| recorded_run(copy.path()));
     }
     Ok(journal::read_if_begun(dir, |_| {})?.map(|(header, _)| header.run))
@@ -30,7 +31,7 @@ pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
 
 /// The offset that a resumed run would continue `stdout` from, if it has begun to print. No root may be running.
 pub fn stdout_offset(dir: &Path) -> Result<Option<u64>, Error> {
-    if is_object(path_bytes(dir)) {
+    if Location::is_object(path_bytes(dir)) {
         return Mirror::peek(dir, true)?.map_or(Ok(None), |copy| stdout_offset(copy.path()));
     }
     let Some((_, summary)) = journal::read_if_begun(dir, |_| {})? else { return Ok(None) };
@@ -39,7 +40,7 @@ pub fn stdout_offset(dir: &Path) -> Result<Option<u64>, Error> {
 
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
 pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
-    if is_object(path_bytes(dir)) {
+    if Location::is_object(path_bytes(dir)) {
         return outputs(Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
     }
     let mut outputs = Vec::new();

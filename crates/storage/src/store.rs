@@ -4,10 +4,11 @@ use crate::commit;
 use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Header, Journal};
-use crate::remote::{Mirror, is_object};
+use crate::remote::Mirror;
 use crate::root::Root;
 use crate::sinks::{Kind, Sinks};
 use crate::sources::Identities;
+use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, sync_dir};
 use offshoot_treatment::Fault;
 use std::io::{Read, Write};
@@ -76,7 +77,7 @@ impl Store {
     /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
-        let folder = Arc::new(match is_object(path_bytes(dir)) {
+        let folder = Arc::new(match Location::is_object(path_bytes(dir)) {
             true => Folder::mirrored(Mirror::take_over(dir)?)?,
             false if dir.join(JOURNAL).exists() => Folder::lock(dir)?,
             false => journal::no_run(dir)?,
@@ -196,8 +197,10 @@ impl Drop for Store {
 
 /// A state folder, and how many folders were made for it.
 fn make_folder(dir: &Path) -> Result<(Folder, usize)> {
-    if is_object(path_bytes(dir)) {
-        return Ok((Folder::mirrored(Mirror::create(dir)?)?, 0));
+    match Location::parse(path_bytes(dir)).map_err(Fault::Failed)? {
+        Location::Object(_) => return Ok((Folder::mirrored(Mirror::create(dir)?)?, 0)),
+        Location::Web(_) => return fail("a web address can't hold a run's state. Use a path or `s3://`"),
+        Location::Path(_) => {}
     }
     let missing = std::path::absolute(dir).cant("find", dir)?.ancestors().take_while(|dir| !dir.exists()).count();
     create_private_dir(dir).cant("make the state folder", dir)?;

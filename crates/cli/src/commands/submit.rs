@@ -73,7 +73,9 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     runtime.map_err(Error::failed_to("start"))?.block_on(async {
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
             (Some(submission), ..) => client.submit(&submission, args.key).await,
-            (_, Some(url), _) if offshoot_storage::is_object(url.as_bytes()) => client.take_over(url, args.key).await,
+            (_, Some(url), _) if offshoot_graph::Location::is_object(url.as_bytes()) => {
+                client.take_over(url, args.key).await
+            }
             (_, Some(id), _) => client.resume(&id).await,
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;

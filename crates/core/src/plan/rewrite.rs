@@ -117,5 +117,5 @@ impl Draft {
 
 /// Whether a source or sink with these arguments works on any engine.
 pub(crate) fn is_remote_path(args: &[Value]) -> bool {
-    matches!(args.first(), Some(Value::String(path)) if path.starts_with(b"s3://") || path.starts_with(b"https://"))
+    matches!(args.first(), Some(Value::String(path)) if offshoot_graph::Location::is_remote(path))
 }

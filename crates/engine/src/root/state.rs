@@ -27,7 +27,7 @@ pub const LOCAL_STATE_VARIABLE: &str = "OFFSHOOT_LOCAL_STATE";
 /// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
 pub fn local_folder(state: &Path) -> PathBuf {
     let name = offshoot_os::path_bytes(state);
-    if !offshoot_storage::is_object(name) {
+    if !offshoot_graph::Location::is_object(name) {
         return state.into();
     }
     let digest = blake3::hash(name.strip_suffix(b"/").unwrap_or(name)).to_hex();

@@ -137,6 +137,7 @@ impl Checker<'_> {
                 Some(Operand::Value(result, Expr::Call(function, args)))
             }
             Callee::Builtin => {
+                self.check_location(call, &args)?;
                 let op = Op::Builtin { name: name.into(), lambdas: close_lambdas(lambdas, &mut args) };
                 let like = self.new_parameter(&result, &mut std::iter::empty());
                 Some(self.emit_at(node(name, op, args, inputs), like, place))

@@ -14,6 +14,7 @@ mod expressions;
 mod failures;
 mod inference;
 mod lambdas;
+mod locations;
 mod names;
 mod operand;
 mod operators;

@@ -213,7 +213,7 @@ impl Queue {
 }
 
 fn check_holds_run(state: &str) -> Result {
-    if !offshoot_storage::is_object(state.as_bytes()) {
+    if !offshoot_graph::Location::is_object(state.as_bytes()) {
         return Err(Error::Invalid("only a run whose state is at an s3:// URL can be taken over".into()));
     }
     let record = offshoot_storage::recorded_run(Path::new(state)).map_err(|error| Error::Invalid(error.to_string()))?;

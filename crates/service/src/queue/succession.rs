@@ -48,7 +48,7 @@ struct Turn {
 impl Turn {
     fn of(row: &Row) -> Option<Self> {
         let (state, name) = (row.run.state.clone(), format!("{}-{}", row.run.id, row.turns));
-        offshoot_storage::is_object(state.as_bytes()).then_some(Self { state, name })
+        offshoot_graph::Location::is_object(state.as_bytes()).then_some(Self { state, name })
     }
 
     fn heir_url(&self) -> String {

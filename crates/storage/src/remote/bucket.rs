@@ -62,7 +62,7 @@ fn connect(bucket: &str, silence_max: Duration) -> Result<AmazonS3> {
     }
     let endpoint = setting("AWS_ENDPOINT_URL_S3").or_else(|| setting("AWS_ENDPOINT_URL"));
     let endpoint = endpoint.unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com"));
-    let Some(endpoint) = reqwest::Url::parse(&endpoint).ok().filter(|url| super::is_web(url.as_str().as_bytes()))
+    let Some(endpoint) = reqwest::Url::parse(&endpoint).ok().filter(|url| matches!(url.scheme(), "https" | "http"))
     else {
         return fail(format!("the endpoint `{endpoint}` must be a URL that starts with `https://` or `http://`"));
     };
@@ -100,7 +100,7 @@ pub struct Location {
 impl Location {
     pub fn parse(url: &[u8]) -> Result<Self> {
         let (bucket, key) = split(url)?;
-        Self { bucket: Bucket::named(bucket)?, key: Default::default() }.with_key(key)
+        Self { bucket: Bucket::named(&bucket)?, key: Default::default() }.with_key(&key)
     }
 
     /// A URL that must name one object.
@@ -172,16 +172,10 @@ impl Location {
     }
 }
 
-/// The bucket and the key of a URL.
-pub fn split(url: &[u8]) -> Result<(&str, &str)> {
-    let rest = std::str::from_utf8(url).ok().and_then(|url| url.strip_prefix("s3://"));
-    let is_bucket = |name: &str| {
-        name.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
-    };
-    match rest.map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
-        Some((bucket, key)) if is_bucket(bucket) && !key.starts_with('/') => Ok((bucket, key)),
-        _ => fail(format!("`{}` must be `s3://BUCKET/KEY`, in UTF-8", String::from_utf8_lossy(url))),
+fn split(url: &[u8]) -> Result<(String, String)> {
+    match offshoot_graph::Location::parse(url).map_err(Fault::Failed)? {
+        offshoot_graph::Location::Object(url) => Ok((url.bucket, url.key)),
+        _ => fail(format!("`{}` must be `s3://BUCKET/KEY`", String::from_utf8_lossy(url))),
     }
 }
 

@@ -3,7 +3,7 @@
 //! Not every server lists keys in the order of their bytes: SeaweedFS gives `a/b` before `a.txt`. So keys pass through
 //! a window that sorts them, and a restart lists from the beginning, since "after this key" could skip some.
 
-use super::bucket::{Location, split};
+use super::bucket::Location;
 use super::mirror::RecordFinder;
 use super::objects::Object;
 use super::{REQUESTS_MAX, wait};
@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use object_store::{ObjectMeta, ObjectStore};
 use offshoot_filetree::Glob;
-use offshoot_graph::FileHeader;
+use offshoot_graph::{FileHeader, ObjectUrl};
 use offshoot_treatment::{Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
@@ -26,8 +26,8 @@ use std::sync::Arc;
 /// How far out of order a server may list, at about 200 bytes a key.
 const WINDOW_KEYS_MAX: usize = 8192;
 
-pub fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let (bucket, glob) = split(start.args[0].as_bytes())?;
+pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
+    let (bucket, glob) = (&url.bucket, url.key.as_str());
     let bucket = format!("s3://{bucket}/");
     let excluded = start.args[1].as_slice().iter().map(|text| text.as_bytes());
     let excluded =

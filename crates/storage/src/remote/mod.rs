@@ -38,14 +38,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// How many requests for small objects are under way at once.
 const REQUESTS_MAX: usize = 16;
 
-pub fn is_object(path: &[u8]) -> bool {
-    path.starts_with(b"s3://")
-}
-
-pub fn is_web(path: &[u8]) -> bool {
-    path.starts_with(b"https://") || path.starts_with(b"http://")
-}
-
 /// Whether the same request may get a better answer later.
 fn is_passing(status: StatusCode) -> bool {
     status.is_server_error() || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)

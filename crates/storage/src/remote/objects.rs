@@ -9,6 +9,7 @@ use crate::sources::{READ_BYTES_MAX, changed};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use object_store::{GetOptions, GetResult, ObjectStore};
+use offshoot_graph::ObjectUrl;
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -94,8 +95,8 @@ async fn head_or_reason(location: &Location) -> Result<Option<GetResult>> {
     }
 }
 
-pub fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let location = Location::parse_object(start.args[0].as_bytes())?;
+pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
+    let location = Location::parse_object(url.to_string().as_bytes())?;
     let name = location.to_string();
     let Some(head) = wait(head_or_reason(&location))? else {
         return fail(format!("can't read `{name}`: there is no such object or bucket"));

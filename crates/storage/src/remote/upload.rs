@@ -15,7 +15,7 @@ use crate::store::{Store, now_ns};
 use bytes::Bytes;
 use object_store::multipart::MultipartStore;
 use object_store::{Attribute, Attributes};
-use offshoot_graph::{FileHeader, FileKind, Piece, Value};
+use offshoot_graph::{FileHeader, FileKind, ObjectUrl, Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -28,10 +28,10 @@ const PARTS_AHEAD: u64 = 4;
 const UNSAVED_FILES_MAX: usize = 512;
 const UNSAVED_TIME_MAX: Duration = Duration::from_millis(500);
 
-pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
+pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let url = start.args[0].as_bytes();
     let (target, is_tree) = match kind {
-        Kind::File => (Location::parse_object(url)?, false),
+        Kind::File => (Location::parse_object(place.to_string().as_bytes())?, false),
         Kind::Tree => (Location::parse(url)?, true),
         _ => return fail(format!("`{}` can't grow as it is written. Use `write`", start.args[0].to_text())),
     };

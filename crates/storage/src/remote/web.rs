@@ -66,9 +66,8 @@ impl Edition {
     }
 }
 
-pub fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let url =
-        Url::parse(&start.args[0].to_text()).map_err(|error| Fault::Failed(format!("can't read a URL: {error}")))?;
+pub fn read(store: &Arc<Store>, url: &str, start: Start) -> Result<Box<dyn Treatment>> {
+    let url = Url::parse(url).map_err(|error| Fault::Failed(format!("can't read a URL: {error}")))?;
     // A password or a query may be a secret.
     let name = format!("{}{}", url.origin().ascii_serialization(), url.path());
     let state = decode_state(start.state)?.unwrap_or_default();

@@ -3,9 +3,8 @@
 use super::pattern::Pattern;
 use crate::encoding::key_of;
 use crate::error::Result;
-use crate::remote::{is_object, is_web};
 use crate::store::Store;
-use offshoot_graph::Failure;
+use offshoot_graph::{Failure, Location};
 use offshoot_os::path_bytes;
 use offshoot_treatment::{Input, Output, Start, Treatment, Want};
 use std::sync::Arc;
@@ -25,7 +24,7 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 /// The first answer is journalled, so that every attempt at this step gives it.
 fn look(store: &Store, start: Start, path: impl FnOnce() -> Result<Vec<u8>>) -> Result<Box<dyn Treatment>> {
     let given = start.args[0].as_bytes();
-    if is_object(given) || is_web(given) {
+    if !matches!(Location::parse(given), Ok(Location::Path(_))) {
         return Ok(Box::new(Report(None)));
     }
     let (root, key) = (store.root()?, key_of(&(start.path, given)));

@@ -65,3 +65,13 @@ fn endless_recursion_ends_the_run() {
         treatment main() { "{down(0)}" | bytes() | stdout() }"#;
     Folder::new().start(text, "--memory 64MiB").ends("over_limit").assert_kept_to(64);
 }
+
+#[test]
+fn an_unknown_scheme_is_refused_before_the_run_if_it_is_written_out_and_never_becomes_a_folder() {
+    let folder = Folder::new();
+    let written_out = r#"range(1) | each(n => "x" | bytes() | write("gs://bucket/{n}"))"#;
+    folder.start_body(written_out, "").ends("invalid").assert_says("`gs://` isn't supported");
+    let computed = r#"["gs"] | each(scheme => "x" | bytes() | write("{scheme}://bucket/f"))"#;
+    folder.start_body(computed, "").ends("failed").assert_says("`gs://` isn't supported");
+    assert!(!folder.has("gs:"));
+}
