@@ -71,7 +71,7 @@ fn an_unknown_scheme_is_refused_before_the_run_if_it_is_written_out_and_never_be
     let folder = Folder::new();
     let written_out = r#"range(1) | each(n => "x" | bytes() | write("gs://bucket/{n}"))"#;
     folder.start_body(written_out, "").ends("invalid").assert_says("`gs://` isn't supported");
-    let computed = r#"["gs"] | each(scheme => "x" | bytes() | write("{scheme}://bucket/f"))"#;
+    let computed = r#"["gs"] | items() | each(scheme => "x" | bytes() | write("{scheme}://bucket/f"))"#;
     folder.start_body(computed, "").ends("failed").assert_says("`gs://` isn't supported");
     assert!(!folder.has("gs:"));
 }
