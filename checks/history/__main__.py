@@ -1,10 +1,13 @@
 """Runs the product under faults, and checks what clients see against its promises."""
 
 import argparse
+import contextlib
 import sys
 import tempfile
 from pathlib import Path
 
+import store
+import upgrade
 from campaign import HERE, Campaign
 from claims import CLAIMS
 from deployment import commands
@@ -27,6 +30,16 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--only", nargs="+", default=[], choices=WORKLOADS, metavar="PROGRAM", help="only these")
     parser.add_argument("--faults", nargs="+", default=[], choices=FAULTS, metavar="KIND", help="only these")
+    parser.add_argument(
+        "--upgrade",
+        nargs="?",
+        const="",
+        metavar="RELEASED",
+        help=f"this binary starts each run, and --binary resumes it (default: build {upgrade.RELEASED_COMMIT})",
+    )
+    parser.add_argument(
+        "--weed", nargs="?", const="weed", type=Path, help="with --upgrade: keep half of the runs in SeaweedFS"
+    )
     parser.add_argument("--claims", action="store_true", help="list the claims")
     parser.add_argument("--self-test", action="store_true", help="show that each checker can fail")
     arguments = parser.parse_args()
@@ -45,8 +58,15 @@ def main() -> int:
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
     chosen = {"--only": arguments.only, "--faults": arguments.faults}
     selection = [word for option, names in chosen.items() if names for word in (option, *names)]
-    if not Campaign(arguments.binary.resolve(), seeds, arguments.jobs, folder, selection).run():
-        return 1
+    campaign = Campaign(arguments.binary.resolve(), seeds, arguments.jobs, folder, selection)
+    with contextlib.ExitStack() as stack:
+        if arguments.upgrade is not None:
+            campaign.released = Path(arguments.upgrade or upgrade.build_release(HERE.parents[1])).resolve()
+            if arguments.weed:
+                disk = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="offshoot-store-")))
+                campaign.store_port = stack.enter_context(store.on_loopback(arguments.weed, disk))
+        if not campaign.run():
+            return 1
     folder.rmdir()
     return 0
 

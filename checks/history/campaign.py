@@ -25,10 +25,13 @@ class Campaign:
     folder: Path
     # The `--only` and `--faults` options, which a replay needs too.
     selection: list[str]
+    # The release that starts each run, if today's binary is only to finish it.
+    released: Path | None = None
+    store_port: int | None = None
 
     def run(self) -> bool:
         """Says whether every run kept every claim."""
-        obstacle = network.why_unavailable()
+        obstacle = "an upgrade has only stops and kills" if self.released else network.why_unavailable()
         if obstacle:
             print(f"Skipping resets and partitions: {obstacle}.")
         began = time.monotonic()
@@ -47,6 +50,8 @@ class Campaign:
         folder = self.folder / str(seed)
         folder.mkdir()
         command = [sys.executable, str(HERE / "trial.py"), str(self.binary), str(seed), *self.selection]
+        if self.released:
+            command += [f"--released={self.released}", f"--store-port={self.store_port or 0}"]
         if isolated:
             command = [*network.ISOLATE, *command, "--network"]
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
@@ -69,7 +74,13 @@ class Campaign:
         for claim, detail in verdict["violations"].items():
             print(f"  {claim}: {detail}")
         print(f"  kept in {self.folder / str(seed)}")
-        print(f"  replay: python3 checks/history --runs 1 --seed {seed}", *self.selection, flush=True)
+        mode = ["--upgrade", str(self.released), *["--weed"] * bool(self.store_port)] if self.released else []
+        print(
+            f"  replay: python3 checks/history --runs 1 --seed {seed} --binary {self.binary}",
+            *self.selection,
+            *mode,
+            flush=True,
+        )
 
 
 def summarise(verdicts: list[Json], seconds: float) -> None:

@@ -31,6 +31,7 @@ class Injector:
         self._network = network
         self._lease = session.plan.settings.lease
         self._client = session.observer.client
+        self._state = session.history.state
         self._thaws: dict[int, threading.Timer] = {}
         self._healing: threading.Timer | None = None
 
@@ -48,6 +49,7 @@ class Injector:
             MENDED.touch()
             session.resume()
             session.await_root()
+        session.finish()
         session.record_remains()
 
     def kill(self) -> None:
@@ -111,22 +113,22 @@ class Injector:
     def hand_off(self) -> None:
         parts = [engine["subgraph"].split("/")[0].split("[")[0] for engine in self._victims(1)]
         began = time.time()
-        if self._client("hand-off", STATE, self._random.choice(["work", *parts]))[0] == 0:
+        if self._client("hand-off", self._state, self._random.choice(["work", *parts]))[0] == 0:
             self._record("hand_off").time = began
 
     def drain(self) -> None:
         for victim in self._victims(1):
-            if self._client("drain", STATE, str(victim["engine"]))[0] == 0:
+            if self._client("drain", self._state, str(victim["engine"]))[0] == 0:
                 self._record("drain", [victim])
 
     def second_root(self) -> None:
-        exit_code = self._client("resume", STATE)[0]
+        exit_code = self._client("resume", self._state)[0]
         # It may rightly take over from a root that was just ending.
         if self._session.wait_until(lambda: False, 0.1) and not self._has_finished():
             self._record("second_root").exit_code = exit_code
 
     def cancel(self) -> None:
-        self._cancel("cancel", lambda: self._client("cancel", STATE)[0] == 0)
+        self._cancel("cancel", lambda: self._client("cancel", self._state)[0] == 0)
 
     def interrupt(self) -> None:
         number = self._random.choice([signal.SIGINT, signal.SIGTERM])
@@ -269,7 +271,7 @@ class Injector:
         session = self._session
         if self._healing:
             self._healing.join()
-        log, began = self._client("logs", STATE)[1], time.time()
+        log, began = self._client("logs", self._state)[1], time.time()
         if not deliver():
             return
         self._record(kind).time = began

@@ -1,8 +1,12 @@
 """Computes, without the product, what its built-ins and the test commands give."""
 
+import gzip
 import hashlib
+import io
 import re
 import struct
+import tarfile
+import zlib
 from collections.abc import Iterable
 
 UNSEEN_STAMP = "0" * 16
@@ -24,6 +28,22 @@ def sha256(parts: Iterable[bytes]) -> bytes:
     for part in parts:
         digest.update(part)
     return digest.hexdigest().encode()
+
+
+def gunzip(data: bytes) -> bytes | None:
+    try:
+        return gzip.decompress(data)
+    except (OSError, EOFError, zlib.error):
+        return None
+
+
+def untar(data: bytes) -> list[tuple[str, bytes]] | None:
+    """The regular files of an archive."""
+    try:
+        with tarfile.open(fileobj=io.BytesIO(data), mode="r:") as archive:
+            return [(entry.name, body.read()) for entry in archive if (body := archive.extractfile(entry))]
+    except tarfile.TarError:
+        return None
 
 
 def stamp_of(name: str, outputs: Iterable[bytes]) -> str:

@@ -43,7 +43,7 @@ class Session:
 
     def start(self) -> None:
         program = self.plan.workload.lay_out(f"here={shlex.quote(os.getcwd())}; . {shlex.quote(str(KIT))}")
-        self.history.command = ["run", *program, f"--state={STATE}", *self.plan.options]
+        self.history.command = ["run", *program, f"--state={self.history.state}", *self.plan.options]
         self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
         self._watchers.every(0.003, self.observer.read_events)
         self._watchers.every(0.03, self.observer.sample_outputs)
@@ -51,7 +51,13 @@ class Session:
         self._watchers.every(0.25, self._poll_status)
 
     def resume(self, starved: bool = False) -> None:
-        self._launch(["resume", STATE], starved)
+        self._launch(["resume", self.history.state], starved)
+
+    def finish(self) -> None:
+        """Whatever follows the last fault's last root."""
+
+    def clean_up(self) -> None:
+        """Removes what a run that kept every claim has left outside its folder."""
 
     def wait_until(self, condition: Callable[[], object], seconds: float) -> bool:
         """Says whether the root still runs once the condition holds or the time is up."""
@@ -95,7 +101,7 @@ class Session:
         while (live := self.observer.sample_processes()) and time.monotonic() < until:
             time.sleep(0.02)
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
-        log = self.observer.client("logs", STATE)[1].splitlines() if log_before is not None else None
+        log = self.observer.client("logs", self.history.state)[1].splitlines() if log_before is not None else None
         lost = [line for line in (log_before or "").splitlines() if not any(line in kept for kept in log or [])]
         left = [f"{process.pid} {process.command[:100]}" for process in live]
         self.history.remains.append(Remains(len(self.history.roots) - 1, left, scratch, lost, log))

@@ -9,6 +9,7 @@ from pathlib import Path
 from random import Random
 
 import processes
+import upgrade
 from claims import CLAIMS, violations
 from faults import Injector
 from network import Network
@@ -23,6 +24,8 @@ def main() -> None:
     parser.add_argument("--only", nargs="*", default=[])
     parser.add_argument("--faults", nargs="*", default=[])
     parser.add_argument("--network", action="store_true")
+    parser.add_argument("--released")
+    parser.add_argument("--store-port", type=int)
     arguments = parser.parse_args()
 
     # A watcher that dies must not pass for a quiet run.
@@ -32,7 +35,12 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     processes.adopt_orphans()
     network = Network() if arguments.network else None
-    session = Session(arguments.binary, make_plan(arguments.seed, arguments.only, arguments.faults, arguments.network))
+    binary, seed, only = arguments.binary, arguments.seed, arguments.only
+    session: Session
+    if arguments.released:
+        session = upgrade.UpgradeSession(arguments.released, binary, seed, only, arguments.store_port)
+    else:
+        session = Session(binary, make_plan(seed, only, arguments.faults, arguments.network))
     try:
         session.start()
         Injector(session, Random(arguments.seed), network).run()
@@ -41,7 +49,9 @@ def main() -> None:
     history = session.conclude()
     if crashes:
         raise RuntimeError("".join(crashes))
-    broken = violations(history, CLAIMS)
+    broken = violations(history, upgrade.CLAIMS if arguments.released else CLAIMS)
+    if not broken:
+        session.clean_up()
     history.save(Path("history.json"))
     verdict = {
         "workload": history.workload,

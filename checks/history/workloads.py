@@ -6,7 +6,7 @@ from pathlib import Path
 from random import Random
 
 from generated import Graph
-from oracle import UNSEEN_STAMP, emitted, random_bytes, sha256, stamp_of, xor
+from oracle import UNSEEN_STAMP, emitted, gunzip, random_bytes, sha256, stamp_of, untar, xor
 from record import STDOUT, Expected, is_under
 
 FLOWS = Path(__file__).resolve().parent / "flows"
@@ -16,7 +16,7 @@ MIB = 1 << 20
 RESULT = "out/result"
 SECRET_FILE = "key"
 
-# Given what the outputs hold, says what they should hold. Only stamps are taken from them.
+# Given what the outputs hold, says what they should hold. It takes only stamps and archives' encodings from them.
 Oracle = Callable[[list[bytes]], Expected]
 
 
@@ -59,7 +59,7 @@ class Workload:
         `kit` is the shell text with which a command loads kit.sh.
         """
         for name, data in self.inputs.items():
-            Path(name).parent.mkdir(exist_ok=True)
+            Path(name).parent.mkdir(parents=True, exist_ok=True)
             Path(name).write_bytes(data)
         return [str(self.program), *(argument.format(here=Path.cwd(), kit=kit) for argument in self.arguments)]
 
@@ -318,6 +318,43 @@ def onward(_: Random) -> Workload:
     return workload
 
 
+def archives(random: Random) -> Workload:
+    tree = {f"{n % 3}/{n}.bin": _noise(random, 1, 3 * MIB // 2) for n in range(12)}
+    log = _unlines(_lines(random, 20_000)) * 12
+    members = [(f"{path}.gz", tree[path]) for path in sorted(tree)]
+
+    def oracle(outputs: list[bytes]) -> Expected:
+        unzipped = {gunzip(data): data for data in outputs}
+        files = {f"out/packed/{path}": unzipped.get(data, b"") for path, data in members}
+        files |= {f"out/copy/{path}": data for path, data in tree.items()}
+        archive = next((data for data in outputs if untar(data) == members), b"")
+        return Expected(files | {"out/tree.tar": archive, "out/log.gz": unzipped.get(log, b"")})
+
+    sinks = {"out/packed": "write_files", "out/copy": "write_files", "out/tree.tar": "append", "out/log.gz": "append"}
+    inputs = {f"in/{path}": data for path, data in tree.items()}
+    return Workload(FLOWS / "archives.flow", sinks, oracle, 0.9, 6, ["source=in", "out=out"], inputs, log, 64 * MIB)
+
+
+def library(_: Random) -> Workload:
+    names = {f"out/{n}.log": f"work[{n}]" for n in range(8)}
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        said = {name: emitted(name, stamp, 3, 10) for name, stamp in stamps.items()}
+        return {path: said[name] for path, name in names.items()} | {
+            "out/first": said["first"] * 2,
+            "out/second": said["second"],
+            "out/sizes": _unlines(b"%d" % len(said[name]) for name in names.values()),
+            "out/numbers": b"true 1\nfalse 0\ntrue 3\n",
+        }
+
+    sinks = dict.fromkeys([*names, "out/first", "out/numbers"], "write")
+    sinks |= dict.fromkeys(["out/second", "out/sizes"], "append")
+    workload = _with_kit("library", sinks, _stamped(["first", "second", *names.values()], files), 0.9, 8)
+    # For a copy of the program that is moved here.
+    workload.inputs["jobs.flow"] = (FLOWS / "jobs.flow").read_bytes()
+    return workload
+
+
 def long(random: Random) -> Workload:
     source = _noise(random, 8 * MIB, 9 * MIB)
     oracle = _fixed({"out/sum": sha256(xor(source, n ^ 192) for n in range(72))})
@@ -389,6 +426,8 @@ WORKLOADS: dict[str, tuple[Callable[[Random], Workload], float]] = {
     "caught": (caught, 7),
     "onward": (onward, 7),
     "cleaned": (lambda _: _one_command("cleaned", "write", 12, 100, 2), 5),
+    "archives": (archives, 12),
+    "library": (library, 12),
     "long": (long, 2),
     "generated": (generated, 30),
     "flaky": (lambda _: _one_command("flaky", "append", 6, 2000, 2), 3),

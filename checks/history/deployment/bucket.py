@@ -16,7 +16,8 @@ _ANSWER_SECONDS_MAX = 3
 
 
 class Bucket:
-    def __init__(self, machine: str) -> None:
+    def __init__(self, machine: str, port: int = STORE_PORT) -> None:
+        self._port = port
         self._machine = machine
         self._copied: dict[str, str] = {}
 
@@ -60,7 +61,7 @@ class Bucket:
     def _ask(self, method: str, path: str, body: bytes | None = None) -> tuple[int, bytes]:
         until = time.monotonic() + OUTAGE_SECONDS_MAX
         while time.monotonic() < until:
-            connection = http.client.HTTPConnection(self._machine, STORE_PORT, timeout=_ANSWER_SECONDS_MAX)
+            connection = http.client.HTTPConnection(self._machine, self._port, timeout=_ANSWER_SECONDS_MAX)
             answer = exchange(connection, method, f"/{BUCKET}{path}", {}, body)
             if answer and answer[0] < _SERVER_ERROR:
                 return answer

@@ -1,26 +1,25 @@
 """The command that each role keeps running."""
 
-import json
-import os
 import socket
+from pathlib import Path
 
+import store
 from check_standbys import TAKE_OVER_SECONDS
 from deployment import site as sites
 from deployment.site import Site
 
-_KEY = "history"
-# SeaweedFS names sockets in /tmp after its ports, so two stores on one machine need different ones.
-_STORE_PORTS = range(8000, 16000, 8)
-
 
 def command(site: Site) -> list[str]:
     address = socket.gethostbyname(site.name)
-    return _store(site, address) if site.role == sites.STORE else [str(site.binary), *_arguments(site, address)]
+    if site.role == sites.STORE:
+        return store.command(
+            Path(site.weed or "weed"), site.disk, site.record / "identities.json", address, sites.STORE_PORT
+        )
+    return [str(site.binary), *_arguments(site, address)]
 
 
-def store_environment(store: str) -> dict[str, str]:
-    endpoint = f"http://{store}:{sites.STORE_PORT}"
-    return {"AWS_ACCESS_KEY_ID": _KEY, "AWS_SECRET_ACCESS_KEY": _KEY, "AWS_ENDPOINT_URL": endpoint}
+def store_environment(host: str) -> dict[str, str]:
+    return store.environment(host, sites.STORE_PORT)
 
 
 def _arguments(site: Site, address: str) -> list[str]:
@@ -40,18 +39,3 @@ def _arguments(site: Site, address: str) -> list[str]:
         return [*serve, *tls, f"--state={sites.STANDBY_STATE}", f"--take-over-after={TAKE_OVER_SECONDS}s"]
     # Fewer than the clients, so that faults also find runs in the queue.
     return [*serve, f"--concurrency={max(1, site.jobs * 3 // 4)}"]
-
-
-def _store(site: Site, address: str) -> list[str]:
-    rights = ["Admin", "Read", "Write", "List"]
-    product = {"name": _KEY, "credentials": [{"accessKey": _KEY, "secretKey": _KEY}], "actions": rights}
-    identities = site.record / "identities.json"
-    identities.write_text(json.dumps({"identities": [product, {"name": "anonymous", "actions": rights}]}))
-    parts = [f"{part}.port{kind}" for part in ("master", "volume", "filer") for kind in ("", ".grpc")]
-    first = _STORE_PORTS[os.getpid() % len(_STORE_PORTS)]
-    ports = [f"-{part}={port}" for port, part in enumerate([*parts, "s3.port.grpc"], first)]
-    return [
-        *[str(site.weed), "server", f"-dir={site.disk}", "-ip=127.0.0.1", *ports, "-master.telemetry=false"],
-        *["-master.volumeSizeLimitMB=256", "-volume.max=100", "-s3", f"-s3.config={identities}"],
-        *[f"-s3.ip.bind={address}", f"-s3.port={sites.STORE_PORT}", "-s3.port.iceberg=0"],
-    ]
