@@ -49,6 +49,16 @@ impl From<clap::Error> for Error {
     }
 }
 
+impl From<offshoot_run::Error> for Error {
+    fn from(error: offshoot_run::Error) -> Self {
+        match error {
+            offshoot_run::Error::Program(diagnostics) => diagnostics.into(),
+            offshoot_run::Error::Options(error) => error.into(),
+            offshoot_run::Error::Other(message) => Self::invalid(message),
+        }
+    }
+}
+
 impl From<offshoot_lang::Diagnostics> for Error {
     fn from(diagnostics: offshoot_lang::Diagnostics) -> Self {
         Self { status: Status::Invalid, text: diagnostics.render(false), coloured: Some(diagnostics.render(true)) }

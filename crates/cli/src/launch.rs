@@ -1,19 +1,40 @@
 //! What `run` and `resume` share: from options to a running root, and from its outcome to the user.
 
 use crate::error::{Error, Result};
-use crate::options::Options;
 use crate::progress::Progress;
-use crate::record::Record;
 use crate::{Treatments, shell_word};
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, Root};
 use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::LocalOptions;
+use offshoot_run::{Briefing, Ending, Options, Record};
 use std::path::{Path, PathBuf};
 
 /// How much of a failed step's log is shown again.
 const TAIL_LINES_MAX: usize = 20;
 const TAIL_BYTES_MAX: usize = 8 << 10;
+
+/// How a service starts a root.
+#[derive(clap::Args)]
+pub struct Served {
+    /// What the service tells this root
+    #[arg(long, value_name = "FILE", hide = true)]
+    briefing: Option<PathBuf>,
+}
+
+impl Served {
+    pub fn briefing(&self) -> Result<Option<Briefing>> {
+        Ok(self.briefing.as_deref().map(Briefing::read).transpose()?)
+    }
+
+    /// Tells the service why its root never began. No other root uses a folder that a service keeps.
+    pub fn reject(&self, state: &Path, error: Error) -> Error {
+        if self.briefing.is_some() {
+            _ = Ending::save(state, error.outcome(), true);
+        }
+        error
+    }
+}
 
 /// A checked program, with its options.
 pub struct Prepared {
@@ -21,12 +42,13 @@ pub struct Prepared {
     pub program: Program,
     pub arguments: Vec<Value>,
     pub options: Options,
+    pub briefing: Option<Briefing>,
 }
 
 impl Prepared {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>, resumed: bool) -> Result<Outcome> {
-        let Self { record, mut program, arguments, options } = self;
+        let Self { record, mut program, arguments, options, briefing } = self;
         if options.keep_going {
             program.keep_going();
         }
@@ -38,10 +60,11 @@ impl Prepared {
         let (orchestrator, events) = (orchestrator(&options)?, copy.map(open).transpose()?);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
-            secrets: crate::secrets::read(&program, &arguments, &record.working_directory)?,
+            secrets: offshoot_run::secrets::read(&program, &arguments, &record.working_directory)?,
             orchestrator,
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
+            is_served: briefing.is_some(),
             name: record.sources.main,
             program,
             arguments,

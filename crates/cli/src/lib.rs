@@ -11,12 +11,8 @@ mod commands;
 mod describe;
 mod error;
 mod launch;
-mod options;
-mod program;
 mod progress;
-mod record;
 mod relative_names;
-mod secrets;
 mod state;
 mod token;
 

@@ -17,7 +17,6 @@ pub use child::run_child;
 pub use root::control::{ask_root, is_live};
 pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader};
-pub use root::state::{LOCAL_STATE_VARIABLE, last_outcome, local_folder, remove_run, taken_name};
 pub use root::{Launch, Orchestrator, Root};
 
 /// Tells the user. A standard error that has gone away is no reason to stop.

@@ -32,3 +32,9 @@ impl From<rusqlite::Error> for Error {
         Self::cannot("use the queue's database")(error)
     }
 }
+
+impl From<offshoot_run::Error> for Error {
+    fn from(error: offshoot_run::Error) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}

@@ -7,33 +7,20 @@
 //! | `work/` | The working directory, if the submission names none. |
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote. |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
+//! | `briefing.json` | What the last root was told. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. |
 
 use crate::{Error, Result, RunFile};
-use offshoot_core::Status;
-use serde::Deserialize;
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use offshoot_run::{Ending, folder};
+use std::io;
 use std::path::{Path, PathBuf};
-
-/// How far from the end of the events the last one is looked for.
-pub const EVENT_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub struct RunFolder {
     pub path: PathBuf,
     /// It holds the commands' log and the root's control endpoint.
     pub local_state: PathBuf,
-}
-
-/// A `run_finished` event.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Ending {
-    pub time: f64,
-    pub status: Status,
-    pub message: String,
-    pub engine_seconds: f64,
 }
 
 impl RunFolder {
@@ -44,19 +31,23 @@ impl RunFolder {
 
     /// The state folder of a run that no service started.
     pub fn of_state(state: &Path) -> io::Result<Self> {
-        let path = std::path::absolute(offshoot_engine::local_folder(state))?;
+        let path = std::path::absolute(folder::local(state))?;
         Ok(Self { local_state: path.clone(), path })
     }
 
     pub fn file(&self, file: RunFile) -> PathBuf {
         self.path.join(match file {
-            RunFile::Events => "events.jsonl",
+            RunFile::Events => folder::EVENTS,
             other => other.name(),
         })
     }
 
     pub fn commands_log(&self) -> PathBuf {
-        self.local_state.join("commands.log")
+        self.local_state.join(folder::LOG)
+    }
+
+    pub fn briefing(&self) -> PathBuf {
+        self.path.join("briefing.json")
     }
 
     pub fn root_lock(&self) -> PathBuf {
@@ -74,13 +65,9 @@ impl RunFolder {
             .map_err(Error::cannot("mend the run's stdout"))
     }
 
-    /// The last event, if it ends the run. It may be that of an earlier root.
+    /// It may be that of an earlier root.
     pub fn ending(&self) -> Option<Ending> {
-        let mut file = File::open(self.file(RunFile::Events)).ok()?;
-        file.seek(SeekFrom::Start(file.metadata().ok()?.len().saturating_sub(EVENT_BYTES_MAX))).ok()?;
-        let mut tail = Vec::new();
-        file.take(EVENT_BYTES_MAX).read_to_end(&mut tail).ok()?;
-        serde_json::from_slice(tail.strip_suffix(b"\n")?.rsplit(|&byte| byte == b'\n').next()?).ok()
+        Ending::last(&self.local_state)
     }
 }
 

@@ -23,21 +23,9 @@ mod tokens;
 
 pub use client::{Client, Destination, RunFile};
 pub use error::{Error, Result};
-pub use options::{DATA_FOLDER, LOCAL_URL, ServeOptions};
+pub use options::{LOCAL_URL, ServeOptions};
 pub use start::{serve, view};
 pub use tokens::{TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
-
-use offshoot_graph::Program;
-use offshoot_treatment::Registry;
-
-/// What only the command line knows.
-pub struct Product {
-    pub registry: Registry,
-    /// Whether `offshoot run` would accept these options.
-    pub check_options: fn(&[String]) -> Result<(), String>,
-    /// Compiles the program in a run's record.
-    pub recorded_program: fn(&[u8], &Registry) -> Result<Program, String>,
-}
 
 /// Unix seconds, as in events.
 fn now() -> f64 {

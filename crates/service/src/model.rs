@@ -2,28 +2,11 @@
 
 use offshoot_core::Status;
 use offshoot_lang::render::{Cluster, Edge, Line, Part, Picture};
+use offshoot_run::GivenOptions;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
-
-/// The options of `offshoot run` that a submission may give. The service chooses the rest.
-pub const RUN_OPTIONS: [&str; 14] = [
-    "single",
-    "memory",
-    "spool",
-    "lease",
-    "deadline",
-    "attempts",
-    "no-ask-ahead",
-    "extra",
-    "spares",
-    "relay",
-    "keep-going",
-    "timeout",
-    "grace",
-    "finally-timeout",
-];
 
 /// A program to run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -51,8 +34,8 @@ impl Submission {
         self.parameters.iter().map(|(name, value)| format!("{name}={value}")).collect()
     }
 
-    pub(crate) fn option_words(&self) -> Vec<String> {
-        self.options.iter().map(|(name, value)| format!("--{name}={value}")).collect()
+    pub(crate) fn given_options(&self) -> crate::Result<GivenOptions> {
+        Ok(GivenOptions::submitted(&self.options)?)
     }
 }
 

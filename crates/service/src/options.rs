@@ -6,7 +6,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-pub const DATA_FOLDER: &str = ".offshoot/service";
 /// Where a service listens unless it is told otherwise.
 pub const LOCAL_URL: &str = "http://127.0.0.1:7410";
 /// A service shows that it lives every 2 s.
@@ -15,7 +14,7 @@ const TAKE_OVER_AFTER_MIN: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServeOptions {
     /// Where the service keeps its queue, its token and its runs
-    #[arg(long, value_name = "DIR", default_value = DATA_FOLDER)]
+    #[arg(long, value_name = "DIR", default_value = offshoot_run::folder::SERVICE)]
     pub data: PathBuf,
     /// Keep each run's state under this s3:// prefix, so that another machine can take it over
     #[arg(long, value_name = "URL", value_parser = parse_prefix)]

@@ -46,7 +46,7 @@ impl Runs {
 }
 
 fn describe(state: &Path, folder: &RunFolder) -> Run {
-    // A root writes its last event before it stops being live, so these are read in the opposite order.
+    // A root saves its outcome before it stops being live, so these are read in the opposite order.
     let is_live = offshoot_engine::is_live(&folder.local_state).unwrap_or(false);
     let ending = folder.ending().filter(|_| !is_live);
     let without_ending = if is_live { RunStatus::Running } else { RunStatus::Interrupted };
@@ -54,12 +54,12 @@ fn describe(state: &Path, folder: &RunFolder) -> Run {
     Run {
         id: ONLY_RUN.into(),
         name: state.file_name().unwrap_or_default().to_string_lossy().into(),
-        status: ending.as_ref().map_or(without_ending, |ending| RunStatus::Ended(ending.status)),
+        status: ending.as_ref().map_or(without_ending, |ending| RunStatus::Ended(ending.outcome.status)),
         submitted_at: started_at,
         queued_at: started_at,
         started_at: Some(started_at),
         finished_at: ending.as_ref().map(|ending| ending.time),
-        message: ending.map(|ending| ending.message),
+        message: ending.map(|ending| ending.outcome.message),
         state: state.to_string_lossy().into(),
         ..Run::default()
     }

@@ -6,7 +6,9 @@ use crate::http::{App, Listener};
 use crate::queue::Queue;
 use crate::runs::Runs;
 use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token, read_tokens};
-use crate::{Error, Product, Result, ServeOptions};
+use crate::{Error, Result, ServeOptions};
+use offshoot_run::GivenOptions;
+use offshoot_treatment::Registry;
 use std::fs::{File, TryLockError};
 use std::io;
 use std::net::Ipv4Addr;
@@ -18,7 +20,8 @@ const BLOCKING_THREADS_MAX: usize = 64;
 const STACK_BYTES: usize = 8 << 20;
 
 /// Serves until SIGTERM or Ctrl-C, which stops no run. `ready` is given the service's URL.
-pub fn serve(mut options: ServeOptions, product: Product, ready: impl FnOnce(&str)) -> Result {
+pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&str)) -> Result {
+    GivenOptions::default().with("listen", options.root_address).parse()?;
     until_stopped(async {
         let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
         let _lock;
@@ -27,18 +30,18 @@ pub fn serve(mut options: ServeOptions, product: Product, ready: impl FnOnce(&st
         let (watcher, executable) = (watcher()?, executable()?);
         let queue = Queue::start(options, watcher.clone(), executable.clone()).await?;
         ready(&listener.url());
-        listener.serve(App::new(Runs::Queue(queue), tokens, product, watcher, executable)).await
+        listener.serve(App::new(Runs::Queue(queue), tokens, registry, watcher, executable)).await
     })
 }
 
 /// Shows one run until SIGTERM or Ctrl-C. `ready` is given the page's URL, which holds a token made for this view.
-pub fn view(state: &Path, port: u16, product: Product, ready: impl FnOnce(&str)) -> Result {
+pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str)) -> Result {
     until_stopped(async {
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, port).into(), None)?;
         let (mut tokens, token) = (Tokens::default(), new_token()?);
         tokens.grant(Right::Read, std::slice::from_ref(&token));
         let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
-        let app = App::new(Runs::One { state: state.into(), folder }, tokens, product, watcher()?, executable()?);
+        let app = App::new(Runs::One { state: state.into(), folder }, tokens, registry, watcher()?, executable()?);
         ready(&format!("{}/#token={token}", listener.url()));
         listener.serve(app).await
     })

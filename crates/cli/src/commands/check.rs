@@ -2,7 +2,7 @@
 
 use crate::Treatments;
 use crate::error::Result;
-use crate::program::Sources;
+use offshoot_run::Sources;
 
 /// Check programs' syntax and types. It prints nothing if they are right
 #[derive(clap::Args)]
@@ -15,5 +15,5 @@ pub struct Args {
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let registry = treatments.detached();
-    args.programs.iter().try_for_each(|program| Sources::read(program, &registry).map(drop))
+    Ok(args.programs.iter().try_for_each(|program| Sources::read(program, &registry).map(drop))?)
 }

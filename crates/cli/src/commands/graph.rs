@@ -2,8 +2,8 @@
 
 use crate::Treatments;
 use crate::error::Result;
-use crate::program::Sources;
 use offshoot_lang::render;
+use offshoot_run::Sources;
 
 /// Print a program's graph, with each hand-off as a box
 #[derive(clap::Args)]

@@ -2,12 +2,11 @@
 
 use crate::Treatments;
 use crate::error::{Error, Result};
-use crate::launch::{Prepared, conclude, reject};
-use crate::options::GivenOptions;
-use crate::record::Record;
+use crate::launch::{Prepared, Served, conclude, reject};
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::{EventFile, Root};
+use offshoot_run::{Ending, GivenOptions, Record};
 use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "The run keeps its program, parameters and options. An option that is given again replaces \
@@ -25,27 +24,31 @@ pub struct Args {
     state: StateArg,
     #[command(flatten)]
     options: GivenOptions,
+    #[command(flatten)]
+    served: Served,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (state, events) = (&args.state.state, args.options.parse()?.events);
-    if let Some(outcome) = offshoot_engine::last_outcome(state).filter(|outcome| outcome.status == Status::Succeeded) {
+    if let Some(Ending { outcome, .. }) =
+        Ending::last(state).filter(|ending| ending.outcome.status == Status::Succeeded)
+    {
         say!("the run has already succeeded");
         let finish = |path: &Path| EventFile::open(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
-    let outcome = resume(state, args.options, treatments)
-        .map_err(|error| reject(events.or_else(|| stored_events_path(state)).as_deref(), true, error))?;
+    let outcome = resume(state, args.options, &args.served, treatments)
+        .map_err(|error| reject(events.or_else(|| stored_events_path(state)).as_deref(), true, error))
+        .map_err(|error| args.served.reject(state, error))?;
     conclude(outcome, state)
 }
 
 /// It can be read even from a state folder that can't be recovered.
 fn stored_events_path(state: &Path) -> Option<PathBuf> {
-    let record = Record::decode(&offshoot_storage::recorded_run(state).ok()??).ok()?;
-    record.latest_options(state).ok()?.parse().ok()?.events
+    Record::read(state).ok()??.latest_options(state).ok()?.parse().ok()?.events
 }
 
-fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Result<Outcome> {
+fn resume(state: &Path, given: GivenOptions, served: &Served, treatments: Treatments<'_>) -> Result<Outcome> {
     let (root, record) =
         Root::open(state).map_err(|ended| Error { status: ended.status, ..Error::invalid(ended.message) })?;
     let record = Record::decode(&record)?;
@@ -59,6 +62,6 @@ fn resume(state: &Path, given: GivenOptions, treatments: Treatments<'_>) -> Resu
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
-    Prepared { arguments: record.bind_arguments(&program)?, record, program, options }
+    Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing: served.briefing()? }
         .run(root, state, treatments, true)
 }

@@ -1,18 +1,13 @@
 //! `offshoot run`: this process becomes the root engine of a new run.
 
 use crate::error::{Error, Result};
-use crate::launch::{Prepared, conclude, reject};
-use crate::options::{GivenOptions, Options};
-use crate::program::Sources;
-use crate::record::Record;
+use crate::launch::{Prepared, Served, conclude, reject};
 use crate::{Treatments, shell_word};
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::Root;
+use offshoot_run::{GivenOptions, Options, Record, Sources, folder};
 use std::fs;
 use std::path::{Path, PathBuf};
-
-/// Where a run keeps its record if it isn't told.
-const RUNS_FOLDER: &str = ".offshoot/runs";
 
 const EXAMPLES: &str = "Examples:
   offshoot run examples/hello.flow
@@ -33,34 +28,38 @@ pub struct Args {
     state: Option<PathBuf>,
     #[command(flatten)]
     options: GivenOptions,
+    #[command(flatten)]
+    served: Served,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let options = args.options.parse()?;
     let (events, is_temporary) = (options.events.clone(), args.state.is_none());
     let id = format!("{:012x}", fastrand::u64(..1 << 48));
-    let state = args.state.clone().unwrap_or_else(|| Path::new(RUNS_FOLDER).join(&id));
+    let state = args.state.clone().unwrap_or_else(|| Path::new(folder::RUNS).join(&id));
     let outcome =
-        prepare(args, options, id, treatments).and_then(|prepared| start(prepared, &state, is_temporary, treatments));
-    let outcome = outcome.map_err(|error| reject(events.as_deref(), false, error))?;
+        prepare(&args, options, id, treatments).and_then(|prepared| start(prepared, &state, is_temporary, treatments));
+    let outcome = outcome.map_err(|error| args.served.reject(&state, reject(events.as_deref(), false, error)))?;
     if is_temporary && outcome.status == Status::Succeeded {
-        offshoot_engine::remove_run(&state);
+        folder::remove_run(&state);
         _ = fs::remove_dir(&state);
     }
     conclude(outcome, &state)
 }
 
-fn prepare(args: Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {
+fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {
     let (sources, program) = Sources::read(&args.program, &treatments.detached())?;
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
-    let record = Record { id, sources, arguments: args.arguments, options: args.options, working_directory };
-    Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options })
+    let briefing = args.served.briefing()?;
+    let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
+    let record = Record { id, sources, arguments, options: args.options.clone(), working_directory };
+    Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing })
 }
 
 /// After an error the state folder is as it was.
 fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treatments<'_>) -> Result<Outcome> {
-    if let Some(name) = offshoot_engine::taken_name(state) {
+    if let Some(name) = folder::taken_name(state) {
         return Err(Error::invalid(format!(
             "`{}` already holds `{name}`, and a run needs that name. Choose another state folder, or carry on a run \
              that is there with: offshoot resume {}",
@@ -72,13 +71,13 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
     let root =
         Root::create(state, &prepared.record.encode()?, &prepared.record.working_directory).map_err(Error::invalid)?;
     // It keeps the runs' records out of the project's commits.
-    let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(RUNS_FOLDER).join(".gitignore"));
+    let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));
     _ = ignore_file.as_ref().map(|path| fs::write(path, "*\n"));
     if is_temporary && !prepared.options.quiet {
         say!("this run's state is in {}", state.display());
     }
     prepared.run(root, state, treatments, false).inspect_err(|_| {
-        offshoot_engine::remove_run(state);
+        folder::remove_run(state);
         _ = ignore_file.map(fs::remove_file);
         state.ancestors().take(new_folders).for_each(|folder| _ = fs::remove_dir(folder));
     })

@@ -2,10 +2,7 @@
 
 use crate::Treatments;
 use crate::error::{Error, Result};
-use crate::options::Options;
-use crate::record::Record;
-use clap::Parser;
-use offshoot_service::{Product, ServeOptions};
+use offshoot_service::ServeOptions;
 
 const EXAMPLES: &str = "Examples:
   offshoot serve
@@ -21,21 +18,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
-    let product = product(treatments);
-    (product.check_options)(&[format!("--listen={}", args.options.root_address)]).map_err(Error::invalid)?;
-    offshoot_service::serve(*args.options, product, |url| _ = crate::print(format!("{url}\n"))).map_err(Error::invalid)
-}
-
-pub fn product(treatments: Treatments<'_>) -> Product {
-    Product {
-        registry: treatments.detached(),
-        check_options: |words| {
-            let first_line = |error| Error::from(error).outcome().message.lines().next().unwrap_or_default().into();
-            Options::try_parse_from(words).map(drop).map_err(first_line)
-        },
-        recorded_program: |record, registry| {
-            let program = Record::decode(record).and_then(|record| record.sources.compile(registry));
-            program.map_err(|error| error.outcome().message)
-        },
-    }
+    let ready = |url: &str| _ = crate::print(format!("{url}\n"));
+    offshoot_service::serve(*args.options, treatments.detached(), ready).map_err(Error::invalid)
 }

@@ -2,14 +2,13 @@
 
 use crate::Treatments;
 use crate::error::{Error, Result};
-use crate::options::Options;
-use crate::program::Sources;
 use crate::relative_names::relative_names;
 use clap::parser::ValueSource;
-use clap::{ArgMatches, Command, CommandFactory};
+use clap::{ArgMatches, Command};
 use offshoot_core::Status;
-use offshoot_service::model::{RUN_OPTIONS, Run, Submission};
-use offshoot_service::{Client, DATA_FOLDER, Destination, LOCAL_URL, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
+use offshoot_run::{Options, Sources, folder};
+use offshoot_service::model::{Run, Submission};
+use offshoot_service::{Client, Destination, LOCAL_URL, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -101,7 +100,7 @@ async fn wait(client: &Client, id: &str) -> Result {
 }
 
 fn token(args: &Args) -> Result<String> {
-    let local = Path::new(DATA_FOLDER).join(TOKEN_FILE);
+    let local = Path::new(folder::SERVICE).join(TOKEN_FILE);
     match (&args.token_file, std::env::var(TOKEN_VARIABLE)) {
         (Some(path), _) => Ok(read_tokens(path)?.swap_remove(0)),
         (_, Ok(token)) if !token.trim().is_empty() => Ok(token.trim().into()),
@@ -144,19 +143,14 @@ impl From<offshoot_service::Error> for Error {
 struct RunOptions(BTreeMap<String, String>);
 
 impl RunOptions {
-    fn arguments() -> Vec<clap::Arg> {
-        let is_allowed = |option: &&clap::Arg| option.get_long().is_some_and(|name| RUN_OPTIONS.contains(&name));
-        Options::command().get_arguments().filter(is_allowed).cloned().collect()
-    }
-
     fn ids() -> Vec<clap::Id> {
-        Self::arguments().iter().map(|option| option.get_id().clone()).collect()
+        Options::submittable().iter().map(|option| option.get_id().clone()).collect()
     }
 }
 
 impl clap::Args for RunOptions {
     fn augment_args(command: Command) -> Command {
-        command.args(Self::arguments())
+        command.args(Options::submittable())
     }
 
     fn augment_args_for_update(command: Command) -> Command {
@@ -171,7 +165,7 @@ impl clap::FromArgMatches for RunOptions {
             matches.value_source(id).filter(|source| *source != ValueSource::DefaultValue)?;
             Some((option.get_long()?.into(), matches.get_raw(id)?.next_back()?.to_string_lossy().into()))
         };
-        Ok(Self(Self::arguments().into_iter().filter_map(given).collect()))
+        Ok(Self(Options::submittable().into_iter().filter_map(given).collect()))
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> std::result::Result<(), clap::Error> {

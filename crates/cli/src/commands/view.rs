@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
-    let (state, product) = (args.state.existing()?, super::serve::product(treatments));
+    let (state, registry) = (args.state.existing()?, treatments.detached());
     let ready = |url: &str| _ = crate::print(format!("{url}\n"));
-    offshoot_service::view(state, args.port.unwrap_or_default(), product, ready).map_err(Error::invalid)
+    offshoot_service::view(state, args.port.unwrap_or_default(), registry, ready).map_err(Error::invalid)
 }

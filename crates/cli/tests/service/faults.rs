@@ -166,3 +166,19 @@ fn every_accepted_run_succeeds_once_though_the_service_is_killed_again_and_again
         assert_eq!(service.text(&format!("/v1/runs/{id}/events")).matches("run_finished").count(), 1);
     }
 }
+
+#[test]
+fn a_failure_with_a_huge_message_is_an_ending_and_not_a_death() {
+    let service = Service::new(&[]);
+    let mut submission = service.submission("a");
+    submission["files"]["held.flow"] = r#"treatment main(gate: String, out: String) {
+        let name = sh('''echo >> "$GATE.starts"; printf %02000000d 0''', env: { GATE: gate }) | text()
+        read(name) | write(out)
+    }"#
+    .into();
+    let id = service.submit(&submission);
+    let run = service.expect(&id, "failed");
+    assert_eq!((run["deaths"].as_u64(), service.starts("a")), (Some(0), 1));
+    assert!(run["message"].as_str().unwrap().len() < 20_000);
+    assert_eq!(service.text(&format!("/v1/runs/{id}/events")).matches("run_finished").count(), 1);
+}

@@ -5,6 +5,7 @@
 //! A client sends one line of JSON with the secret, and gets one back.
 
 use offshoot_core::{Reply, Request};
+use offshoot_run::folder::{self, CONTROL};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
@@ -16,7 +17,6 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot};
 
-pub const FILE_NAME: &str = "control.json";
 const VERSION: u32 = 1;
 const REQUEST_BYTES_MAX: u64 = 64 << 10;
 /// How long a client has to send its request.
@@ -62,7 +62,7 @@ impl Control {
         getrandom::fill(&mut random).map_err(io::Error::other)?;
         let secret = blake3::Hash::from(random);
         let endpoint = Endpoint { version: VERSION, address: listener.local_addr()?, secret: secret.to_string() };
-        let (path, fresh) = (state.join(FILE_NAME), state.join("control.new"));
+        let (path, fresh) = (state.join(CONTROL), state.join("control.new"));
         let mut file = offshoot_os::private_file_options().write(true).create(true).truncate(true).open(&fresh)?;
         file.write_all(&serde_json::to_vec(&endpoint)?)?;
         file.lock_shared()?;
@@ -116,7 +116,7 @@ async fn answer(
 
 /// The endpoint's file, if a root holds it.
 fn open_live(state: &Path) -> io::Result<Option<File>> {
-    let file = match File::open(super::state::local_folder(state).join(FILE_NAME)) {
+    let file = match File::open(folder::local(state).join(CONTROL)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other?,
     };
@@ -188,7 +188,7 @@ mod tests {
 
         drop(control);
         // A root that was killed leaves its file behind.
-        fs::write(state.join(FILE_NAME), saved).unwrap();
+        fs::write(state.join(CONTROL), saved).unwrap();
         assert!(!is_live(&state).unwrap());
         assert_eq!(ask_root(&state, Request::Status).unwrap(), None);
     }

@@ -3,7 +3,7 @@
 use super::control::Control;
 use super::events::EventFile;
 use super::logs::{LogWriter, Printed};
-use super::{Launch, Orchestrator, Ports, Root, Scratch, journal, state};
+use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
@@ -27,6 +27,7 @@ pub struct Live {
     local: Option<Local>,
     control: Control,
     writers: Writers,
+    is_served: bool,
 }
 
 /// The threads that write the run's record.
@@ -77,13 +78,16 @@ impl Live {
         let asked = driver.clone();
         let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
         let control = control.map_err(cannot("open the control endpoint"))?;
-        state::forget_outcome(&root.state);
+        offshoot_run::Ending::forget(&root.state);
         let ports = Ports::new(client, root.events.clone(), journal, log);
-        Ok((Self { driver, local, control, writers }, Wiring { core, network, runner, root: Some(ports) }))
+        Ok((
+            Self { driver, local, control, writers, is_served: launch.is_served },
+            Wiring { core, network, runner, root: Some(ports) },
+        ))
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers } = self;
+        let Self { driver, local, control, writers, is_served } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move || {
             if signalled.has_ended() {
@@ -114,7 +118,7 @@ impl Live {
             outcome = Outcome { status, message, ..outcome };
         }
         scratch.remove();
-        if let Err(error) = state::save_outcome(&root.state, outcome.clone()) {
+        if let Err(error) = offshoot_run::Ending::save(&root.state, outcome.clone(), is_served) {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }
         root.events.close(outcome.clone());

@@ -7,7 +7,6 @@ mod live;
 pub mod logs;
 mod ports;
 mod scratch;
-pub mod state;
 
 pub use ports::Ports;
 
@@ -17,6 +16,7 @@ use live::Live;
 use offshoot_core::{Outcome, Secrets, Settings, Status};
 use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::LocalOptions;
+use offshoot_run::folder;
 use offshoot_storage::{Observer, OutputEvent, Store};
 use offshoot_treatment::Registry;
 use scratch::Scratch;
@@ -56,6 +56,8 @@ pub struct Launch {
     pub events: Option<EventFile>,
     /// Where what commands print is shown.
     pub echo: Box<dyn std::io::Write + Send>,
+    /// A service started this root, and acts on how it ends.
+    pub is_served: bool,
 }
 
 pub enum Orchestrator {
@@ -97,7 +99,7 @@ impl Root {
 
     /// Where the state folder keeps its own copy of the events.
     pub fn events_path(state: &Path) -> PathBuf {
-        state::local_folder(state).join(events::FILE_NAME)
+        folder::local(state).join(folder::EVENTS)
     }
 
     pub fn store(&self) -> Arc<Store> {
@@ -114,7 +116,7 @@ impl Root {
 }
 
 fn make_local_folder(state: &Path) -> Result<PathBuf, String> {
-    let folder = state::local_folder(state);
+    let folder = folder::local(state);
     offshoot_os::create_private_dir(&folder).map_err(|error| format!("cannot make `{}`: {error}", folder.display()))?;
     Ok(folder)
 }

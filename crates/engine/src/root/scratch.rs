@@ -15,7 +15,7 @@ impl Scratch {
     /// A state folder is often inside a project, where tools such as `git` and `cargo` would find the project's files
     /// above a command's folder. So commands run elsewhere, unless the user has `chosen` a place.
     pub fn prepare(chosen: Option<&Path>, state: &Path) -> Self {
-        let folder = chosen.map_or_else(|| state.join(super::state::SCRATCH), Path::to_owned);
+        let folder = chosen.map_or_else(|| state.join(offshoot_run::folder::SCRATCH), Path::to_owned);
         let folder = std::path::absolute(&folder).unwrap_or(folder);
         let run = format!("offshoot-{}-", &blake3::hash(offshoot_os::path_bytes(&folder)).to_hex()[..16]);
         let shared = offshoot_os::disk_temp_dir();

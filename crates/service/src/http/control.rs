@@ -25,7 +25,7 @@ type Accepted = Result<(StatusCode, Json<Run>)>;
         (status = 422, description = "The program, a parameter or an option is wrong", body = Problem),
         (status = 429, description = "The queue is full", body = Problem)))]
 pub async fn submit(State(app): Shared, headers: HeaderMap, Json(submission): Json<Submission>) -> Accepted {
-    accept(&app, &headers, Request::Submit(submission, app.product.clone())).await
+    accept(&app, &headers, Request::Submit(submission, app.registry.clone())).await
 }
 
 /// Take over a run whose state is in object storage

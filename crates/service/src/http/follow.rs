@@ -2,7 +2,7 @@
 
 use super::{App, Shared};
 use crate::changes::{FileListener, Listener, file_change};
-use crate::folder::{EVENT_BYTES_MAX, RunFolder};
+use crate::folder::RunFolder;
 use crate::model::RunStatus;
 use crate::{Error, Result, RunFile, blocking};
 use axum::body::Body;
@@ -140,7 +140,7 @@ fn read_chunk(path: PathBuf, offset: u64, is_lines: bool) -> io::Result<Vec<u8>>
         file.by_ref().take(CHUNK_BYTES_MAX as u64).read_to_end(&mut chunk)?;
     }
     if is_lines && chunk.len() == CHUNK_BYTES_MAX {
-        BufReader::new(file.take(EVENT_BYTES_MAX)).read_until(b'\n', &mut chunk)?;
+        BufReader::new(file).read_until(b'\n', &mut chunk)?;
     }
     if is_lines {
         chunk.truncate(chunk.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1));

@@ -9,6 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
+use offshoot_run::Record;
 use serde::Deserialize;
 
 const PAGE_RUNS_DEFAULT: u32 = 50;
@@ -60,7 +61,7 @@ pub async fn status(State(app): Shared, Path(id): Path<String>) -> Result<impl I
     // A process of its own can be stopped when a frozen root doesn't answer, and takes its memory with it.
     let mut command = tokio::process::Command::new(&app.executable);
     command.args(["status", "--json", "--"]).arg(run.state).kill_on_drop(true);
-    command.env(offshoot_engine::LOCAL_STATE_VARIABLE, folder.local_state);
+    command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, folder.local_state);
     let output = command.output().await.map_err(Error::cannot("ask for the status"))?;
     if !output.status.success() {
         let reason = String::from_utf8_lossy(&output.stderr);
@@ -78,16 +79,19 @@ pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Gr
         Runs::Queue(queue) => queue.submission(&id).await?,
         Runs::One { .. } => None,
     };
-    let (_turn, product) = (app.inspections.acquire().await, app.product.clone());
+    let (_turn, registry) = (app.inspections.acquire().await, app.registry.clone());
     blocking(move || {
         let recorded = || {
-            let record = offshoot_storage::recorded_run(run.state.as_ref()).map_err(|error| error.to_string())?;
-            (product.recorded_program)(&record.ok_or("the run has saved nothing")?, &product.registry)
+            let record =
+                Record::read(run.state.as_ref())?.ok_or(Error::Conflict("the run has saved nothing".into()))?;
+            Ok::<_, Error>(record.sources.compile(&registry)?)
         };
         let program = match submission {
             // A run from an earlier edition of the language may compile only as it was recorded.
-            Some(submission) => queue::compile(&submission, &product).or_else(|error| recorded().map_err(|_| error))?,
-            None => recorded().map_err(Error::Conflict)?,
+            Some(submission) => {
+                queue::compile(&submission, &registry).or_else(|error| recorded().map_err(|_| error))?
+            }
+            None => recorded().map_err(|error| Error::Conflict(error.to_string()))?,
         };
         Ok(Json(Graph::of(&program)))
     })

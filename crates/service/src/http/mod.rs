@@ -10,17 +10,18 @@ mod page;
 
 pub use listener::Listener;
 
+use crate::Error;
 use crate::changes::FileWatcher;
 use crate::model::Problem;
 use crate::runs::Runs;
 use crate::tokens::{Right, Tokens};
-use crate::{Error, Product};
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderName, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use offshoot_treatment::Registry;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +44,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
 pub struct App {
     runs: Runs,
     tokens: Tokens,
-    product: Arc<Product>,
+    registry: Arc<Registry>,
     watcher: FileWatcher,
     executable: PathBuf,
     writes: Semaphore,
@@ -53,9 +54,9 @@ pub struct App {
 type Shared = State<Arc<App>>;
 
 impl App {
-    pub fn new(runs: Runs, tokens: Tokens, product: Product, watcher: FileWatcher, executable: PathBuf) -> Self {
+    pub fn new(runs: Runs, tokens: Tokens, registry: Registry, watcher: FileWatcher, executable: PathBuf) -> Self {
         let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
-        Self { runs, tokens, product: product.into(), watcher, executable, writes, inspections }
+        Self { runs, tokens, registry: registry.into(), watcher, executable, writes, inspections }
     }
 }
 

@@ -1,20 +1,22 @@
 //! Checks a submission before it is accepted, so that a mistake is told to its author at once.
 
-use crate::model::{RUN_OPTIONS, Submission};
-use crate::{Error, Product, Result};
+use crate::model::Submission;
+use crate::{Error, Result};
 use offshoot_graph::Program;
+use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path};
 
 const NAME_BYTES_MAX: usize = 200;
 /// Most file systems allow 255 for each part.
 const FILE_NAME_BYTES_MAX: usize = 255;
-/// Parameters and options go on the root's command line, where Linux allows 128 KiB for a word.
+/// Parameters end up in commands' arguments and variables, for each of which Linux allows 128 KiB.
 const WORDS_BYTES_MAX: usize = 100 << 10;
 
-pub fn check(submission: &Submission, product: &Product) -> Result {
-    check_names(submission).and_then(|()| check_words(submission, product)).map_err(Error::Invalid)?;
-    let program = compile(submission, product)?;
+pub fn check(submission: &Submission, registry: &Registry) -> Result {
+    check_names(submission).map_err(Error::Invalid)?;
+    check_words(submission)?;
+    let program = compile(submission, registry)?;
     offshoot_lang::bind_arguments(&program, &submission.arguments()).map(drop).map_err(Error::Invalid)
 }
 
@@ -42,31 +44,28 @@ fn check_names(Submission { program, files, directory, name, .. }: &Submission) 
     }
 }
 
-fn check_words(submission: &Submission, product: &Product) -> Result<(), String> {
-    if let Some(name) = submission.options.keys().find(|name| !RUN_OPTIONS.contains(&name.as_str())) {
-        return Err(format!("a submission can't set `{name}`. Its options are {}", RUN_OPTIONS.join(", ")));
+fn check_words(submission: &Submission) -> Result {
+    let options = submission.given_options()?;
+    let words: Vec<_> = options.words().chain(submission.arguments()).collect();
+    if words.iter().map(String::len).sum::<usize>() > WORDS_BYTES_MAX {
+        return Err(Error::Invalid(format!(
+            "parameters and options may hold at most {} KiB together",
+            WORDS_BYTES_MAX >> 10
+        )));
     }
-    let (options, arguments) = (submission.option_words(), submission.arguments());
-    let words = || options.iter().chain(&arguments);
-    if words().map(String::len).sum::<usize>() > WORDS_BYTES_MAX {
-        return Err(format!("parameters and options may hold at most {} KiB together", WORDS_BYTES_MAX >> 10));
+    if words.iter().any(|word| word.contains('\0')) {
+        return Err(Error::Invalid("a parameter or an option has a zero byte".into()));
     }
-    if words().any(|word| word.contains('\0')) {
-        return Err("a parameter or an option has a zero byte".into());
-    }
-    (product.check_options)(&options)
+    Ok(options.parse().map(drop)?)
 }
 
 /// Never reads the service's own disk.
-pub fn compile(submission: &Submission, product: &Product) -> Result<Program> {
+pub fn compile(submission: &Submission, registry: &Registry) -> Result<Program> {
     let load = |name: &str| {
         let text = plain_name(name).and_then(|name| submission.files.get(&name));
         text.map(|text| text.clone().into()).ok_or_else(|| io::Error::other("it is not among the submitted files"))
     };
-    offshoot_lang::compile(&submission.program, &load, &product.registry).map_err(|diagnostics| {
-        let text = diagnostics.render(false);
-        Error::Invalid(text.strip_prefix("error: ").unwrap_or(&text).into())
-    })
+    Ok(offshoot_lang::compile(&submission.program, &load, registry).map_err(offshoot_run::Error::from)?)
 }
 
 /// Resolves `.` and `..`. `None` if the path leaves its folder.

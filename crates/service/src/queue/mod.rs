@@ -15,9 +15,10 @@ use crate::engines::Engines;
 use crate::folder::RunFolder;
 use crate::metrics::Metrics;
 use crate::model::{Run, RunPage, RunStatus, Submission, TakeOver};
-use crate::{Error, Product, Result, ServeOptions, blocking, now, random_hex};
+use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;
+use offshoot_treatment::Registry;
 use rows::{NewRun, Row};
 use rusqlite::Connection;
 use std::path::{Path, PathBuf};
@@ -51,7 +52,7 @@ pub struct Queue {
 
 pub enum Request {
     /// With what checks it.
-    Submit(Submission, Arc<Product>),
+    Submit(Submission, Arc<Registry>),
     TakeOver(TakeOver),
 }
 
@@ -108,7 +109,7 @@ impl Queue {
             return Ok((self.located(row).run, false));
         }
         blocking(move || match request {
-            Request::Submit(submission, product) => admission::check(&submission, &product),
+            Request::Submit(submission, registry) => admission::check(&submission, &registry),
             Request::TakeOver(TakeOver { state }) => check_holds_run(&state),
         })
         .await?;

@@ -6,6 +6,7 @@ use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
 use crate::{Error, Result, RunFile, TOKEN_VARIABLE};
+use offshoot_run::Briefing;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -47,17 +48,24 @@ impl Root {
         lock.try_lock().map_err(Error::cannot("lock the run's folder"))?;
 
         let mut command = Command::new(&queue.executable);
+        let mut briefing = Briefing::default();
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         match submission {
             Some(submission) if is_first || (!row.has_run && is_saved()?.is_none()) => {
                 // A root that died at once may have left names that a new run refuses.
-                offshoot_engine::remove_run(&folder.local_state);
+                offshoot_run::folder::remove_run(&folder.local_state);
                 let (program, directory) = lay_out(&folder, &submission).map_err(Error::cannot("save the program"))?;
-                command.current_dir(directory).args(["run", "--state"]).arg(state).args(submission.option_words());
-                add_service_options(&mut command, queue, &folder).arg(program).args(submission.arguments())
+                command
+                    .current_dir(directory)
+                    .args(["run", "--state"])
+                    .arg(state)
+                    .args(submission.given_options()?.words());
+                briefing.arguments = submission.arguments();
+                add_service_options(&mut command, queue, &folder).arg(program)
             }
             _ => add_service_options(command.current_dir(&folder.path).arg("resume"), queue, &folder).arg(state),
         };
+        briefing.write(&folder.briefing()).map_err(Error::cannot("brief the root"))?;
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
         spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot(action))
     }
@@ -110,7 +118,7 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
 
 /// They are given on every start, since they may have changed. What follows them is never read as an option.
 fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, folder: &RunFolder) -> &'a mut Command {
-    command.arg("--events").arg(folder.file(RunFile::Events));
+    command.arg("--briefing").arg(folder.briefing()).arg("--events").arg(folder.file(RunFile::Events));
     command.arg("--orchestrator").arg(&queue.engines.url).arg("--token-file").arg(&queue.engines.token_file);
     command.arg("--listen").arg(queue.options.root_address.to_string()).arg("--")
 }
@@ -120,7 +128,7 @@ fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tok
     command.stdin(lock).stdout(output(RunFile::Stdout)?).stderr(output(RunFile::Stderr)?);
     offshoot_os::sync_dir(&folder.path)?;
     command.env(offshoot_storage::OWN_STDOUT_VARIABLE, folder.file(RunFile::Stdout));
-    command.env(offshoot_engine::LOCAL_STATE_VARIABLE, &folder.local_state).env_remove(TOKEN_VARIABLE);
+    command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, &folder.local_state).env_remove(TOKEN_VARIABLE);
     offshoot_os::own_process_group(&mut command);
     // Emptied first, so that it never names an earlier root.
     let mut pid_file = File::create(folder.root_pid())?;

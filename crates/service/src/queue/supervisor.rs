@@ -5,9 +5,10 @@ use super::rows::{self, Row};
 use super::succession::TAKEN_OVER;
 use super::{Queue, persist, succession};
 use crate::changes::Listener;
-use crate::folder::{Ending, RunFolder};
+use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Request, Status};
+use offshoot_run::Ending;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OwnedRwLockWriteGuard;
@@ -20,6 +21,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 const CANCEL_TIME_MAX: Duration = Duration::from_secs(60);
 /// How often a cancelled root whose process id isn't known is asked again.
 const CANCEL_REPEAT: Duration = Duration::from_secs(1);
+const MESSAGE_BYTES_MAX: usize = 16 << 10;
 
 struct Supervisor {
     queue: Arc<Queue>,
@@ -43,7 +45,7 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
         };
         this.refresh().await;
         let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
-        let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.engine_seconds)).unzip();
+        let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.outcome.engine_seconds)).unzip();
         this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
         match verdict(&this.row, ending, &how, this.queue.options.resumes) {
             Some((status, message)) => return this.finish(status, message, time).await,
@@ -61,8 +63,8 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
 fn verdict(row: &Row, ending: Option<Ending>, how: &str, resumes_max: u32) -> Option<(Status, String)> {
     match ending {
         // A root also ends as cancelled when its machine shuts down, which must not lose the run.
-        Some(ending) if ending.status != Status::Cancelled || row.run.cancelling => {
-            Some((ending.status, ending.message))
+        Some(Ending { outcome, .. }) if outcome.status != Status::Cancelled || row.run.cancelling => {
+            Some((outcome.status, shortened(outcome.message)))
         }
         _ if row.run.cancelling => Some((Status::Cancelled, "it was cancelled".into())),
         _ if row.run.deaths >= resumes_max => {
@@ -70,6 +72,15 @@ fn verdict(row: &Row, ending: Option<Ending>, how: &str, resumes_max: u32) -> Op
         }
         _ => None,
     }
+}
+
+/// Every list of runs carries each one's message.
+fn shortened(mut message: String) -> String {
+    if message.len() > MESSAGE_BYTES_MAX {
+        message.truncate(message.floor_char_boundary(MESSAGE_BYTES_MAX));
+        message += "... (the rest is in the run's stderr)";
+    }
+    message
 }
 
 impl Supervisor {

@@ -6,6 +6,7 @@ mod text;
 use crate::error::{Error, Result};
 use crate::state::StateArg;
 use offshoot_core::{EngineReport, Outcome, Reply, Request};
+use offshoot_run::Ending;
 use offshoot_storage::OutputStatus;
 
 /// Show what is saved, what runs where, and what each part waits for
@@ -48,9 +49,9 @@ pub fn run(args: Args) -> Result {
     // A root records its outcome before it stops being live, so these are read in the opposite order.
     let answer = offshoot_engine::ask_root(state, Request::Status);
     let is_live = offshoot_engine::is_live(state).unwrap_or(false);
-    let phase = match (answer, offshoot_engine::last_outcome(state)) {
+    let phase = match (answer, Ending::last(state)) {
         (Ok(Some(Reply::Status(engines))), _) => Phase::Running(engines),
-        (_, Some(outcome)) => Phase::Ended(outcome),
+        (_, Some(ending)) => Phase::Ended(ending.outcome),
         (Err(error), None) => Phase::Silent(error.to_string()),
         _ if is_live => Phase::Silent("it is ending".into()),
         _ => Phase::Interrupted,

@@ -14,7 +14,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub const FILE_NAME: &str = "events.jsonl";
 /// Seconds of the fastest run's events. A disk that falls further behind ends the run.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 /// The pause after a write, in which a busy run's events gather into the next one.

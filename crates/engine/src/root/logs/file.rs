@@ -5,11 +5,11 @@
 
 use bytes::{Buf, BufMut};
 use crc_fast::{CrcAlgorithm, checksum};
+use offshoot_run::folder::LOG;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
-pub const FILE_NAME: &str = "commands.log";
 pub const MAGIC: &[u8] = b"offshoot log 1\n";
 const MAGIC_STEM: &[u8] = b"offshoot log ";
 const HEADER_BYTES: usize = 16;
@@ -57,7 +57,7 @@ impl Records {
     pub const START: u64 = MAGIC.len() as u64;
 
     pub fn open(state: &Path) -> io::Result<Self> {
-        let mut file = BufReader::new(File::open(state.join(FILE_NAME))?);
+        let mut file = BufReader::new(File::open(state.join(LOG))?);
         let mut magic = Vec::new();
         let position = file.by_ref().take(Self::START).read_to_end(&mut magic)? as u64;
         // A power loss can leave zeros here, as anywhere. The records have checksums of their own.

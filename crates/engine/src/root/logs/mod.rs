@@ -5,13 +5,14 @@ mod file;
 mod reader;
 mod writer;
 
-pub use file::{Entry as LogEntry, FILE_NAME};
+pub use file::Entry as LogEntry;
 pub use reader::LogReader;
 pub use writer::{LogWriter, Printed};
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use offshoot_run::folder::LOG;
     use std::path::Path;
 
     /// One incarnation's logging. Gives what it echoed.
@@ -61,9 +62,9 @@ mod tests {
         for (zeroed, kept) in [(0..15, &["a 1 x", "b 1 y"][..]), (0..51, &[]), (40..51, &["a 1 x"])] {
             let state = tempfile::tempdir().unwrap();
             log(state.path(), &[("a", 1, "x"), ("b", 1, "y")]);
-            let mut bytes = std::fs::read(state.path().join(FILE_NAME)).unwrap();
+            let mut bytes = std::fs::read(state.path().join(LOG)).unwrap();
             bytes[zeroed].fill(0);
-            std::fs::write(state.path().join(FILE_NAME), bytes).unwrap();
+            std::fs::write(state.path().join(LOG), bytes).unwrap();
             log(state.path(), &[("c", 1, "z")]);
             assert_eq!(read(&mut LogReader::open(state.path(), "").unwrap()), [kept, &["c 1 z"]].concat());
         }
@@ -73,7 +74,7 @@ mod tests {
     fn a_resumed_run_counts_on_after_a_torn_record_while_a_reader_follows() {
         let state = tempfile::tempdir().unwrap();
         log(state.path(), &[("a", 1, "x"), ("a", 2, "y"), ("b", 1, "torn")]);
-        let file = std::fs::File::options().write(true).open(state.path().join(FILE_NAME)).unwrap();
+        let file = std::fs::File::options().write(true).open(state.path().join(LOG)).unwrap();
         file.set_len(file.metadata().unwrap().len() - 2).unwrap();
         let mut reader = LogReader::open(state.path(), "").unwrap();
         assert_eq!(read(&mut reader), ["a 1 x", "a 2 y"]);

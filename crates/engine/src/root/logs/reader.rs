@@ -19,7 +19,7 @@ pub struct LogReader {
 impl LogReader {
     /// Reads the commands that are named `prefix` or lie within it. An empty one gives all.
     pub fn open(state: &Path, prefix: &str) -> io::Result<Self> {
-        let records = Records::open(&crate::local_folder(state))?;
+        let records = Records::open(&offshoot_run::folder::local(state))?;
         Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into() })
     }
 

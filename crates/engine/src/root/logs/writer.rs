@@ -1,8 +1,9 @@
 //! Adds to the run's log, on a thread of its own.
 
 use super::echo::Echo;
-use super::file::{Entry, FILE_NAME, MAGIC, Records, name_key};
+use super::file::{Entry, MAGIC, Records, name_key};
 use bytes::Bytes;
+use offshoot_run::folder::LOG;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
@@ -33,7 +34,7 @@ pub struct LogWriter {
 impl LogWriter {
     /// Carries on after the last whole record. The caller must hold the state folder's lock.
     pub fn open(state: &Path) -> io::Result<Self> {
-        let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(FILE_NAME))?;
+        let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(LOG))?;
         let (mut records, mut end, mut earlier_attempts) = (Records::open(state)?, Records::START, HashMap::new());
         while let Some((entry, next)) = records.at(end)? {
             let last: &mut u32 = earlier_attempts.entry(name_key(entry.name)).or_default();

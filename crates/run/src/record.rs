@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use crate::options::GivenOptions;
-use crate::program::Sources;
+use crate::sources::Sources;
 use offshoot_graph::{Program, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,11 @@ impl Record {
         decode(bytes)
     }
 
+    /// `None` if nothing of a run was ever saved there. It changes nothing, so the run may be live.
+    pub fn read(state: &Path) -> Result<Option<Self>> {
+        offshoot_storage::recorded_run(state).map_err(Error::invalid)?.as_deref().map(decode).transpose()
+    }
+
     pub fn bind_arguments(&self, program: &Program) -> Result<Vec<Value>> {
         offshoot_lang::bind_arguments(program, &self.arguments).map_err(Error::invalid)
     }
@@ -49,7 +54,7 @@ impl Record {
     pub fn latest_options(&self, state: &Path) -> Result<GivenOptions> {
         match fs::read(self.options_path(state)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.options.clone()),
-            read => decode(&read.map_err(Error::failed_to("read the run's options"))?),
+            read => decode(&read.map_err(|error| Error::invalid(format!("cannot read the run's options: {error}")))?),
         }
     }
 
@@ -58,7 +63,7 @@ impl Record {
     }
 
     fn options_path(&self, state: &Path) -> PathBuf {
-        offshoot_engine::local_folder(state).join(format!("{OPTIONS_FILE_STEM}-{}.json", self.id))
+        crate::folder::local(state).join(format!("{OPTIONS_FILE_STEM}-{}.json", self.id))
     }
 }
 

@@ -1,8 +1,9 @@
 //! The options of `run` and `resume`.
 
 use crate::error::{Error, Result};
+use clap::builder::Resettable;
 use clap::parser::ValueSource;
-use clap::{Arg, ArgAction, ArgMatches, Command, CommandFactory, Parser, ValueHint};
+use clap::{Arg, ArgAction, ArgGroup, ArgMatches, Command, CommandFactory, Parser, ValueHint};
 use offshoot_core::{Limits, Settings};
 use offshoot_fleet::Policy;
 use offshoot_lang::{parse_duration, parse_size};
@@ -18,15 +19,17 @@ use std::time::Duration;
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_hours(24);
 const GRACE_MAX: Duration = Duration::from_hours(1);
 const EXTRA_MAX: f64 = 4.0;
+/// The options that concern one run alone, which a submission to a service may give. The service chooses the rest.
+const SUBMITTABLE: &str = "submittable";
 
 #[derive(Debug, Parser)]
-#[command(no_binary_name = true, about = None, long_about = None)]
+#[command(no_binary_name = true, about = None, long_about = None, group = ArgGroup::new(SUBMITTABLE).multiple(true))]
 pub struct Options {
     /// Run everything on one engine: ignore every `on`
-    #[arg(long, switch())]
+    #[arg(long, switch(), group = SUBMITTABLE)]
     pub single: bool,
     /// When a command fails, finish everything that doesn't depend on it. `resume` can't change this
-    #[arg(long, switch())]
+    #[arg(long, switch(), group = SUBMITTABLE)]
     pub keep_going: bool,
     /// Write a JSON Lines copy of the run's events
     #[arg(long, value_name = "FILE")]
@@ -37,28 +40,34 @@ pub struct Options {
 
     /// The most memory for each engine, without its commands. At least 64MiB
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_memory, help_heading = "Limits")]
+    #[arg(group = SUBMITTABLE)]
     pub memory: u64,
     /// The most stream data that each engine keeps on disk
     #[arg(long, value_name = "SIZE", default_value = "50GiB", value_parser = parse_size, help_heading = "Limits")]
+    #[arg(group = SUBMITTABLE)]
     pub spool: u64,
     /// How long an engine that is cut off may carry on
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_lease, help_heading = "Limits")]
+    #[arg(group = SUBMITTABLE)]
     pub lease: Duration,
     /// The longest wait for an engine
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration, help_heading = "Limits")]
+    #[arg(group = SUBMITTABLE)]
     pub deadline: Duration,
     /// End the run as `over_limit` after this long. `resume` counts afresh
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "Limits")]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "Limits", group = SUBMITTABLE)]
     pub timeout: Option<Duration>,
     /// The longest that the program's `finally` may take
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration, help_heading = "Limits")]
+    #[arg(group = SUBMITTABLE)]
     pub finally_timeout: Duration,
     /// How long a command that is being stopped has between SIGTERM and SIGKILL
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_grace, help_heading = "Limits")]
+    #[arg(group = SUBMITTABLE)]
     pub grace: Duration,
     /// The most engines that one subgraph may lose before the run fails
     #[arg(long, value_name = "N", default_value_t = 5, help_heading = "Limits")]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..), group = SUBMITTABLE)]
     pub attempts: u32,
 
     /// A running orchestrator to use, or `local`. Its token is read from OFFSHOOT_TOKEN or --token-file
@@ -71,17 +80,18 @@ pub struct Options {
     #[arg(long, value_name = "IP", default_value = "127.0.0.1", value_parser = parse_listen, help_heading = "Engines")]
     pub listen: IpAddr,
     /// Ask for an engine only when a subgraph waits for it
-    #[arg(long, switch(), help_heading = "Engines")]
+    #[arg(long, switch(), help_heading = "Engines", group = SUBMITTABLE)]
     pub no_ask_ahead: bool,
     /// When engines are slow to start, ask for this share more and release the last to come
     #[arg(long, value_name = "SHARE", default_value_t = Policy::default().extra, help_heading = "Engines")]
-    #[arg(value_parser = parse_extra)]
+    #[arg(value_parser = parse_extra, group = SUBMITTABLE)]
     pub extra: f64,
     /// When engines are slow to start, keep up to this many of each kind idle to replace lost ones
     #[arg(long, value_name = "N", default_value_t = Policy::default().spares, help_heading = "Engines")]
+    #[arg(group = SUBMITTABLE)]
     pub spares: u32,
     /// Send data along the tree of engines, instead of straight from producer to consumer
-    #[arg(long, switch(), help_heading = "Engines")]
+    #[arg(long, switch(), help_heading = "Engines", group = SUBMITTABLE)]
     pub relay: bool,
 
     #[command(flatten, next_help_heading = "Local engines")]
@@ -101,6 +111,16 @@ impl Switch for Arg {
 }
 
 impl Options {
+    /// Those that a submission may give.
+    pub fn submittable() -> Vec<Arg> {
+        let (plain, mut built) = (Self::command(), Self::command());
+        built.build();
+        let groups = built.get_groups().filter(|group| group.get_id() == SUBMITTABLE);
+        let ids: Vec<_> = groups.flat_map(ArgGroup::get_args).collect();
+        let options = plain.get_arguments().filter(|option| ids.contains(&option.get_id()));
+        options.map(|option| option.clone().group(Resettable::Reset)).collect()
+    }
+
     pub fn settings(&self) -> Settings {
         let Self { single, lease, attempts, deadline, extra, spares, timeout, finally_timeout, grace, .. } = *self;
         let policy = Policy { deadline, ask_ahead: !self.no_ask_ahead, extra, spares };
@@ -140,6 +160,27 @@ fn parse_listen(text: &str) -> std::result::Result<IpAddr, &'static str> {
 pub struct GivenOptions(BTreeMap<String, Vec<String>>);
 
 impl GivenOptions {
+    /// The options of a submission, by their long names.
+    pub fn submitted(options: &BTreeMap<String, String>) -> Result<Self> {
+        let allowed = Options::submittable();
+        let allowed: Vec<_> = allowed.iter().filter_map(Arg::get_long).collect();
+        if let Some(name) = options.keys().find(|name| !allowed.contains(&name.as_str())) {
+            let allowed = allowed.join(", ");
+            return Err(Error::invalid(format!("a submission can't set `{name}`. Its options are {allowed}")));
+        }
+        Ok(options.iter().fold(Self::default(), |given, (name, value)| given.with(name, value)))
+    }
+
+    pub fn with(mut self, name: &str, value: impl ToString) -> Self {
+        self.0.insert(name.into(), vec![value.to_string()]);
+        self
+    }
+
+    /// As on a command line.
+    pub fn words(&self) -> impl Iterator<Item = String> {
+        self.0.iter().flat_map(|(name, values)| values.iter().map(move |value| format!("--{name}={value}")))
+    }
+
     /// Says whether anything changed.
     pub fn override_with(&mut self, newer: Self) -> bool {
         let before = self.0.clone();
@@ -148,9 +189,7 @@ impl GivenOptions {
     }
 
     pub fn parse(&self) -> Result<Options> {
-        let words =
-            self.0.iter().flat_map(|(name, values)| values.iter().map(move |value| format!("--{name}={value}")));
-        Options::try_parse_from(words).map_err(Error::from)
+        Options::try_parse_from(self.words()).map_err(Error::from)
     }
 }
 

@@ -1,0 +1,44 @@
+//! Where runs are kept on this machine, and the names in a state folder.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Where a run keeps its record if it isn't told.
+pub const RUNS: &str = ".offshoot/runs";
+/// The same for a service.
+pub const SERVICE: &str = ".offshoot/service";
+
+pub const CONTROL: &str = "control.json";
+pub const EVENTS: &str = "events.jsonl";
+pub const LOG: &str = "commands.log";
+pub(crate) const OUTCOME: &str = "outcome.json";
+/// The engines' scratch folders, unless the user puts them elsewhere.
+pub const SCRATCH: &str = "scratch";
+/// What a run overwrites or removes, its store's names first. The events are left out, as the user may name that file.
+const NAMES: [&str; 8] = ["journal", "ledger", "lock", "data", SCRATCH, OUTCOME, LOG, CONTROL];
+
+/// Names the local folder of a run whose state is in object storage.
+pub const LOCAL_STATE_VARIABLE: &str = "OFFSHOOT_LOCAL_STATE";
+
+/// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
+pub fn local(state: &Path) -> PathBuf {
+    let name = offshoot_os::path_bytes(state);
+    if !offshoot_graph::Location::is_object(name) {
+        return state.into();
+    }
+    let digest = blake3::hash(name.strip_suffix(b"/").unwrap_or(name)).to_hex();
+    let default = || Path::new(RUNS).join(&digest[..16]);
+    std::env::var_os(LOCAL_STATE_VARIABLE).map_or_else(default, PathBuf::from)
+}
+
+/// A name in the folder that a new run would need for itself.
+pub fn taken_name(state: &Path) -> Option<&'static str> {
+    NAMES.into_iter().find(|name| local(state).join(name).symlink_metadata().is_ok())
+}
+
+/// Removes what a run keeps in the folder, and nothing else.
+pub fn remove_run(state: &Path) {
+    for path in NAMES.into_iter().chain([EVENTS]).map(|name| local(state).join(name)) {
+        _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+    }
+}

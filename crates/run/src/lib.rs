@@ -1,0 +1,18 @@
+//! A run as others see it: its record, options, folder and outcome. The command line, the root and the service share
+//! these, so none of them guesses what another has written.
+
+mod briefing;
+mod error;
+pub mod folder;
+mod options;
+mod outcome;
+mod record;
+pub mod secrets;
+mod sources;
+
+pub use briefing::Briefing;
+pub use error::Error;
+pub use options::{GivenOptions, Options};
+pub use outcome::Ending;
+pub use record::Record;
+pub use sources::Sources;
