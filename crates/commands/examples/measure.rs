@@ -91,7 +91,7 @@ fn command(argv: &[&'static str], stdin: bool) -> CommandSpec {
     CommandSpec {
         argv: argv.iter().copied().map(Bytes::from).collect(),
         stdin,
-        accepted: Some(vec![0]),
+        check: Some(vec![0]),
         read: [true, false, false],
         ..CommandSpec::default()
     }

@@ -16,7 +16,9 @@ mod program;
 mod types;
 mod value;
 
-pub use command::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec};
+pub use command::{
+    Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, OnFailure, OptionKind, OptionRow,
+};
 pub use eval::{Arena, EvalError, Items, Lambda, View, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;
@@ -24,6 +26,6 @@ pub use function::Function;
 pub use location::{Location, ObjectUrl};
 pub use needs::{Needs, NeedsExpr};
 pub use piece::{FileHeader, FileKind, Piece};
-pub use program::{Command, Graph, GraphId, Node, OnFailure, Op, Parameter, Place, Program, WireId};
+pub use program::{Graph, GraphId, Node, Op, Parameter, Place, Program, WireId};
 pub use types::{Shape, Type};
 pub use value::Value;

@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Expr, NeedsExpr, Shape, Type};
+use crate::{Command, Expr, NeedsExpr, OnFailure, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -77,7 +77,7 @@ pub enum Op {
     /// A lambda is over all of `args` followed by its own parameters. If a `try` catches its failure, that is
     /// described on a second output.
     Builtin { name: String, lambdas: Vec<Expr> },
-    /// Its inputs are `stdin` and `files` where given, and then the pipes. Its outputs are those of
+    /// Its inputs are the streams that its options give, in the options' order. Its outputs are those of
     /// [`crate::CommandOutput`], in order. Only a caught command has the last.
     Command(Box<Command>),
     /// Runs `body` with `args`, on the node's own inputs and outputs. Every call of a treatment, every `let` that
@@ -102,44 +102,4 @@ pub enum Place {
         size: Expr,
         slots: Expr,
     },
-}
-
-/// An `exec`, `sh` or `steps`. Its `after` is among the node's `blocks`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Command {
-    /// `List<String>`, or a list of those if it has `steps`.
-    pub argv: Expr,
-    /// For `steps`, the name of each. They run in order in one folder, and the status is a list of theirs.
-    pub steps: Vec<String>,
-    /// Each value is a `String`.
-    pub env: Vec<(String, Expr)>,
-    /// The names in `env` whose value is a `Secret`.
-    pub secrets: Vec<String>,
-    pub stdin: bool,
-    pub files: bool,
-    pub pipes: Vec<String>,
-    /// `List<String>`
-    pub keep: Expr,
-    /// `Bool` or `List<Int>`
-    pub check: Expr,
-    /// `Duration`
-    pub timeout: Option<Expr>,
-    /// `Int`
-    pub retries: Expr,
-    /// `Bool`
-    pub log: Expr,
-    /// This and `once` shape the plan, so they are literals.
-    pub repeatable: bool,
-    pub once: bool,
-    pub on_failure: OnFailure,
-}
-
-/// What becomes of a command that fails, after its retries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum OnFailure {
-    EndRun,
-    /// What depends on it is skipped, and the run fails once the rest has finished.
-    KeepGoing,
-    /// Its outputs end as usual, and [`crate::CommandOutput::Failures`] says what happened.
-    Catch,
 }

@@ -121,7 +121,7 @@ impl Pipes {
     ) -> io::Result<Self> {
         let (stdin, stdin_end) = PipeWriter::new()?;
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: vec![stdin_end] };
-        for (name, logged) in [(CommandOutput::Stdout, spec.log_stdout), (CommandOutput::Stderr, true)] {
+        for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
             timer.watch_output(&end)?;
             pipes.outputs.push(Output { name, pipe, logged, step });

@@ -105,7 +105,7 @@ impl Attempt {
         resources: Arc<Resources>,
         events: Events,
     ) -> (Arc<Self>, Controls, Inbox) {
-        let input_count = usize::from(spec.stdin) + usize::from(spec.files) + spec.pipes.len();
+        let input_count = spec.inputs().len();
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
         let (killed, abandoned) = (SetOnce::new(), SetOnce::new());
@@ -198,7 +198,7 @@ impl Attempt {
             biased;
             status = process.exited() => {
                 let status = status?;
-                let accepted = self.spec.accepted.as_ref().is_none_or(|accepted| accepted.contains(&status));
+                let accepted = self.spec.check.as_ref().is_none_or(|accepted| accepted.contains(&status));
                 return if accepted { Ok(status) } else { Err(CommandOutcome::Rejected(status)) };
             }
             // It was killed, or one of its pipes broke.

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 #[test]
 fn statuses_are_checked_against_the_accepted_ones() {
     let bench = Bench::new();
-    for (script, accepted, expected) in [
+    for (script, check, expected) in [
         ("exit 3", Some(vec![0]), Rejected(3)),
         ("exit 3", Some(vec![0, 3]), Accepted(3)),
         ("kill -TERM $$", None, Accepted(143)),
         ("kill -KILL 0", Some(vec![0]), Rejected(137)),
     ] {
-        assert_eq!(bench.run(CommandSpec { accepted, ..sh(script) }, vec![]).0, expected);
+        assert_eq!(bench.run(CommandSpec { check, ..sh(script) }, vec![]).0, expected);
     }
 }
 

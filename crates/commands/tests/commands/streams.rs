@@ -16,12 +16,12 @@ fn random_pieces(seed: u64, count: usize) -> (Vec<u8>, Vec<Piece>) {
 #[test]
 fn bytes_pass_through_unchanged_to_both_reader_and_log() {
     let (bytes, pieces) = random_pieces(1, 60);
-    for log_stdout in [false, true] {
-        let spec = CommandSpec { stdin: true, log_stdout, ..exec(&["cat"]) };
+    for log in [false, true] {
+        let spec = CommandSpec { stdin: true, log, ..exec(&["cat"]) };
         let (outcome, record) = Bench::new().run(spec, vec![pieces.clone()]);
         assert_eq!(outcome, Accepted(0));
         assert!(record.bytes(CommandOutput::Stdout) == bytes);
-        assert!(record.log == if log_stdout { &bytes[..] } else { &[] });
+        assert!(record.log == if log { &bytes[..] } else { &[] });
     }
 }
 
@@ -76,7 +76,7 @@ fn a_rejected_command_gives_its_whole_log_without_any_reader() {
 #[test]
 fn the_log_waits_for_each_confirmation() {
     let bench = Bench::new();
-    bench.runner.spawn(1, CommandSpec { read: [false; 3], log_stdout: true, ..sh("echo a; echo a >&2") });
+    bench.runner.spawn(1, CommandSpec { read: [false; 3], log: true, ..sh("echo a; echo a >&2") });
     assert_eq!(bench.next(), CommandEvent::Log("a\n".into()));
     assert!(bench.events.recv_timeout(QUIET).is_err());
     bench.runner.log_saved(1);

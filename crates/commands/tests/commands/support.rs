@@ -29,7 +29,7 @@ pub fn this_binary(test: &str) -> Vec<std::ffi::OsString> {
 pub fn exec(argv: &[&str]) -> CommandSpec {
     CommandSpec {
         argv: argv.iter().map(|argument| Bytes::from(argument.to_string())).collect(),
-        accepted: Some(vec![0]),
+        check: Some(vec![0]),
         read: [true, false, false],
         ..CommandSpec::default()
     }

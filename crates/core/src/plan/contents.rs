@@ -1,7 +1,8 @@
 //! What a step or a graph holds, at any depth.
 
 use super::bodies;
-use offshoot_graph::{Expr, Graph, OnFailure, Op, Place, Value};
+use offshoot_graph::CommandOption::{Once, Repeatable, Retries};
+use offshoot_graph::{Graph, OnFailure, Op, Place};
 use offshoot_treatment::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
@@ -70,12 +71,12 @@ impl<'a> Inventory<'a> {
         let inside = bodies(op).fold(Contents::default(), |all, body| all.with(self.graphs[body as usize], true));
         match op {
             Op::Command(command) => Contents::COMMAND
-                .with(Contents::UNREPEATABLE, !command.repeatable || command.once)
+                .with(Contents::UNREPEATABLE, !command.has(Repeatable) || command.has(Once))
                 // Its failure is then part of its output, and one attempt may fail where the next doesn't.
                 .with(Contents::UNREPEATABLE, command.on_failure == OnFailure::KeepGoing)
-                .with(Contents::ONCE, command.once)
+                .with(Contents::ONCE, command.has(Once))
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
-                .with(Contents::RETRIES, command.retries != Expr::Const(Value::Int(0))),
+                .with(Contents::RETRIES, command.has(Retries)),
             Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => {
                 inside.with(Contents::HAND_OFF, !self.single)
             }

@@ -23,7 +23,10 @@ impl Engine {
             ToRoot::Faulty { engine, .. } => require(*engine != self.me.id, "a request to give up the root"),
             ToRoot::Claim { path, .. } => {
                 let (_, step) = self.territory_of(path).step(path)?;
-                require(matches!(&step.node.op, Op::Command(command) if command.once), "a claim that needs none")
+                require(
+                    matches!(&step.node.op, Op::Command(command) if command.has(offshoot_graph::CommandOption::Once)),
+                    "a claim that needs none",
+                )
             }
             ToRoot::Freeze { path, .. } => self.territory_of(path).step(path).map(drop),
             ToRoot::Fail(outcome) => {

@@ -10,7 +10,8 @@ use crate::plan::Contents;
 use crate::{Action, CommandOrder, Engine, Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::{
-    Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, Piece, Value, item,
+    Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, Piece,
+    Value, eval, item,
 };
 use offshoot_treatment::Fault;
 
@@ -41,35 +42,6 @@ pub(crate) struct CommandRun {
     logging: bool,
 }
 
-fn strings(list: &Value) -> Vec<Bytes> {
-    list.as_slice().iter().map(|text| text.as_bytes().clone()).collect()
-}
-
-fn specify(command: &Command, values: &Evaluator, read: [bool; 3]) -> Result<CommandSpec, Fault> {
-    let variable = |(name, expr): &(String, _)| Ok((name.clone(), values.one(expr)?.as_bytes().clone()));
-    let accepted = match values.one(&command.check)? {
-        Value::Bool(checked) => checked.then(|| vec![0]),
-        list => Some(list.as_slice().iter().map(Value::as_int).collect()),
-    };
-    let argv = values.one(&command.argv)?;
-    let argvs = if command.steps.is_empty() { std::slice::from_ref(&argv) } else { argv.as_slice() };
-    Ok(CommandSpec {
-        argv: strings(&argvs[0]),
-        later_steps: argvs[1..].iter().map(strings).collect(),
-        env: command.env.iter().map(variable).collect::<Result<_, Fault>>()?,
-        secrets: Vec::new(),
-        stdin: command.stdin,
-        files: command.files,
-        pipes: command.pipes.clone(),
-        keep: strings(&values.one(&command.keep)?),
-        accepted,
-        timeout: command.timeout.as_ref().map(|expr| values.one(expr)).transpose()?.map(|time| time.as_duration()),
-        read,
-        log_stdout: !read[0] || values.one(&command.log)?.as_bool(),
-        salvage: false,
-    })
-}
-
 fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
     spec.env.iter_mut().filter(|(name, _)| command.secrets.contains(name)).map(|(_, value)| value)
 }
@@ -91,16 +63,17 @@ impl Engine {
     }
 
     pub(super) fn begin_command(&mut self, id: NodeId, command: &Command, values: &Evaluator) -> Result<(), Fault> {
-        let mut spec = specify(command, values, STREAMS.map(|output| self.is_read(id, output)))?;
+        let mut spec = command.specify(|expr| eval(expr, &values.variables, values.value_bytes_max))?;
+        spec.read = STREAMS.map(|output| self.is_read(id, output));
         let status_read = self.is_read(id, CommandOutput::Status);
-        let retries = values.at_least(0, "retries", &command.retries)? as i64;
+        let retries = spec.retries;
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let run = CommandRun {
             id: self.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
-            stoppable: spec.accepted.is_none() && !status_read && spec.read.contains(&true),
+            stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
             retries,
             on_failure: command.on_failure,
             steps: command.steps.clone(),
@@ -120,7 +93,7 @@ impl Engine {
     }
 
     fn start_command(&mut self, id: NodeId, command: &Command) {
-        if command.once { self.claim(id) } else { self.spawn(id) }
+        if command.has(CommandOption::Once) { self.claim(id) } else { self.spawn(id) }
     }
 
     pub(crate) fn on_secrets(&mut self, command: u64, values: Option<Vec<Bytes>>) {

@@ -5,6 +5,7 @@
 
 mod arguments;
 mod calls;
+mod command_options;
 mod commands;
 mod control;
 mod declarations;

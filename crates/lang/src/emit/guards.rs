@@ -114,8 +114,10 @@ impl Copier<'_> {
                 .for_each(|body| *body = self.id(*body, inner_mode, inner_reports));
             if let Op::Command(command) = &mut node.op {
                 command.on_failure = mode;
-                // One attempt may fail and the next pass.
-                command.repeatable &= mode != OnFailure::Catch;
+                if mode == OnFailure::Catch {
+                    // One attempt may fail and the next pass.
+                    command.options.remove(&offshoot_graph::CommandOption::Repeatable);
+                }
             }
             let mut after = Vec::new();
             match &node.op {

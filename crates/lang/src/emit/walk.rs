@@ -52,11 +52,7 @@ pub fn expressions(node: &mut Node) -> Vec<&mut Expr> {
         Op::Scope { place: Place::Engine(needs), .. } => found.extend(needed(needs)),
         Op::Scope { place: Place::Pool { needs, size, slots }, .. } => found.extend(needed(needs).chain([size, slots])),
         Op::If { condition: expr, .. } | Op::Each { width: expr, .. } => found.push(expr),
-        Op::Command(command) => {
-            found.extend([&mut command.argv, &mut command.keep, &mut command.check]);
-            found.extend([&mut command.retries, &mut command.log]);
-            found.extend(command.env.iter_mut().map(|(_, value)| value).chain(&mut command.timeout));
-        }
+        Op::Command(command) => found.extend(command.expressions_mut()),
     }
     found
 }

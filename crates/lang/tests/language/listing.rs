@@ -42,23 +42,10 @@ fn node(node: &Node) -> String {
         Op::If { condition, then, otherwise } => format!("if {} g{then} else g{otherwise}", expr(condition)),
         Op::Each { body, width } => format!("each g{body} width {}", expr(width)),
         Op::Command(c) => {
-            let values = [
-                ("keep", &c.keep, "[]"),
-                ("check", &c.check, "true"),
-                ("retries", &c.retries, "0"),
-                ("log", &c.log, "false"),
-            ];
-            let values = values
-                .into_iter()
-                .filter(|(_, value, usual)| expr(value) != *usual)
-                .map(|(name, value, _)| (name, value));
-            let values = values
-                .chain(c.timeout.iter().map(|t| ("timeout", t)))
-                .chain(c.env.iter().map(|(n, v)| (n.as_str(), v)));
-            let flags = [("stdin", c.stdin), ("files", c.files), ("repeatable", c.repeatable), ("once", c.once)];
-            let flags = flags.into_iter().filter(|(_, set)| *set).map(|(name, _)| name.to_string());
-            let settings = flags.chain(c.pipes.iter().map(|name| format!("pipe {name}")));
-            let settings = settings.chain(values.map(|(name, value)| format!("{name}={}", expr(value))));
+            let settings = c.options.iter().map(|(option, value)| match (option.row().name, expr(value)) {
+                (name, value) if value == "true" => name.to_string(),
+                (name, value) => format!("{name}={value}"),
+            });
             format!("command {}{}", expr(&c.argv), part(" ", joined(settings, |text| text)))
         }
     };

@@ -1,6 +1,6 @@
 //! Asserts what `offshoot_graph::Program` promises an engine.
 
-use offshoot_graph::{Expr, Graph, Node, Op, Place, Program, Shape, Type};
+use offshoot_graph::{CommandOption, Expr, Graph, Node, Op, OptionKind::FileStream, Place, Program, Shape, Type};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub fn assert_well_formed(program: &Program) {
@@ -60,8 +60,8 @@ fn assert_node(program: &Program, graph: &Graph, node: &Node) -> Vec<(u32, usize
             return vec![(*body, node.args.len() + 1)];
         }
         Op::Command(command) => {
-            let given = [command.stdin.then_some("bytes"), command.files.then_some("files")].into_iter().flatten();
-            assert_eq!(inputs, given.chain(command.pipes.iter().map(|_| "bytes")).collect::<Vec<_>>());
+            let form = |option: &CommandOption| if option.row().kind == FileStream { "files" } else { "bytes" };
+            assert_eq!(inputs, command.inputs().iter().map(form).collect::<Vec<_>>());
             let failures = (command.on_failure == offshoot_graph::OnFailure::Catch).then_some("items");
             assert_eq!(outputs, ["bytes", "bytes", "files", "block"].into_iter().chain(failures).collect::<Vec<_>>());
             Vec::new()
@@ -112,9 +112,7 @@ fn expressions(node: &Node) -> Vec<&Expr> {
         Op::Scope { place: Place::Engine(n) | Place::Pool { needs: n, .. }, .. } => {
             [&n.tags, &n.os, &n.cpus, &n.memory, &n.disk, &n.gpus, &n.image].into_iter().flatten().collect()
         }
-        Op::Command(c) => {
-            [&c.argv, &c.keep, &c.check, &c.retries].into_iter().chain(c.env.iter().map(|(_, v)| v)).collect()
-        }
+        Op::Command(command) => command.expressions().collect(),
         _ => Vec::new(),
     };
     own.into_iter().chain(&node.args).collect()

@@ -225,11 +225,12 @@ impl Interpreter<'_> {
         if let Some(level) = inputs.iter().filter_map(|input| input.caught).max() {
             return Ok(vec![Stream::failed(level); 5]);
         }
-        let argv = eval(&command.argv, variables)?;
-        let script = Script::parse(&argv.as_slice().iter().map(|word| word.as_bytes().clone()).collect::<Vec<_>>());
+        let spec = command.specify(|expr| offshoot_graph::eval(expr, variables, VALUE_BYTES_MAX));
+        let spec = spec.map_err(|error| format!("{error:?}"))?;
+        let script = Script::parse(&spec.argv);
         let run = |nonce| {
             let mut process = Process::start(script.clone(), nonce);
-            let order = reading_order(command.stdin, command.files, command.pipes.len());
+            let order = reading_order(spec.stdin, spec.files, spec.pipes.len());
             order.into_iter().flat_map(|input| inputs[input].iter()).for_each(|piece| process.read(piece));
             process
         };

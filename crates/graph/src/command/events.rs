@@ -1,32 +1,7 @@
-//! What an engine and the runner of its commands tell each other.
+//! What the runner of an engine's commands tells it.
 
 use crate::Piece;
 use bytes::Bytes;
-use std::time::Duration;
-
-/// One attempt at a command. Its inputs are numbered: `stdin` and `files` where given, and then the pipes.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct CommandSpec {
-    pub argv: Vec<Bytes>,
-    /// Further programs to run in the same folder, each once the one before is accepted. Only the first is fed.
-    pub later_steps: Vec<Vec<Bytes>>,
-    pub env: Vec<(String, Bytes)>,
-    /// The values in `env` that must not reach the log.
-    pub secrets: Vec<Bytes>,
-    pub stdin: bool,
-    pub files: bool,
-    pub pipes: Vec<String>,
-    pub keep: Vec<Bytes>,
-    /// The accepted statuses, or `None` for all.
-    pub accepted: Option<Vec<i64>>,
-    pub timeout: Option<Duration>,
-    /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
-    pub read: [bool; 3],
-    /// `stderr` is always logged.
-    pub log_stdout: bool,
-    /// Whether what it printed and kept is wanted even if it is rejected or times out.
-    pub salvage: bool,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommandOutput {

@@ -1,0 +1,147 @@
+//! The kinds of value that a command's options take.
+
+use crate::Value;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OptionKind {
+    /// An input. Its value only says that it is given.
+    ByteStream,
+    /// Likewise.
+    FileStream,
+    /// Any number of inputs. Its value lists their names.
+    Pipes,
+    /// Blocks to wait for. Its value only says that there are some.
+    Blocks,
+    /// Its value lists pairs of a name and a text.
+    Variables,
+    Globs,
+    Statuses,
+    Duration,
+    /// An `Int` that isn't negative.
+    Count,
+    /// A `Bool` that may be computed.
+    Switch,
+    /// A `Bool` that shapes the plan, and so must be a literal.
+    Flag,
+}
+
+impl OptionKind {
+    /// What leaving the option out means, if that can be written as a value.
+    pub fn default(self) -> Option<Value> {
+        match self {
+            Self::ByteStream | Self::FileStream | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
+            Self::Pipes | Self::Variables | Self::Globs => Some(Value::List([].into())),
+            Self::Statuses => Some(Value::Bool(true)),
+            Self::Count => Some(Value::Int(0)),
+            Self::Duration => None,
+        }
+    }
+
+    pub fn is_input(self) -> bool {
+        matches!(self, Self::ByteStream | Self::FileStream | Self::Pipes)
+    }
+
+    /// Its type and its default, as the manual gives them.
+    pub(super) fn described(self) -> &'static str {
+        match self {
+            Self::ByteStream => "`Stream<Byte>`",
+            Self::FileStream => "`Stream<File>`",
+            Self::Pipes => "`(a: x, \"b.ts\": y)`",
+            Self::Blocks => "`[blocks]`",
+            Self::Variables => "`{ NAME: value }` or `Map<String, String>`",
+            Self::Globs => "`List<String> = []`",
+            Self::Statuses => "`Bool = true` or `List<Int>`",
+            Self::Duration => "`Duration`",
+            Self::Count => "`Int = 0`",
+            Self::Switch => "`Bool = false`",
+            Self::Flag => "`Bool = false`, a literal",
+        }
+    }
+}
+
+/// How [`crate::CommandSpec`] holds each kind.
+pub(super) mod held {
+    use crate::Value;
+    use bytes::Bytes;
+
+    pub type ByteStream = bool;
+    pub type FileStream = bool;
+    pub type Pipes = Vec<String>;
+    pub type Blocks = bool;
+    pub type Variables = Vec<(String, Bytes)>;
+    pub type Globs = Vec<Bytes>;
+    /// The accepted ones, or `None` for all.
+    pub type Statuses = Option<Vec<i64>>;
+    pub type Duration = Option<std::time::Duration>;
+    pub type Count = i64;
+    pub type Switch = bool;
+    pub type Flag = bool;
+
+    pub trait FromValue {
+        fn from_value(value: &Value) -> Self;
+
+        /// How many streams it stands for, if its kind is an input.
+        fn count(&self) -> usize {
+            0
+        }
+    }
+
+    impl FromValue for bool {
+        fn from_value(value: &Value) -> Self {
+            value.as_bool()
+        }
+
+        fn count(&self) -> usize {
+            usize::from(*self)
+        }
+    }
+
+    impl<T: FromValue> FromValue for Vec<T> {
+        fn from_value(list: &Value) -> Self {
+            list.as_slice().iter().map(T::from_value).collect()
+        }
+
+        fn count(&self) -> usize {
+            self.len()
+        }
+    }
+
+    impl FromValue for Statuses {
+        fn from_value(value: &Value) -> Self {
+            match value {
+                Value::Bool(checked) => checked.then(|| vec![0]),
+                list => Some(Vec::from_value(list)),
+            }
+        }
+    }
+
+    impl FromValue for (String, Bytes) {
+        fn from_value(pair: &Value) -> Self {
+            (pair.as_slice()[0].to_text(), pair.as_slice()[1].as_bytes().clone())
+        }
+    }
+
+    impl FromValue for Duration {
+        fn from_value(value: &Value) -> Self {
+            Some(value.as_duration())
+        }
+    }
+
+    impl FromValue for Count {
+        fn from_value(value: &Value) -> Self {
+            value.as_int()
+        }
+    }
+
+    impl FromValue for String {
+        fn from_value(value: &Value) -> Self {
+            value.to_text()
+        }
+    }
+
+    impl FromValue for Bytes {
+        fn from_value(value: &Value) -> Self {
+            value.as_bytes().clone()
+        }
+    }
+}

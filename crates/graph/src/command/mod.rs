@@ -1,0 +1,146 @@
+//! A command: as it is compiled, as one attempt at it is specified, and what its runner reports.
+
+mod events;
+mod kinds;
+mod options;
+
+pub use events::{CommandEvent, CommandOutcome, CommandOutput};
+pub use kinds::OptionKind;
+pub use options::{CommandOption, CommandSpec, OptionRow};
+
+use crate::{EvalError, Expr, Value};
+use kinds::held::FromValue;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// An `exec`, `sh` or `steps`. The blocks of its `after` are among the node's `blocks`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// `List<String>`, or a list of those if it has `steps`.
+    pub argv: Expr,
+    /// For `steps`, the name of each. They run in order in one folder, and the status is a list of theirs.
+    pub steps: Vec<String>,
+    /// Those that are given as anything but their default.
+    pub options: BTreeMap<CommandOption, Expr>,
+    /// The names in `env` whose value is a `Secret`.
+    pub secrets: Vec<String>,
+    pub on_failure: OnFailure,
+}
+
+/// What becomes of a command that fails, after its retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OnFailure {
+    EndRun,
+    /// What depends on it is skipped, and the run fails once the rest has finished.
+    KeepGoing,
+    /// Its outputs end as usual, and [`crate::CommandOutput::Failures`] says what happened.
+    Catch,
+}
+
+impl Command {
+    /// Whether a flag is set, a stream is given, or any other option may differ from its default.
+    pub fn has(&self, option: CommandOption) -> bool {
+        self.options.contains_key(&option)
+    }
+
+    pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        [&self.argv].into_iter().chain(self.options.values())
+    }
+
+    pub fn expressions_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        [&mut self.argv].into_iter().chain(self.options.values_mut())
+    }
+
+    /// The option that each of the node's inputs comes from.
+    pub fn inputs(&self) -> Vec<CommandOption> {
+        let mut spec = CommandSpec::default();
+        for (&option, expr) in self.options.iter().filter(|(option, _)| option.row().kind.is_input()) {
+            let Expr::Const(value) = expr else { unreachable!("inputs are written out") };
+            spec.set(option, value);
+        }
+        spec.inputs()
+    }
+
+    /// Evaluates the program and its options. A secret's value is still the place where the root finds it.
+    pub fn specify(&self, eval: impl Fn(&Expr) -> Result<Value, EvalError>) -> Result<CommandSpec, EvalError> {
+        let argv = eval(&self.argv)?;
+        let argvs = if self.steps.is_empty() { std::slice::from_ref(&argv) } else { argv.as_slice() };
+        let later_steps = argvs[1..].iter().map(Vec::from_value).collect();
+        let mut spec = CommandSpec { argv: Vec::from_value(&argvs[0]), later_steps, ..CommandSpec::default() };
+        for &option in CommandOption::ALL {
+            let OptionRow { name, kind, .. } = option.row();
+            let Some(value) = self.options.get(&option).map(&eval).transpose()?.or(kind.default()) else { continue };
+            if kind == OptionKind::Count {
+                value.at_least(0, name)?;
+            }
+            spec.set(option, &value);
+        }
+        Ok(spec)
+    }
+}
+
+impl CommandOption {
+    /// The options that it can't be used with, whichever row says so.
+    fn excluded(self) -> impl Iterator<Item = Self> {
+        let names = |one: Self, other| one.row().conflicts.iter().any(|&(named, _)| named == other);
+        Self::ALL.iter().copied().filter(move |&other| names(self, other) || names(other, self))
+    }
+
+    /// The manual's page.
+    pub fn reference_page() -> String {
+        let mut page = String::from(
+            "# The options of a command\n\n\
+             `exec`, `sh` and `steps` take these. [Commands](commands.md) says more. This page is generated.\n\n\
+             | Option | Takes | Meaning |\n|---|---|---|\n",
+        );
+        for option in Self::ALL {
+            let OptionRow { name, kind, doc, .. } = option.row();
+            let excluded: Vec<_> = option.excluded().map(|other| format!("`{}`", other.row().name)).collect();
+            let refused =
+                if excluded.is_empty() { String::new() } else { format!(" Not with {}.", excluded.join(" or ")) };
+            page += &format!("| `{name}` | {} | {doc}{refused} |\n", kind.described());
+        }
+        page
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use CommandOption::*;
+
+    fn specified(options: &[(CommandOption, Value)]) -> Result<CommandSpec, EvalError> {
+        let command = Command {
+            argv: Expr::List(vec![Expr::Const(Value::string("make"))]),
+            steps: Vec::new(),
+            options: options.iter().map(|(option, value)| (*option, Expr::Const(value.clone()))).collect(),
+            secrets: Vec::new(),
+            on_failure: OnFailure::EndRun,
+        };
+        command.specify(|expr| crate::eval(expr, &[], 1000))
+    }
+
+    fn texts(texts: &[&str]) -> Value {
+        Value::List(texts.iter().map(|&text| Value::string(text)).collect())
+    }
+
+    #[test]
+    fn an_option_that_is_left_out_has_its_default() {
+        let expected = CommandSpec { argv: vec!["make".into()], check: Some(vec![0]), ..CommandSpec::default() };
+        assert_eq!(specified(&[]).unwrap(), expected);
+        assert!(specified(&[(Retries, Value::Int(-1))]).is_err());
+    }
+
+    #[test]
+    fn inputs_are_numbered_in_the_order_of_the_options() {
+        let spec = specified(&[(Pipes, texts(&["a", "b"])), (Keep, texts(&["c"])), (Stdin, Value::Bool(true))]);
+        assert_eq!(spec.unwrap().inputs(), [Stdin, Pipes, Pipes]);
+    }
+
+    #[test]
+    fn the_key_has_only_what_can_change_the_result() {
+        let key = |options: &[_]| specified(options).unwrap().keyed();
+        assert_eq!(key(&[(Retries, Value::Int(2)), (Log, Value::Bool(true))]), key(&[]));
+        assert_ne!(key(&[(Keep, texts(&["out"]))]), key(&[]));
+    }
+}

@@ -1,0 +1,115 @@
+//! The options of `exec`, `sh` and `steps`, each declared once.
+//!
+//! A row gives the checker its rules, [`CommandSpec`] its field, the cache its key and the manual its line. So a new
+//! option is one row, and then whatever acts on its field.
+
+use super::kinds::{OptionKind, held};
+use crate::Value;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub struct OptionRow {
+    pub name: &'static str,
+    /// Its type, its default, and whether it must be a literal.
+    pub kind: OptionKind,
+    /// Whether it can change what the command gives. If so, it is part of the cache's key.
+    pub keyed: bool,
+    /// The options that it can't be used with, and why. One row of the two says so.
+    pub conflicts: &'static [(CommandOption, &'static str)],
+    pub doc: &'static str,
+}
+
+macro_rules! options {
+    ($($option:ident $field:ident: $kind:ident, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum CommandOption {
+            $(#[doc = $doc] $option,)*
+        }
+
+        impl CommandOption {
+            /// In the order of positional arguments, and of the command's inputs.
+            pub const ALL: &[Self] = &[$(Self::$option),*];
+
+            pub fn row(self) -> OptionRow {
+                match self {
+                    $(Self::$option => OptionRow {
+                        name: stringify!($field),
+                        kind: OptionKind::$kind,
+                        keyed: $keyed,
+                        conflicts: &[$((Self::$other, $why)),*],
+                        doc: $doc,
+                    },)*
+                }
+            }
+        }
+
+        /// One attempt at a command: its options' values, and what its place in the graph adds.
+        #[derive(Clone, Debug, Default, PartialEq, Serialize)]
+        pub struct CommandSpec {
+            pub argv: Vec<Bytes>,
+            /// Further programs to run in the same folder, each once the one before is accepted. Only the first is fed.
+            pub later_steps: Vec<Vec<Bytes>>,
+            /// The values that must not reach the log.
+            pub secrets: Vec<Bytes>,
+            /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
+            pub read: [bool; 3],
+            /// Whether what it printed and kept is wanted even if it is rejected or times out.
+            pub salvage: bool,
+            $(#[doc = $doc] pub $field: held::$kind,)*
+        }
+
+        impl CommandSpec {
+            pub(super) fn set(&mut self, option: CommandOption, value: &Value) {
+                match option {
+                    $(CommandOption::$option => self.$field = held::FromValue::from_value(value),)*
+                }
+            }
+
+            /// The option that each input comes from, in the order of the inputs' numbers.
+            pub fn inputs(&self) -> Vec<CommandOption> {
+                let mut inputs = Vec::new();
+                $(if OptionKind::$kind.is_input() {
+                    inputs.resize(inputs.len() + held::FromValue::count(&self.$field), CommandOption::$option);
+                })*
+                inputs
+            }
+
+            /// All that decides its result apart from its inputs and its machine. `env` may hold secrets' values.
+            pub fn keyed(&self) -> Self {
+                let mut key = Self { argv: self.argv.clone(), later_steps: self.later_steps.clone(), ..Self::default() };
+                $(if $keyed {
+                    key.$field.clone_from(&self.$field);
+                })*
+                key
+            }
+        }
+    };
+}
+
+// Arguments may be given by position, so a new row goes last.
+options! {
+    Stdin stdin: ByteStream, keyed: true,
+        "Its standard input, which is what is piped into the call. Without it, the command reads an empty pipe."
+    Files files: FileStream, keyed: true,
+        "Laid out in the folder first."
+    Pipes pipes: Pipes, keyed: true,
+        "More byte streams, as named pipes in the folder."
+    Env env: Variables, keyed: true,
+        "Added to the environment, as text. A value in the record may be a `Secret`."
+    Keep keep: Globs, keyed: true,
+        "The files that come out as `files`, sorted by path."
+    Check check: Statuses, keyed: true,
+        "A non-zero status fails the run. `[0, 1]` lists the accepted ones, and `false` accepts all."
+    Timeout timeout: Duration, keyed: false,
+        "How long it may run. Time blocked on input or output doesn't count."
+    Retries retries: Count, keyed: false,
+        "Further attempts after a timeout, or a status that isn't accepted."
+    Repeatable repeatable: Flag, keyed: false,
+        "`true` says that it gives the same bytes every time, so sinks needn't wait for its end to acknowledge."
+    Once once: Flag, keyed: false, not_with(Retries, "never runs twice"),
+        "`true` for an outside effect, which must never happen twice."
+    After after: Blocks, keyed: false,
+        "It starts once these have arrived. Another command stands for its `status`."
+    Log log: Switch, keyed: false,
+        "`true` logs `stdout` even if it is read. `stderr` is always logged."
+}

@@ -1,0 +1,188 @@
+//! Checks a command's options, each as its row in [`CommandOption`] says.
+
+use super::arguments::{Given, Source};
+use super::expressions::part_named;
+use super::operand::Operand;
+use super::types::Ty;
+use super::{Checker, all};
+use crate::diagnostics::{Diagnostic, Span};
+use crate::emit::Symbol;
+use crate::syntax::ast::{self, ExprKind};
+use offshoot_graph::{CommandOption, Expr, OptionKind, OptionRow, Value};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Options {
+    /// Without those that have their default.
+    pub values: BTreeMap<CommandOption, Expr>,
+    /// The variables whose value is a secret.
+    pub secrets: Vec<String>,
+    pub inputs: Vec<Symbol>,
+    pub blocks: Vec<Symbol>,
+}
+
+impl Checker<'_> {
+    /// `written` is in the options' order.
+    pub fn command_options(&mut self, written: Vec<(CommandOption, Given)>, steps: &[String]) -> Option<Options> {
+        let spans: BTreeMap<_, _> = written.iter().map(|(option, given)| (*option, given.span)).collect();
+        let mut options = Options::default();
+        let checked = all(written.into_iter().map(|(option, given)| {
+            let row = option.row();
+            let value = self.command_option(&row, given, steps, &mut options)?;
+            if !is_default(&value, row.kind) {
+                options.values.insert(option, value);
+            }
+            Some(())
+        }));
+        let mut sound = checked.is_some();
+        for OptionRow { name, conflicts, .. } in options.values.keys().map(|option| option.row()) {
+            for (other, why) in conflicts.iter().filter(|(other, _)| options.values.contains_key(other)) {
+                let message = format!("a `{name}` command {why}, so it can't have `{}`", other.row().name);
+                self.report(Diagnostic::at(spans[other], message));
+                sound = false;
+            }
+        }
+        sound.then_some(options)
+    }
+
+    /// Gives the option's value, and adds its wires and secrets to `options`.
+    fn command_option(
+        &mut self,
+        row: &OptionRow,
+        given: Given,
+        steps: &[String],
+        options: &mut Options,
+    ) -> Option<Expr> {
+        const GIVEN: Expr = Expr::Const(Value::Bool(true));
+        let (name, span) = (row.name, given.span);
+        let ty = match row.kind {
+            OptionKind::Flag => return Some(Expr::Const(Value::Bool(self.flag(Some(given), name)?))),
+            OptionKind::Pipes => return self.pipes(given, &mut options.inputs),
+            OptionKind::Variables => return self.variables(given, &mut options.secrets),
+            OptionKind::Blocks => {
+                options.blocks.extend(self.after(given)?);
+                return Some(GIVEN);
+            }
+            OptionKind::Statuses => {
+                return match self.one_thing(given, name, steps)?.first_part() {
+                    Operand::Value(ty, expr) if ty == Ty::Bool || ty.fits(&Ty::list(Ty::Int)) => Some(expr),
+                    other => self.fail(self.mismatch(span, "`Bool` or `List<Int>`", &other)),
+                };
+            }
+            OptionKind::ByteStream => Ty::stream(Ty::Byte),
+            OptionKind::FileStream => Ty::stream(Ty::File),
+            OptionKind::Globs => Ty::list(Ty::String),
+            OptionKind::Duration => Ty::Duration,
+            OptionKind::Count => Ty::Int,
+            OptionKind::Switch => Ty::Bool,
+        };
+        let operand = self.one_thing(given, name, steps)?;
+        match self.coerce(operand, &ty, span)? {
+            Operand::Value(_, Expr::Const(Value::Int(..0))) => {
+                self.fail(Diagnostic::at(span, format!("`{name}` can't be negative")))
+            }
+            Operand::Value(_, expr) => Some(expr),
+            stream => {
+                options.inputs.push(stream.symbol()?);
+                Some(GIVEN)
+            }
+        }
+    }
+
+    /// Refuses a bundle whose later parts look meant for the option too, since only its first would be used.
+    fn one_thing(&mut self, given: Given, option: &str, steps: &[String]) -> Option<Operand> {
+        let (span, piped) = (given.span, given.piped);
+        let spelt_out = matches!(given.source, Source::Written(ast::Expr { kind: ExprKind::Bundle(_), .. }));
+        let operand = self.argument(given)?;
+        let Operand::Bundle(parts) = &operand else { return Some(operand) };
+        // `stderr` follows a command's `stdout`, and `ok` the value of a `try`.
+        let is_alike = |name: &str, part: &Operand| !matches!(name, "stderr" | "ok") && part.ty() == parts[0].1.ty();
+        let by_step = parts.iter().all(|(name, _)| steps.iter().any(|step| **step == **name));
+        if piped || !(by_step || parts[1..].iter().any(|(name, part)| spelt_out || is_alike(name, part))) {
+            return Some(operand);
+        }
+        let help = match by_step {
+            true => "it holds for every step: make a step that needs its own a separate command",
+            false => "name the part that is meant, or join streams with `concat`",
+        };
+        self.fail(Diagnostic::at(span, format!("`{option}` takes one thing, and this is a bundle")).help(help))
+    }
+
+    fn pipes(&mut self, pipes: Given, inputs: &mut Vec<Symbol>) -> Option<Expr> {
+        let span = pipes.span;
+        let pipes = match self.argument(pipes)? {
+            Operand::Bundle(pipes) => pipes,
+            other => self.fail(self.mismatch(span, "a bundle of byte streams, `(a: x, b: y)`", &other))?,
+        };
+        let names = all(pipes.into_iter().map(|(name, stream)| {
+            if matches!(&*name, "" | "." | "..") || name.contains(['/', '\0']) {
+                return self.fail(Diagnostic::at(span, format!("{name:?} can't be the name of a pipe")));
+            }
+            inputs.push(self.coerce(stream, &Ty::stream(Ty::Byte), span)?.symbol()?);
+            Some(Value::string(&*name))
+        }));
+        Some(Expr::Const(Value::List(names?.into())))
+    }
+
+    fn variables(&mut self, env: Given, secrets: &mut Vec<String>) -> Option<Expr> {
+        let span = env.span;
+        let record = match self.argument(env)? {
+            written @ Operand::Value(_, Expr::Record(_)) => written,
+            Operand::Value(ty, map) if ty.fits(&Ty::Map(Ty::String.into(), Ty::String.into())) => return Some(map),
+            other => self.define(other, "env"),
+        };
+        let Ty::Record(fields) = record.ty() else {
+            return self.fail(self.mismatch(span, "a record, `{ NAME: value }`, or a `Map<String, String>`", &record));
+        };
+        secrets.extend(fields.iter().filter(|(_, ty)| *ty == Ty::Secret).map(|(name, _)| name.to_string()));
+        all(fields.iter().map(|(name, ty)| self.variable(name, ty, &record, span))).map(Expr::List)
+    }
+
+    fn variable(&mut self, name: &str, ty: &Ty, record: &Operand, span: Span) -> Option<Expr> {
+        if name.is_empty() || name.contains(['=', '\0']) {
+            return self.fail(Diagnostic::at(span, format!("{name:?} can't be the name of an environment variable")));
+        }
+        let value = part_named(record.clone(), name)?.split().0.pop()?;
+        let value = match ty {
+            Ty::String | Ty::Secret => value,
+            _ => self.require_printable(ty, span).map(|()| Expr::Interpolate(vec![value]))?,
+        };
+        Some(Expr::List(vec![Expr::Const(Value::string(name)), value]))
+    }
+
+    /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it.
+    pub fn after(&mut self, after: Given) -> Option<Vec<Symbol>> {
+        let items = match after.source {
+            Source::Written(ast::Expr { kind: ExprKind::List(items), .. }) => items,
+            Source::Written(one) => std::slice::from_ref(one),
+            Source::Known(_) => &[],
+        };
+        let blocks = items.iter().map(|item| {
+            let operand = self.expr(item)?;
+            let (values, _) = operand.clone().split();
+            if values.is_empty() {
+                let help = "wait for a command's `.status`, a sink's result, or a stream's `| count()`";
+                return self.fail(self.mismatch(item.span, "a block", &operand).help(help));
+            }
+            Some(values.iter().flat_map(|value| self.builder.blocks_in(value)).collect::<Vec<_>>())
+        });
+        Some(all(blocks)?.concat())
+    }
+
+    pub fn flag(&mut self, flag: Option<Given>, name: &str) -> Option<bool> {
+        let Some(flag) = flag else { return Some(false) };
+        let Source::Written(ast::Expr { kind: ExprKind::Literal(Value::Bool(value)), .. }) = flag.source else {
+            let error = Diagnostic::at(flag.span, format!("`{name}` must be written as `true` or `false`"));
+            return self.fail(error.help("it decides how the run is recovered, which is settled before it starts"));
+        };
+        Some(*value)
+    }
+}
+
+fn is_default(value: &Expr, kind: OptionKind) -> bool {
+    match value {
+        Expr::Const(value) => kind.default().as_ref() == Some(value),
+        Expr::List(items) => items.is_empty() && kind.default() == Some(Value::List([].into())),
+        _ => false,
+    }
+}
