@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{Failure, Piece, Shape, Type, Value, item};
-use offshoot_treatment::{Cost, Failing, Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Cost, Failing, Fails, Fault, Input, Output, Start, Takes, Treatment, Want};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const ALL: &[Entry] = &[
@@ -12,6 +12,8 @@ pub(crate) const ALL: &[Entry] = &[
         signature: "_fail(message: String) -> Block<Int>",
         doc: "Fails where no `try` is around it.",
         cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
         start: |start| Ok(Box::new(Fail(start.args[0].to_text()))),
     },
     Entry {
@@ -19,30 +21,40 @@ pub(crate) const ALL: &[Entry] = &[
         doc: "Gives the record of its own failure.",
         // Only these are told their whole name.
         cost: Cost::Blocking,
+        fails: Fails::Never,
+        takes: Takes::Declared,
         start: |start| Ok(Box::new(Describe(Some(Failure::new(start.name, &start.args[0].to_text(), None))))),
     },
     Entry {
         signature: "_failures<T>(kept: Int, streams: Stream<T>...) -> Stream<T>",
         doc: "Joins the first `kept` streams and waits for the others, whether or not the innermost `try` cut them short.",
         cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
         start: |start| forward(start, Rule::Gather { kept: start.args[0].as_int() as usize }),
     },
     Entry {
         signature: "_unless<T>(connections: Stream<T>...) -> Stream<T>",
         doc: "Forwards all but the last connection, and then fails if the last holds a failure.",
         cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
         start: |start| forward(start, Rule::Unless),
     },
     Entry {
         signature: "_enter<T>(items: Stream<T>) -> Stream<T>",
         doc: "Forwards a connection into a `try`, which must not catch its failure.",
         cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
         start: |start| forward(start, Rule::Enter),
     },
     Entry {
         signature: "_recover<T>(items: Stream<T>) -> Stream<T>",
         doc: "Forwards a connection out of a `try`. A stream ends where it failed, and a block becomes optional.",
         cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
         start: |start| forward(start, Rule::Recover { block: matches!(start.output, Shape::Block(_)) }),
     },
 ];

@@ -13,22 +13,18 @@ mod support;
 mod text;
 pub mod typed;
 
-use offshoot_treatment::{Builtin, Cost, Registry, Role, Start};
+use offshoot_treatment::{Builtin, Cost, Fails, Registry, Role, Start, Takes};
 pub use reference::reference_page;
 use std::sync::Arc;
 use support::Started;
 
-/// Those that fail only on their input, after emitting all that came before the fault.
-const CATCHABLE: &[&str] = &["filter", "first", "fold", "gunzip", "map", "parse_json", "to_json", "untar", "unzstd"];
-
 /// Adds every pure built-in.
 pub fn register(registry: &mut Registry) {
-    for &Entry { signature, doc, cost, start } in
+    for &Entry { signature, doc, cost, fails, takes, start } in
         [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL, failures::ALL].into_iter().flatten()
     {
         let start = Arc::new(move |given: Start<'_>| start(&given));
-        let builtin = Builtin { signature, doc, role: Role::Pure, cost, catchable: false, start };
-        registry.add(Builtin { catchable: CATCHABLE.contains(&builtin.name()), ..builtin });
+        registry.add(Builtin { signature, doc, role: Role::Pure, cost, fails, takes, start });
     }
 }
 
@@ -37,5 +33,7 @@ struct Entry {
     signature: &'static str,
     doc: &'static str,
     cost: Cost,
+    fails: Fails,
+    takes: Takes,
     start: fn(&Start<'_>) -> Started,
 }

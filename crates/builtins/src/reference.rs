@@ -23,7 +23,7 @@ doesn't count against `--spool`. If it fills the disk, the run ends as `over_lim
 
 /// The text of `docs/builtins.md`.
 pub fn reference_page(registry: &Registry) -> String {
-    let public = || registry.iter().filter(|builtin| !builtin.name().starts_with('_'));
+    let public = || registry.iter().filter(|builtin| !builtin.is_hidden());
     let links: Vec<_> = public().map(|builtin| format!("[`{0}`](#{0})", builtin.name())).collect();
     let mut page = format!("{INTRODUCTION}{}\n", links.join(",\n"));
     for builtin in public() {

@@ -1,9 +1,18 @@
 //! The plain functions on values, with their signatures and their entries on the reference page.
 
+use crate::Expr;
 use serde::{Deserialize, Serialize};
 
+/// Which arguments can make a function fail, other than by their size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fallible {
+    Never,
+    OnSecond,
+    OnAny,
+}
+
 macro_rules! functions {
-    ($($variant:ident [$($signature:literal),+] $doc:literal)+) => {
+    ($($variant:ident $fallible:ident [$($signature:literal),+] $doc:literal)+) => {
         /// A plain function on values. Stored graphs hold its place in this list, so new ones go last.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
         pub enum Function {
@@ -21,6 +30,12 @@ macro_rules! functions {
                 }
             }
 
+            fn fallible(self) -> Fallible {
+                match self {
+                    $(Self::$variant => Fallible::$fallible,)+
+                }
+            }
+
             /// In Markdown.
             pub fn doc(self) -> &'static str {
                 match self {
@@ -32,143 +47,152 @@ macro_rules! functions {
 }
 
 impl Function {
+    /// Whether a call of it could fail on the program's data. A bad literal is a mistake in the program.
+    pub fn can_fail(self, args: &[Expr]) -> bool {
+        match self.fallible() {
+            Fallible::Never => false,
+            Fallible::OnSecond => !matches!(args[1], Expr::Const(_)),
+            Fallible::OnAny => true,
+        }
+    }
+
     pub fn name(self) -> &'static str {
         self.signatures()[0].split(['<', '(']).next().unwrap_or_default()
     }
 }
 
 functions! {
-    Len ["len(text: String) -> Int", "len<T>(list: List<T>) -> Int", "len<K, V>(map: Map<K, V>) -> Int"]
+    Len Never ["len(text: String) -> Int", "len<T>(list: List<T>) -> Int", "len<K, V>(map: Map<K, V>) -> Int"]
         "The number of bytes, items or entries."
-    IsEmpty [
+    IsEmpty Never [
         "is_empty(text: String) -> Bool",
         "is_empty<T>(list: List<T>) -> Bool",
         "is_empty<K, V>(map: Map<K, V>) -> Bool"
     ]
         "Whether the length is 0."
-    Contains ["contains(text: String, part: String) -> Bool", "contains<T>(list: List<T>, item: T) -> Bool"]
+    Contains Never ["contains(text: String, part: String) -> Bool", "contains<T>(list: List<T>, item: T) -> Bool"]
         "Whether the part or item is anywhere in it."
-    Find ["find(text: String, part: String) -> Option<Int>", "find<T>(list: List<T>, item: T) -> Option<Int>"]
+    Find Never ["find(text: String, part: String) -> Option<Int>", "find<T>(list: List<T>, item: T) -> Option<Int>"]
         "The first place of the part or item, counted from 0."
-    Slice [
+    Slice Never [
         "slice(text: String, start: Int, end: Int) -> String",
         "slice<T>(list: List<T>, start: Int, end: Int) -> List<T>"
     ]
         "The bytes or items from `start` up to `end`, as far as they exist. A negative place counts from the end."
-    StartsWith ["starts_with(text: String, prefix: String) -> Bool"]
+    StartsWith Never ["starts_with(text: String, prefix: String) -> Bool"]
         "Whether the text starts with the prefix."
-    EndsWith ["ends_with(text: String, suffix: String) -> Bool"]
+    EndsWith Never ["ends_with(text: String, suffix: String) -> Bool"]
         "Whether the text ends with the suffix."
-    StripPrefix ["strip_prefix(text: String, prefix: String) -> String"]
+    StripPrefix Never ["strip_prefix(text: String, prefix: String) -> String"]
         "The text without the prefix, if it has it."
-    StripSuffix ["strip_suffix(text: String, suffix: String) -> String"]
+    StripSuffix Never ["strip_suffix(text: String, suffix: String) -> String"]
         "The text without the suffix, if it has it."
-    Trim ["trim(text: String) -> String"]
+    Trim Never ["trim(text: String) -> String"]
         "The text without spaces, tabs and line ends at either end."
-    TrimStart ["trim_start(text: String) -> String"]
+    TrimStart Never ["trim_start(text: String) -> String"]
         "Like `trim`, at the start only."
-    TrimEnd ["trim_end(text: String) -> String"]
+    TrimEnd Never ["trim_end(text: String) -> String"]
         "Like `trim`, at the end only."
-    Split ["split(text: String, separator: String) -> List<String>"]
+    Split OnSecond ["split(text: String, separator: String) -> List<String>"]
         "The parts between separators, empty ones too. The separator can't be empty."
-    Words ["words(text: String) -> List<String>"]
+    Words Never ["words(text: String) -> List<String>"]
         "The parts between runs of spaces, tabs and line ends."
-    Join ["join(parts: List<String>, separator: String) -> String"]
+    Join Never ["join(parts: List<String>, separator: String) -> String"]
         "The parts with the separator between them."
-    Replace ["replace(text: String, from: String, to: String) -> String"]
+    Replace OnSecond ["replace(text: String, from: String, to: String) -> String"]
         "Replaces every `from`, which can't be empty."
-    Repeat ["repeat(text: String, count: Int) -> String"]
+    Repeat OnSecond ["repeat(text: String, count: Int) -> String"]
         "The text, `count` times over."
-    Upper ["upper(text: String) -> String"]
+    Upper Never ["upper(text: String) -> String"]
         "In capital letters. Bytes that aren't UTF-8 stay as they are."
-    Lower ["lower(text: String) -> String"]
+    Lower Never ["lower(text: String) -> String"]
         "In small letters. Bytes that aren't UTF-8 stay as they are."
-    Pad ["pad(number: Int, width: Int) -> String", "pad(text: String, width: Int) -> String"]
+    Pad Never ["pad(number: Int, width: Int) -> String", "pad(text: String, width: Int) -> String"]
         "At least `width` characters: a number gets zeros before it, and text gets spaces after it."
-    Matches ["matches(text: String, pattern: String) -> Bool"]
+    Matches OnSecond ["matches(text: String, pattern: String) -> Bool"]
         "Whether the regular expression matches anywhere. The syntax is that of Rust's `regex`."
-    Captures ["captures(text: String, pattern: String) -> List<String>"]
+    Captures OnSecond ["captures(text: String, pattern: String) -> List<String>"]
         "The first match and then its groups, or an empty list. A group that took no part is empty."
-    ReplaceMatches ["replace_matches(text: String, pattern: String, to: String) -> String"]
+    ReplaceMatches OnSecond ["replace_matches(text: String, pattern: String, to: String) -> String"]
         "Replaces every match. In `to`, `$1` to `$9` stand for groups, `$0` for the match and `$$` for `$`."
-    FileName ["file_name(path: String) -> String"]
+    FileName Never ["file_name(path: String) -> String"]
         "The last part of a path: `b.tar.gz` for `a/b.tar.gz`."
-    Stem ["stem(path: String) -> String"]
+    Stem Never ["stem(path: String) -> String"]
         "The file name without its extension: `b.tar` for `a/b.tar.gz`."
-    Extension ["extension(path: String) -> String"]
+    Extension Never ["extension(path: String) -> String"]
         "What follows the file name's last dot: `gz` for `a/b.tar.gz`, and nothing for `.profile`."
-    Parent ["parent(path: String) -> String"]
+    Parent Never ["parent(path: String) -> String"]
         "The folder: `a` for `a/b.tar.gz`, and `.` for a bare name."
-    ToString ["to_string<T>(value: T) -> String"]
+    ToString Never ["to_string<T>(value: T) -> String"]
         "The same text as interpolation gives."
-    ToInt ["to_int(text: String) -> Int", "to_int(number: Float) -> Int", "to_int(byte: Byte) -> Int"]
+    ToInt OnAny ["to_int(text: String) -> Int", "to_int(number: Float) -> Int", "to_int(byte: Byte) -> Int"]
         "Text may have spaces around it, and fails the run unless it is a whole number. A `Float` loses its fraction."
-    ToFloat ["to_float(text: String) -> Float", "to_float(number: Int) -> Float"]
+    ToFloat OnAny ["to_float(text: String) -> Float", "to_float(number: Int) -> Float"]
         "Text may have spaces around it, and fails the run unless it is a finite number."
-    ToByte ["to_byte(number: Int) -> Byte"]
+    ToByte OnAny ["to_byte(number: Int) -> Byte"]
         "Fails the run outside 0 to 255."
-    ParseInt ["parse_int(text: String) -> Option<Int>"]
+    ParseInt Never ["parse_int(text: String) -> Option<Int>"]
         "Like `to_int`, but gives nothing instead of failing."
-    ParseFloat ["parse_float(text: String) -> Option<Float>"]
+    ParseFloat Never ["parse_float(text: String) -> Option<Float>"]
         "Like `to_float`, but gives nothing instead of failing."
-    ToSeconds ["to_seconds(time: Duration) -> Float"]
+    ToSeconds Never ["to_seconds(time: Duration) -> Float"]
         "A duration in seconds."
-    ToDuration ["to_duration(seconds: Int) -> Duration", "to_duration(seconds: Float) -> Duration"]
+    ToDuration OnAny ["to_duration(seconds: Int) -> Duration", "to_duration(seconds: Float) -> Duration"]
         "That many seconds."
-    Fixed ["fixed(number: Float, digits: Int) -> String"]
+    Fixed OnSecond ["fixed(number: Float, digits: Int) -> String"]
         "The number with 0 to 20 digits after the point."
-    Round ["round(number: Float) -> Int"]
+    Round OnAny ["round(number: Float) -> Int"]
         "The nearest whole number. Halves go away from zero."
-    Floor ["floor(number: Float) -> Int"]
+    Floor OnAny ["floor(number: Float) -> Int"]
         "Rounds down."
-    Ceil ["ceil(number: Float) -> Int"]
+    Ceil OnAny ["ceil(number: Float) -> Int"]
         "Rounds up."
-    Abs ["abs(number: Int) -> Int", "abs(number: Float) -> Float"]
+    Abs OnAny ["abs(number: Int) -> Int", "abs(number: Float) -> Float"]
         "The number without its sign."
-    Min ["min<T>(a: T, b: T) -> T"]
+    Min Never ["min<T>(a: T, b: T) -> T"]
         "The lesser of two values."
-    Max ["max<T>(a: T, b: T) -> T"]
+    Max Never ["max<T>(a: T, b: T) -> T"]
         "The greater of two values."
-    Sum ["sum(numbers: List<Int>) -> Int"]
+    Sum OnAny ["sum(numbers: List<Int>) -> Int"]
         "The total."
-    Sort ["sort<T>(list: List<T>) -> List<T>"]
+    Sort Never ["sort<T>(list: List<T>) -> List<T>"]
         "In rising order. Text compares by bytes, lists by items, and records by fields in the order of their names."
-    Reverse ["reverse<T>(list: List<T>) -> List<T>"]
+    Reverse Never ["reverse<T>(list: List<T>) -> List<T>"]
         "Last item first."
-    Unique ["unique<T>(list: List<T>) -> List<T>"]
+    Unique Never ["unique<T>(list: List<T>) -> List<T>"]
         "The first of each set of equal items, in their order."
-    At ["at<T>(list: List<T>, index: Int) -> Option<T>"]
+    At Never ["at<T>(list: List<T>, index: Int) -> Option<T>"]
         "Like `list[index]`, but gives nothing instead of failing."
-    Product ["product<A, B>(left: List<A>, right: List<B>) -> List<{ left: A, right: B }>"]
+    Product Never ["product<A, B>(left: List<A>, right: List<B>) -> List<{ left: A, right: B }>"]
         "Every pair, as for a test matrix. `right` changes fastest."
-    Some ["some<T>(value: T) -> Option<T>"]
+    Some Never ["some<T>(value: T) -> Option<T>"]
         "An optional value that is there."
-    None ["none<T>() -> Option<T>"]
+    None Never ["none<T>() -> Option<T>"]
         "An optional value that is missing."
-    IsSome ["is_some<T>(option: Option<T>) -> Bool"]
+    IsSome Never ["is_some<T>(option: Option<T>) -> Bool"]
         "Whether the value is there."
-    IsNone ["is_none<T>(option: Option<T>) -> Bool"]
+    IsNone Never ["is_none<T>(option: Option<T>) -> Bool"]
         "Whether the value is missing."
-    Unwrap ["unwrap<T>(option: Option<T>) -> T"]
+    Unwrap OnAny ["unwrap<T>(option: Option<T>) -> T"]
         "The value. Fails the run if it is missing."
-    UnwrapOr ["unwrap_or<T>(option: Option<T>, fallback: T) -> T"]
+    UnwrapOr Never ["unwrap_or<T>(option: Option<T>, fallback: T) -> T"]
         "The value, or the fallback if it is missing."
-    EmptyMap ["empty_map<K, V>() -> Map<K, V>"]
+    EmptyMap Never ["empty_map<K, V>() -> Map<K, V>"]
         "A map with no entries."
-    ToMap ["to_map<K, V>(entries: List<{ key: K, value: V }>) -> Map<K, V>"]
+    ToMap Never ["to_map<K, V>(entries: List<{ key: K, value: V }>) -> Map<K, V>"]
         "A map of the entries. The last of equal keys wins."
-    Get ["get<K, V>(map: Map<K, V>, key: K) -> Option<V>"]
+    Get Never ["get<K, V>(map: Map<K, V>, key: K) -> Option<V>"]
         "The key's value, if it has one."
-    Has ["has<K, V>(map: Map<K, V>, key: K) -> Bool"]
+    Has Never ["has<K, V>(map: Map<K, V>, key: K) -> Bool"]
         "Whether the key has a value."
-    Insert ["insert<K, V>(map: Map<K, V>, key: K, value: V) -> Map<K, V>"]
+    Insert Never ["insert<K, V>(map: Map<K, V>, key: K, value: V) -> Map<K, V>"]
         "A copy of the map in which the key has this value."
-    Remove ["remove<K, V>(map: Map<K, V>, key: K) -> Map<K, V>"]
+    Remove Never ["remove<K, V>(map: Map<K, V>, key: K) -> Map<K, V>"]
         "A copy of the map without the key."
-    Keys ["keys<K, V>(map: Map<K, V>) -> List<K>"]
+    Keys Never ["keys<K, V>(map: Map<K, V>) -> List<K>"]
         "The keys, in rising order."
-    Values ["values<K, V>(map: Map<K, V>) -> List<V>"]
+    Values Never ["values<K, V>(map: Map<K, V>) -> List<V>"]
         "The values, in the order of their keys."
-    Entries ["entries<K, V>(map: Map<K, V>) -> List<{ key: K, value: V }>"]
+    Entries Never ["entries<K, V>(map: Map<K, V>) -> List<{ key: K, value: V }>"]
         "The entries, in the order of their keys."
 }

@@ -6,31 +6,49 @@ use crate::sinks::{self, Kind};
 use crate::sources;
 use crate::store::Store;
 use offshoot_graph::Location;
-use offshoot_treatment::{Builtin, Cost, Fault, Registry, Role, Start, Treatment};
+use offshoot_treatment::{Builtin, Cost, Fails, Fault, Hidden, Registry, Role, Start, Takes, Treatment};
 use std::sync::Arc;
 
 type Starter = fn(&Arc<Store>, Start) -> Result<Box<dyn Treatment>>;
 
-const SOURCES: &[(&str, Starter, &str)] = &[
+const SOURCES: &[(&str, Starter, Fails, &str)] = &[
     (
         "read(path: String) -> Stream<Byte>",
         read,
+        Fails::IfMissing(Hidden::MissingRead),
         "The bytes of a file, an `s3://` object or an `https://` URL. The run fails if it changes while it is needed.",
     ),
     (
         "read_files(glob: String, exclude: List<String> = []) -> Stream<File>",
         read_files,
+        Fails::IfMissing(Hidden::MissingReadFiles),
         "The files that match `glob` and none of `exclude`, sorted by path. Paths are relative to the glob's fixed \
          leading folders. `glob` may start with `s3://`.",
     ),
     (
         "stdin() -> Stream<Byte>",
         sources::stdin::start,
+        Fails::Never,
         "The run's standard input. It is saved in the state folder before it is used, within the spool's quota.",
     ),
-    ("_stored<T>(key: String) -> Stream<T>", sources::stored::start, "Replays what `_store` has kept under `key`."),
-    ("_missing_read<T>(path: String) -> Stream<T>", sources::missing::file, "A failure, if `read` would find nothing."),
-    ("_missing_read_files<T>(glob: String) -> Stream<T>", sources::missing::files, "The same for `read_files`."),
+    (
+        "_stored<T>(key: String) -> Stream<T>",
+        sources::stored::start,
+        Fails::Never,
+        "Replays what `_store` has kept under `key`.",
+    ),
+    (
+        "_missing_read<T>(path: String) -> Stream<T>",
+        sources::missing::file,
+        Fails::Never,
+        "A failure, if `read` would find nothing.",
+    ),
+    (
+        "_missing_read_files<T>(glob: String) -> Stream<T>",
+        sources::missing::files,
+        Fails::Never,
+        "The same for `read_files`.",
+    ),
 ];
 
 const SINKS: &[(&str, Kind, &str)] = &[
@@ -59,16 +77,32 @@ const SINKS: &[(&str, Kind, &str)] = &[
 
 /// Adds every source and sink.
 pub fn register(registry: &mut Registry, store: Arc<Store>) {
-    for &(signature, starter, doc) in SOURCES {
+    for &(signature, starter, fails, doc) in SOURCES {
         let store = store.clone();
         let start = Arc::new(move |start: Start| starter(&store, start));
-        registry.add(Builtin { signature, doc, role: Role::Source, cost: Cost::Blocking, catchable: false, start });
+        registry.add(Builtin {
+            signature,
+            doc,
+            role: Role::Source,
+            cost: Cost::Blocking,
+            fails,
+            takes: Takes::Declared,
+            start,
+        });
     }
     for &(signature, kind, doc) in SINKS {
         let store = store.clone();
         let role = Role::Sink { live: matches!(kind, Kind::Append | Kind::Stdout) };
         let start = Arc::new(move |start: Start| write(&store, kind, start));
-        registry.add(Builtin { signature, doc, role, cost: Cost::Blocking, catchable: false, start });
+        registry.add(Builtin {
+            signature,
+            doc,
+            role,
+            cost: Cost::Blocking,
+            fails: Fails::Never,
+            takes: Takes::Declared,
+            start,
+        });
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::{Failing, Fault, Input, Output, Treatment, Want};
 
 /// Makes `treatment` finish as [`Failing::Own`] where it would have given a [`Fault::Failed`]. What it had emitted
-/// stays, so it must be [catchable](crate::Builtin::catchable).
+/// stays, so it must keep the rule of [`crate::Fails::OnInput`].
 pub fn catching(treatment: Box<dyn Treatment>) -> Box<dyn Treatment> {
     Box::new(Catching { treatment, failed: None })
 }

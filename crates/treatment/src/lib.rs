@@ -5,12 +5,14 @@
 //! output adds up to. An engine may drop it at any step, and start it again from any state that it saved.
 
 mod catching;
+mod hidden;
 mod registry;
 
 use bytes::Bytes;
 pub use catching::catching;
+pub use hidden::Hidden;
 use offshoot_graph::{EvalError, Expr, Piece, Shape, Value};
-pub use registry::{Builtin, Cost, Registry, Role};
+pub use registry::{Builtin, Cost, Fails, Registry, Role, Takes};
 use std::path::Path;
 
 pub trait Treatment: Send {

@@ -1,6 +1,6 @@
 //! Describes built-ins to the compiler, the planner and the reference page.
 
-use crate::{Fault, Start, Treatment};
+use crate::{Fault, Hidden, Start, Treatment};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,16 +9,15 @@ type Starter = dyn Fn(Start<'_>) -> Result<Box<dyn Treatment>, Fault> + Send + S
 #[derive(Clone)]
 pub struct Builtin {
     /// As a program would declare it, such as `map<T, U>(items: Stream<T>, f: (T) => U) -> Stream<U>`. A last
-    /// parameter may repeat, as in `streams: Stream<T>...`. A name that starts with `_` is for the compiler and the
-    /// planner alone.
+    /// parameter may repeat, as in `streams: Stream<T>...`. A name that starts with `_` is that of a
+    /// [`Hidden`] step.
     pub signature: &'static str,
     /// Its entry on the reference page, in Markdown.
     pub doc: &'static str,
     pub role: Role,
     pub cost: Cost,
-    /// Whether a `try` may catch a step's [`Fault::Failed`]. The message, and all that is emitted up to and in that step,
-    /// must then depend only on the input.
-    pub catchable: bool,
+    pub fails: Fails,
+    pub takes: Takes,
     pub start: Arc<Starter>,
 }
 
@@ -26,6 +25,36 @@ impl Builtin {
     pub fn name(&self) -> &'static str {
         self.signature.split(['<', '(']).next().unwrap_or_default()
     }
+
+    /// Whether only the compiler and the planner can call it.
+    pub fn is_hidden(&self) -> bool {
+        self.name().starts_with('_')
+    }
+}
+
+/// What of a program's own can make it give a [`Fault::Failed`], which a `try` then catches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fails {
+    /// Any fault is the engine's or the outside world's, and ends the run.
+    Never,
+    /// Only as it starts, on an argument that is out of range.
+    OnArguments,
+    /// Only where one of its lambdas does. The rule for `OnInput` holds.
+    InLambdas,
+    /// The message, and all that is emitted up to and in the failing step, must depend only on the input.
+    OnInput,
+    /// A source. This step is given its arguments first, and gives a failure if there is nothing to read.
+    IfMissing(Hidden),
+}
+
+/// What a stream parameter accepts, besides a stream of values or of what its signature names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Takes {
+    Declared,
+    /// A type parameter may be `File`: it passes a file on, or drops it, without holding its body.
+    Files,
+    /// A value, as a stream of one.
+    OneValue,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,13 +9,15 @@ use crate::support::{Stage, drive};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, max_subtree_len, merge_subtrees_non_root, merge_subtrees_root};
 use blake3::{CHUNK_LEN, Hasher};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use serde::{Deserialize, Serialize};
 
 pub const BLAKE3: Entry = Entry {
     signature: "blake3(data: Stream<Byte>) -> Block<String>",
     doc: "The BLAKE3 digest, in hex.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| drive(start, Blake3::default()),
 };
 

@@ -7,7 +7,7 @@ use crate::Entry;
 use crate::support::{Stage, Started, drive, int_within, room, state};
 use bytes::Bytes;
 use libdeflater::{CompressionLvl, Compressor};
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use std::io;
 
 const ZSTD_FRAME_BYTES: usize = 2 << 20;
@@ -18,6 +18,8 @@ pub const ZSTD: Entry = Entry {
     doc: "Compresses to Zstandard, at a level from -7 to 22. It writes a frame with a checksum for every 2 MiB of input,\n\
           and the same bytes on every run.",
     cost: Cost::Blocking,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         let level = int_within(&start.args[0], "the level", -7..=22)? as i32;
         let mut compressor = zstd::bulk::Compressor::new(level).map_err(fault)?;
@@ -31,6 +33,8 @@ pub const GZIP: Entry = Entry {
     doc: "Compresses to gzip, at a level from 0 to 9. It writes a member for every 1 MiB of input, and the same bytes on\n\
           every run.",
     cost: Cost::Blocking,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         let level = int_within(&start.args[0], "the level", 0..=9)? as i32;
         let mut compressor = Compressor::new(CompressionLvl::new(level).expect("the library has these levels"));

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Limit, Stage, Started, drive, emit, emit_and_fail, room};
 use bytes::{Buf, Bytes};
 use flate2::{Decompress, FlushDecompress, Status};
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
 use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
 
@@ -13,6 +13,8 @@ pub const UNZSTD: Entry = Entry {
     doc: "Decompresses Zstandard, with any number of frames. Input that is empty, damaged or cut short fails the run. A\n\
           window over 8 MiB, as from `zstd --long`, must fit in the limit for one value.",
     cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
     start: |start| decompress(start, Zstd::new(Limit::of(start))?),
 };
 
@@ -21,6 +23,8 @@ pub const GUNZIP: Entry = Entry {
     doc: "Decompresses gzip, with any number of members, and zeros after them. Input that is empty, damaged or cut short\n\
           fails the run.",
     cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
     start: |start| decompress(start, Gzip::default()),
 };
 

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Stage, drive};
 use bytes::Bytes;
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use serde::de::{Deserialize, Deserializer, Error};
 use serde::ser::{Serialize, Serializer};
 use sha2::Digest;
@@ -14,6 +14,8 @@ pub const SHA256: Entry = Entry {
     signature: "sha256(data: Stream<Byte>) -> Block<String>",
     doc: "The SHA-256 digest, in hex.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| drive(start, Sha256::default()),
 };
 

@@ -3,12 +3,14 @@
 use crate::Entry;
 use crate::support::{Stage, at_least, drive, int_within, room, source};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
 
 pub const RANDOM_BYTES: Entry = Entry {
     signature: "random_bytes(size: Int, seed: Int = 0) -> Stream<Byte>",
     doc: "`size` bytes of BLAKE3's extended output for the seed, taken as 8 little-endian bytes. They are no secret.",
     cost: Cost::Heavy,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         let seed = start.args[1].as_int().to_le_bytes();
         source(start, at_least(0, &start.args[0], "the size")?, move |left, out| {
@@ -27,6 +29,8 @@ pub const XOR: Entry = Entry {
     signature: "xor(data: Stream<Byte>, mask: Int) -> Stream<Byte>",
     doc: "Each byte xor the mask, which is 0 to 255. It is the cheapest work that touches every byte.",
     cost: Cost::Light,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| drive(start, Xor(int_within(&start.args[0], "the mask", 0..=255)? as u8)),
 };
 

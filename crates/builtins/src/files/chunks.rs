@@ -5,7 +5,7 @@ use crate::support::{Stage, Started, at_least, drive, room};
 use bytes::Bytes;
 use memchr::memmem;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,6 +13,8 @@ pub const CHUNKS: Entry = Entry {
     signature: "chunks(data: Stream<Byte>, size: Int) -> Stream<File>",
     doc: "Files of `size` bytes, named `00000000`, `00000001` and so on. The last may be shorter, and none is empty.",
     cost: Cost::Light,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         let size = size(start)?;
         chunks(start, move |(), filled| filled < size, move |(), filled, data| within(size - filled, data))
@@ -24,6 +26,8 @@ pub const CHUNKS_AT: Entry = Entry {
     doc: "Like `chunks`, but a file goes on until it has at least `size` bytes and ends with the delimiter, so no line or\n\
           record is cut in two. The delimiter has 1 to 1024 bytes.",
     cost: Cost::Light,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         const DELIMITER_BYTES_MAX: usize = 1024;
         let (size, delimiter) = (size(start)?, start.args[1].as_bytes().clone());
@@ -48,6 +52,8 @@ pub const CONTENT_CHUNKS: Entry = Entry {
     doc: "Like `chunks`, but the content decides where the cuts are, so an edit changes only the files near it. They have\n\
           about `size` bytes on average, and from a quarter of that to four times as many.",
     cost: Cost::Heavy,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         let size = size(start)?;
         let (least, most) = (size / 4, size.saturating_mul(4));

@@ -5,12 +5,14 @@ use crate::Entry;
 use crate::support::{Stage, Started, drive};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece, item};
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 
 pub const FILE: Entry = Entry {
     signature: "file(data: Stream<Byte>, path: String, executable: Bool = false) -> Stream<File>",
     doc: "One file that holds the bytes. Its path is relative, and has no `..`.",
     cost: Cost::Light,
+    fails: Fails::OnArguments,
+    takes: Takes::Declared,
     start: |start| {
         let mut header = FileHeader::plain(paths::normalize(start.args[0].as_bytes())?);
         if header.path.is_empty() {
@@ -28,6 +30,8 @@ pub const REFILE: Entry = Entry {
                 -> Stream<File>",
     doc: "Puts a file's header and body together again.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| one_file(start, Piece::FileStart(item::to_bytes(&start.args[0]))),
 };
 

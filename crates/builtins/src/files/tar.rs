@@ -6,7 +6,7 @@ use crate::Entry;
 use crate::support::{Stage, drive, emit, room, scratch_fault};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind};
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
 use std::io::{self, Cursor, Read, Seek, Write};
 use std::path::PathBuf;
 use tar::{EntryType, Header};
@@ -22,6 +22,8 @@ pub const TAR: Entry = Entry {
     doc: "A tar archive of the files, links and folders, in their order and with their modes. Owners and times are fixed,\n\
           so the bytes are the same on every run. A file over 1 MiB waits on the engine's disk until it is complete.",
     cost: Cost::Blocking,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         let memory_bytes_max = BODY_BYTES_IN_MEMORY_MAX.min(start.value_bytes_max);
         drive(start, Tar { scratch: start.scratch.into(), memory_bytes_max, incoming: None, outgoing: None })

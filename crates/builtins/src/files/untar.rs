@@ -8,7 +8,7 @@ use crate::Entry;
 use crate::support::{Limit, Stage, drive, state};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, Piece};
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tar::{EntryType, Header};
@@ -22,6 +22,8 @@ pub const UNTAR: Entry = Entry {
           becomes a symbolic one. The run fails if the archive is damaged or cut short, if a path or link could leave the\n\
           folder, or if an entry is a device, a pipe or a sparse file.",
     cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
     start: |start| drive(start, Untar { limit: Limit::of(start), reader: Reader::default() }),
 };
 

@@ -2,12 +2,14 @@
 
 use crate::Entry;
 use crate::support::{Started, state};
-use offshoot_treatment::{Cost, Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Start, Takes, Treatment, Want};
 
 pub const CONCAT: Entry = Entry {
     signature: "concat<T>(streams: Stream<T>...) -> Stream<T>",
     doc: "All of the first stream, then all of the second, and so on.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Files,
     start,
 };
 
@@ -15,6 +17,8 @@ pub const COPY: Entry = Entry {
     signature: "_copy<T>(items: Stream<T>) -> Stream<T>",
     doc: "Forwards any connection, a block too.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start,
 };
 

@@ -3,12 +3,14 @@
 use crate::Entry;
 use crate::support::{Encoding, emit, room, source};
 use offshoot_graph::View;
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
 
 pub const RANGE: Entry = Entry {
     signature: "range(n: Int) -> Stream<Int>",
     doc: "The numbers from 0 to `n - 1`, or none if `n` is less than 1.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         source(start, start.args[0].as_int().try_into().unwrap_or(0), |left, out| {
             fill(left.map(|number| View::Int(number as i64)), Encoding::Items, out)
@@ -20,6 +22,8 @@ pub const ITEMS: Entry = Entry {
     signature: "items<T>(list: List<T>) -> Stream<T>",
     doc: "The items of a list, as a stream.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         let (list, to) = (start.args[0].clone(), Encoding::of_values(start.output)?);
         source(start, list.as_slice().len() as u64, move |left, out| {

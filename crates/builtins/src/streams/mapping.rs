@@ -3,12 +3,14 @@
 use crate::Entry;
 use crate::support::{Encoding, Started, lambda, per_item};
 use offshoot_graph::{Shape, Type, View, item};
-use offshoot_treatment::{Cost, Start};
+use offshoot_treatment::{Cost, Fails, Start, Takes};
 
 pub const MAP: Entry = Entry {
     signature: "map<T, U>(items: Stream<T>, f: (T) => U) -> Stream<U>",
     doc: "The result of `f` for each item.",
     cost: Cost::Heavy,
+    fails: Fails::InLambdas,
+    takes: Takes::Files,
     start: |start| {
         let (from, f) = (Encoding::of(&start.inputs[0]), lambda(start, 0));
         let keeps_bodies = start.inputs[0] == Shape::Stream(Type::File);
@@ -21,6 +23,8 @@ pub const FILTER: Entry = Entry {
     signature: "filter<T>(items: Stream<T>, keep: (T) => Bool) -> Stream<T>",
     doc: "The items for which `keep` is true.",
     cost: Cost::Heavy,
+    fails: Fails::InLambdas,
+    takes: Takes::Files,
     start: |start| {
         let (from, keep) = (Encoding::of(&start.inputs[0]), lambda(start, 0));
         per_item(start, move |batch, _, arena, out| {
@@ -37,6 +41,8 @@ pub const ENUMERATE: Entry = Entry {
     signature: "enumerate<T>(items: Stream<T>) -> Stream<{ index: Int, item: T }>",
     doc: "Each item with its place, counted from 0.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         let from = Encoding::of(&start.inputs[0]);
         per_item(start, move |batch, index, _, out| {
@@ -52,6 +58,8 @@ pub const FLATTEN: Entry = Entry {
     signature: "flatten<T>(lists: Stream<List<T>>) -> Stream<T>",
     doc: "The items of each list in turn. `lines() | map(line => words(line)) | flatten()` gives every word.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         let to = Encoding::of_values(start.output)?;
         per_item(start, move |batch, _, arena, out| {
@@ -64,6 +72,8 @@ pub const WIDEN: Entry = Entry {
     signature: "_widen(data: Stream<Byte>) -> Stream<Int>",
     doc: "Each byte as an encoded item.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| recode(start, Encoding::Raw, Encoding::Items),
 };
 
@@ -71,6 +81,8 @@ pub const NARROW: Entry = Entry {
     signature: "_narrow(items: Stream<Int>) -> Stream<Byte>",
     doc: "Each encoded item as a byte.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| recode(start, Encoding::Items, Encoding::Raw),
 };
 

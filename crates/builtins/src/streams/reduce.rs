@@ -4,12 +4,14 @@ use crate::Entry;
 use crate::support::{Encoding, Limit, Stage, drive, item_type, lambda, over_headers, state};
 use bytes::Bytes;
 use offshoot_graph::{Arena, Lambda, Value, View, item};
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 
 pub const COUNT: Entry = Entry {
     signature: "count<T>(items: Stream<T>) -> Block<Int>",
     doc: "How many items there are.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Files,
     start: |start| over_headers(start, |start| drive(start, Count { from: Encoding::of(&start.inputs[0]), count: 0 })),
 };
 
@@ -44,6 +46,8 @@ pub const FIRST: Entry = Entry {
     signature: "first<T>(items: Stream<T>) -> Block<T>",
     doc: "The first item. Then it stops reading. An empty stream fails the run.",
     cost: Cost::Light,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
     start: |start| {
         over_headers(start, |start| drive(start, First { from: Encoding::of(&start.inputs[0]), found: false }))
     },
@@ -86,6 +90,8 @@ pub const COLLECT: Entry = Entry {
     signature: "collect<T>(items: Stream<T>) -> Block<List<T>>",
     doc: "All the items as one list, which must fit in the limit for one value.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         let (from, limit) = (Encoding::of(&start.inputs[0]), Limit::of(start));
         over_headers(start, |start| drive(start, Collect { from, limit, list: ListBuilder::default() }))
@@ -160,6 +166,8 @@ pub const FOLD: Entry = Entry {
     signature: "fold<T, A>(items: Stream<T>, start: A, f: (A, T) => A) -> Block<A>",
     doc: "Begins with `start`, and replaces it by `f(so_far, item)` for each item. `fold(0, (sum, n) => sum + n)` adds.",
     cost: Cost::Heavy,
+    fails: Fails::InLambdas,
+    takes: Takes::Files,
     start: |start| {
         let fold = Fold { from: Encoding::of(&start.inputs[0]), f: lambda(start, 0), so_far: start.args[0].clone() };
         over_headers(start, |start| drive(start, fold))

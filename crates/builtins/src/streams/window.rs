@@ -3,12 +3,14 @@
 use crate::Entry;
 use crate::support::{Encoding, Stage, Started, at_least, drive, over_headers};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 
 pub const TAKE: Entry = Entry {
     signature: "take<T>(items: Stream<T>, n: Int) -> Stream<T>",
     doc: "The first `n` items, or all if there are fewer. Then it stops reading.",
     cost: Cost::Light,
+    fails: Fails::OnArguments,
+    takes: Takes::Files,
     start: |start| window(start, Keep::Head),
 };
 
@@ -16,6 +18,8 @@ pub const SKIP: Entry = Entry {
     signature: "skip<T>(items: Stream<T>, n: Int) -> Stream<T>",
     doc: "All but the first `n` items.",
     cost: Cost::Light,
+    fails: Fails::OnArguments,
+    takes: Takes::Files,
     start: |start| window(start, Keep::Tail),
 };
 

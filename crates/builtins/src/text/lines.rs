@@ -4,13 +4,15 @@ use crate::Entry;
 use crate::support::{Limit, Stage, Started, batch_for, drive, emit, emit_and_fail, per_item, state};
 use bytes::{Buf, Bytes};
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fault, Output, Start};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 
 pub const LINES: Entry = Entry {
     signature: "lines(data: Stream<Byte>) -> Stream<String>",
     doc: "Splits at `\\n`, and keeps a last unfinished line. A `\\r` stays in its line, where `trim_end` removes it.\n\
           So does a byte order mark, which `strip_prefix(line, \"\\xEF\\xBB\\xBF\")` removes.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         per_line(start, |line, _, out| {
             item::put_string(line, out);
@@ -23,6 +25,8 @@ pub const UNLINES: Entry = Entry {
     signature: "unlines(lines: Stream<String>) -> Stream<Byte>",
     doc: "Each string, followed by `\\n`.",
     cost: Cost::Heavy,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         per_item(start, |batch, _, _, out| {
             out.extend_from_slice(item::take_string(batch));

@@ -6,7 +6,7 @@ use crate::Entry;
 use crate::support::{Encoding, Limit, item_type};
 use bumpalo::collections::Vec as ArenaVec;
 use offshoot_graph::{Arena, Type, View};
-use offshoot_treatment::{Cost, Fault};
+use offshoot_treatment::{Cost, Fails, Fault, Takes};
 use serde::de::{
     Deserialize, DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
 };
@@ -21,6 +21,8 @@ pub const PARSE_JSON: Entry = Entry {
           or a list of `[key, value]` if its keys aren't text or whole numbers. Anything else fails the run, and the\n\
           message gives the line.",
     cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
     start: |start| {
         let (to, ty, limit) = (Encoding::of_values(start.output)?, item_type(start.output).clone(), Limit::of(start));
         let mut arena = Arena::new();

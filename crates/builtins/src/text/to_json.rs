@@ -4,7 +4,7 @@ use super::is_object_key;
 use crate::Entry;
 use crate::support::{Encoding, item_type, per_item};
 use offshoot_graph::{Type, View};
-use offshoot_treatment::{Cost, Fault};
+use offshoot_treatment::{Cost, Fails, Fault, Takes};
 use serde::ser::{Error, Serialize, Serializer};
 
 pub const TO_JSON: Entry = Entry {
@@ -12,6 +12,8 @@ pub const TO_JSON: Entry = Entry {
     doc: "One line of JSON for each item, in the form that `parse_json` reads. Fields are in the order of their names.\n\
           A string that isn't UTF-8 fails the run.",
     cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::OneValue,
     start: |start| {
         let (from, ty) = (Encoding::of(&start.inputs[0]), item_type(&start.inputs[0]).clone());
         per_item(start, move |batch, index, arena, out| {

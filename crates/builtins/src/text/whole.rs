@@ -4,12 +4,14 @@ use crate::Entry;
 use crate::support::{Limit, Stage, drive, room, source, state};
 use bytes::Bytes;
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fault, Output};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
 
 pub const BYTES: Entry = Entry {
     signature: "bytes(text: String) -> Stream<Byte>",
     doc: "The bytes of a string.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| {
         let text = start.args[0].as_bytes().clone();
         source(start, text.len() as u64, move |left, out| {
@@ -25,6 +27,8 @@ pub const TEXT: Entry = Entry {
     signature: "text(data: Stream<Byte>) -> Block<String>",
     doc: "All the bytes as one untrimmed string, which must fit in the limit for one value.",
     cost: Cost::Light,
+    fails: Fails::Never,
+    takes: Takes::Declared,
     start: |start| drive(start, Text { limit: Limit::of(start), so_far: Vec::new() }),
 };
 

@@ -9,7 +9,7 @@ use offshoot_graph::Arena;
 #[doc(hidden)]
 pub use offshoot_graph::{Value, View};
 pub use offshoot_treatment::Fault;
-use offshoot_treatment::{Builtin, Cost, Output, Role, Start};
+use offshoot_treatment::{Builtin, Cost, Fails, Output, Role, Start, Takes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
@@ -72,7 +72,8 @@ pub fn transform<T: Transform>(name: &str) -> Builtin {
         role: Role::Pure,
         // Nothing is known of its speed, so it must never hold up the engine's leases.
         cost: Cost::Blocking,
-        catchable: true,
+        fails: Fails::OnInput,
+        takes: Takes::Declared,
         start: Arc::new(|given| start::<T>(&given)),
     }
 }

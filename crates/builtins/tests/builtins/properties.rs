@@ -6,6 +6,7 @@ use fastrand::Rng;
 use offshoot_graph::BinaryOp::{Add, Less, Remainder};
 use offshoot_graph::Expr::{self, Const, Var};
 use offshoot_graph::{FileHeader, FileKind, Function, Shape, Type, Value};
+use offshoot_treatment::Fails;
 use std::collections::{BTreeMap, BTreeSet};
 
 const SEEDS: u64 = 40;
@@ -184,7 +185,8 @@ fn a_caught_failure_comes_at_one_place_with_one_message() {
             failed.extend(plain.is_ok_and(|(_, failing)| failing.is_some()).then_some(call.name));
         }
     }
-    assert_eq!(failed, REGISTRY.iter().filter(|builtin| builtin.catchable).map(|builtin| builtin.name()).collect());
+    let catchable = REGISTRY.iter().filter(|builtin| matches!(builtin.fails, Fails::OnInput | Fails::InLambdas));
+    assert_eq!(failed, catchable.map(|builtin| builtin.name()).collect());
 }
 
 #[test]
@@ -224,7 +226,7 @@ fn what_expands_keeps_to_its_room() {
 fn the_reference_page_has_everything_that_a_program_can_call() {
     let page = offshoot_builtins::reference_page(&REGISTRY);
     for builtin in REGISTRY.iter() {
-        assert_eq!(page.contains(builtin.signature), !builtin.name().starts_with('_'), "{}", builtin.name());
+        assert_eq!(page.contains(builtin.signature), !builtin.is_hidden(), "{}", builtin.name());
     }
     assert!(Function::ALL.iter().flat_map(|function| function.signatures()).all(|signature| page.contains(signature)));
 }

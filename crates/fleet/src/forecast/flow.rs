@@ -1,6 +1,7 @@
 //! What is known of a connection before anything flows.
 
 use offshoot_graph::Value;
+use offshoot_treatment::Hidden;
 use std::sync::Arc;
 
 #[derive(Clone, Default)]
@@ -69,7 +70,7 @@ impl Flow {
             "random_bytes" => Self::of_count(amount),
             "bytes" => Self::of_count(text.map(|text| text.len() as u64)),
             "read" => Self::of_count(text.and_then(|path| size_of(&path))),
-            "_copy" => first,
+            _ if Hidden::named(name) == Some(Hidden::Copy) => first,
             "xor" | "map" | "filter" | "enumerate" | "skip" | "sort_by" | "lines" => Self::of_count(first.count),
             "take" => Self { count: first.count.into_iter().chain(amount).min(), ..first },
             "zip" => Self::of_count(inputs.iter().filter_map(|input| input.count).min()),

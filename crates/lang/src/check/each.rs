@@ -9,6 +9,7 @@ use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Owner, Ports, Symbol, walk};
 use crate::syntax::ast;
 use offshoot_graph::{Expr, Function, Node, Op, Place, Value};
+use offshoot_treatment::Hidden;
 
 /// Each one nests the pairs that a matrix is made of one level deeper.
 const MATRIX_LISTS_MAX: usize = 16;
@@ -48,7 +49,7 @@ impl Checker<'_> {
         let span = argument.span;
         match self.argument(argument)?.first_part() {
             Operand::Stream(Ty::Byte, bytes) => {
-                Some((Ty::Byte, self.helper("_widen", Vec::new(), vec![bytes], Ty::Int).symbol()?))
+                Some((Ty::Byte, self.helper(Hidden::Widen.name(), Vec::new(), vec![bytes], Ty::Int).symbol()?))
             }
             Operand::Stream(item, wire) => Some((item, wire)),
             other => {
@@ -87,7 +88,7 @@ impl Checker<'_> {
         });
         let mut narrow = narrow.into_iter();
         self.emit_at(each, like, place).map_leaves(&mut |leaf| match narrow.next() {
-            Some(true) => self.helper("_narrow", Vec::new(), leaf.split().1, Ty::Byte),
+            Some(true) => self.helper(Hidden::Narrow.name(), Vec::new(), leaf.split().1, Ty::Byte),
             _ => leaf,
         })
     }

@@ -10,6 +10,7 @@ use crate::diagnostics::Diagnostic;
 use crate::emit::{Owner, is_sink};
 use crate::syntax::ast;
 use offshoot_graph::{BinaryOp, Expr, Failure, Function, Graph, GraphId, Node, Op, Parameter, Place, Value};
+use offshoot_treatment::Hidden;
 
 /// The parts that `try` adds to its block's result.
 const OK: &str = "ok";
@@ -53,7 +54,7 @@ impl Checker<'_> {
 
     fn recover(&mut self, leaf: Operand) -> Operand {
         let ty = if let Operand::Value(ty, _) = &leaf { Ty::Option(ty.clone().into()) } else { leaf.ty() };
-        let op = Op::Builtin { name: "_recover".into(), lambdas: Vec::new() };
+        let op = Hidden::Recover.op();
         self.emit(node("", op, Vec::new(), Vec::from_iter(leaf.symbol())), &ty)
     }
 
@@ -73,7 +74,7 @@ impl Checker<'_> {
         let (message, after) =
             (self.setting(message, &Ty::String), after.map_or(Some(Vec::new()), |it| self.after(it)));
         self.fail_calls += 1;
-        let op = Op::Builtin { name: "_fail".into(), lambdas: Vec::new() };
+        let op = Hidden::Fail.op();
         let fail = Node { blocks: after?, ..node("fail", op, vec![message??], Vec::new()) };
         let like = self.new_parameter(&Ty::Never, &mut std::iter::empty());
         Some(self.emit_at(fail, like, piped.place))

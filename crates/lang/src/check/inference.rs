@@ -11,11 +11,7 @@ use super::{Checker, all};
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::Expr;
-
-/// The generic built-ins that pass a file on, or drop it, without holding its body.
-const TAKE_FILES: [&str; 7] = ["concat", "count", "filter", "fold", "map", "skip", "take"];
-/// The built-ins that take one value as well as a stream.
-const TAKE_ONE_VALUE: [&str; 1] = ["to_json"];
+use offshoot_treatment::Takes;
 
 /// A call's arguments, converted to the types of its parameters.
 pub struct Checked {
@@ -90,6 +86,11 @@ impl Checker<'_> {
         Some(Checked { operands, lambdas, types, result: signature.result.substitute(&known) })
     }
 
+    fn takes(&self, call: &ast::Call, callee: Callee) -> Takes {
+        let builtin = self.registry.get(&call.name.text).filter(|_| callee == Callee::Builtin);
+        builtin.map_or(Takes::Declared, |builtin| builtin.takes)
+    }
+
     /// Lets a list of streams fill a parameter that repeats, and a value stand for a stream where that is allowed.
     fn spread<'s>(
         &mut self,
@@ -98,7 +99,7 @@ impl Checker<'_> {
         parameter: &Parameter,
         argument: Given<'s>,
     ) -> Vec<Given<'s>> {
-        let takes_one = callee == Callee::Builtin && TAKE_ONE_VALUE.contains(&&*call.name.text);
+        let takes_one = self.takes(call, callee) == Takes::OneValue;
         let operands = match argument.operand().cloned().map(Operand::first_part) {
             Some(Operand::Streams(_, streams)) if parameter.repeats && !streams.is_empty() => streams,
             Some(Operand::Value(ty, value)) if takes_one && matches!(parameter.ty, Ty::Stream(_)) => {
@@ -170,7 +171,7 @@ impl Checker<'_> {
             let declared = signature.parameters.iter().map(|parameter| &parameter.ty).chain([&signature.result]);
             let allowed = match callee {
                 Callee::Treatment(_) => declared.into_iter().all(|ty| ty.substitute(&types).is_well_formed()),
-                _ => TAKE_FILES.contains(&name) && signature.result.substitute(&types) != Ty::File,
+                _ => self.takes(call, callee) == Takes::Files && signature.result.substitute(&types) != Ty::File,
             };
             if !allowed {
                 return self.fail(file_held(call.span, format!("`{name}` can't be used on files")));

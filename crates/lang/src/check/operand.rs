@@ -5,6 +5,7 @@ use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
 use offshoot_graph::{Expr, Function, Value};
+use offshoot_treatment::Hidden;
 use std::rc::Rc;
 
 /// Values and streams are its *leaves*. Everything else exists only at compile time.
@@ -144,7 +145,7 @@ impl Checker<'_> {
             (file @ Operand::File(_), Ty::File) => file,
             (file @ Operand::File(_), Ty::Stream(item)) if **item == Ty::File => {
                 let (header, body) = file.split();
-                self.helper("_refile", header, body, Ty::File)
+                self.helper(Hidden::Refile.name(), header, body, Ty::File)
             }
             (Operand::Nothing, Ty::Nothing) => Operand::Nothing,
             _ => return None,

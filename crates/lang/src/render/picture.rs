@@ -187,8 +187,8 @@ impl Painter<'_> {
 
 /// Whether it only passes a connection on, as part of a `try`.
 fn only_guards(node: &Node) -> bool {
-    let Op::Builtin { name, .. } = &node.op else { return false };
-    matches!((name.as_str(), node.inputs.len()), ("_enter" | "_recover" | "_unless", _) | ("_failures", 1))
+    use offshoot_treatment::Hidden::{self, Enter, Failures, Recover, Unless};
+    matches!((Hidden::of(&node.op), node.inputs.len()), (Some(Enter | Recover | Unless), _) | (Some(Failures), 1))
 }
 
 fn title(node: &Node) -> String {

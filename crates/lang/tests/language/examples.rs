@@ -50,12 +50,21 @@ fn examples_in_documents_compile() {
 #[test]
 fn every_signature_can_be_read() {
     let registry = real_registry();
-    let builtins = registry.iter().map(|builtin| builtin.name()).filter(|name| !name.starts_with('_'));
+    let builtins = registry.iter().filter(|builtin| !builtin.is_hidden()).map(|builtin| builtin.name());
     for name in builtins.chain(Function::ALL.iter().map(|function| function.name())) {
         let source = format!("treatment main() {{ {name}(surplus: []) }}");
         let errors = build_with(&[("main.flow", source.as_bytes())], &registry).unwrap_err().to_string();
         assert!(errors.contains(&format!("error: `{name}`")) && !errors.contains("<built-in>"), "{errors}");
     }
+}
+
+#[test]
+fn the_hidden_steps_are_those_that_are_registered() {
+    let registry = real_registry();
+    let hidden = registry.iter().filter(|builtin| builtin.is_hidden()).map(|builtin| builtin.name());
+    let mut listed: Vec<_> = offshoot_treatment::Hidden::ALL.iter().map(|hidden| hidden.name()).collect();
+    listed.sort();
+    assert_eq!(hidden.collect::<Vec<_>>(), listed);
 }
 
 #[test]

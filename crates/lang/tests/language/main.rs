@@ -18,7 +18,7 @@ mod rules;
 
 use offshoot_graph::{Program, View};
 use offshoot_lang::{Diagnostics, bind_arguments, compile, render};
-use offshoot_treatment::{Builtin, Cost, Fault, Registry, Role};
+use offshoot_treatment::{Builtin, Cost, Fails, Fault, Registry, Role, Takes};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -27,10 +27,21 @@ use std::{fs, io};
 const SIGNATURES: &str = include_str!("signatures.txt");
 
 fn registry() -> Registry {
-    let mut registry = Registry::default();
+    let (mut registry, mut real) = (Registry::default(), Registry::default());
+    offshoot_builtins::register(&mut real);
     for signature in SIGNATURES.lines() {
         let start = Arc::new(|_: offshoot_treatment::Start| Err(Fault::Failed("only for checking".into())));
-        registry.add(Builtin { signature, doc: "", role: Role::Pure, cost: Cost::Light, catchable: false, start });
+        let builtin = Builtin {
+            signature,
+            doc: "",
+            role: Role::Pure,
+            cost: Cost::Light,
+            fails: Fails::Never,
+            takes: Takes::Declared,
+            start,
+        };
+        let takes = real.get(builtin.name()).map_or(Takes::Declared, |real| real.takes);
+        registry.add(Builtin { takes, ..builtin });
     }
     registry
 }

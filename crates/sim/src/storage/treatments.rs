@@ -4,7 +4,7 @@ use super::{STORED, SinkState, Storage};
 use crate::scenario::BUILTINS;
 use bytes::Bytes;
 use offshoot_graph::{Piece, Shape, Type, Value};
-use offshoot_treatment::{Builtin, Cost, Fault, Input, Output, Registry, Role, Start, Treatment, Want};
+use offshoot_treatment::{Builtin, Cost, Fails, Fault, Input, Output, Registry, Role, Start, Takes, Treatment, Want};
 use std::sync::Arc;
 
 type Started = Result<Box<dyn Treatment>, Fault>;
@@ -27,7 +27,15 @@ pub fn registry(storage: Option<&Storage>) -> Registry {
             Some(storage) => starter(storage, start),
             None => Err(Fault::Failed("a source or sink was started away from the root".into())),
         });
-        registry.add(Builtin { signature, doc: "", role, cost: Cost::Blocking, catchable: false, start });
+        registry.add(Builtin {
+            signature,
+            doc: "",
+            role,
+            cost: Cost::Blocking,
+            fails: Fails::Never,
+            takes: Takes::Declared,
+            start,
+        });
     }
     registry
 }

@@ -1,0 +1,55 @@
+//! The built-ins that the compiler and the planner add to a graph, and that no program can call.
+
+use offshoot_graph::Op;
+
+macro_rules! hidden {
+    ($($variant:ident $name:literal)+) => {
+        /// Each is registered like any built-in, under its [`Hidden::name`], and is described there.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Hidden {
+            $($variant,)+
+        }
+
+        impl Hidden {
+            pub const ALL: &'static [Self] = &[$(Self::$variant),+];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)+
+                }
+            }
+        }
+    };
+}
+
+hidden! {
+    Copy "_copy"
+    Enter "_enter"
+    Fail "_fail"
+    Failure "_failure"
+    Failures "_failures"
+    MissingRead "_missing_read"
+    MissingReadFiles "_missing_read_files"
+    Narrow "_narrow"
+    Recover "_recover"
+    Refile "_refile"
+    Store "_store"
+    Stored "_stored"
+    Unless "_unless"
+    Widen "_widen"
+}
+
+impl Hidden {
+    pub fn op(self) -> Op {
+        Op::Builtin { name: self.name().into(), lambdas: Vec::new() }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|hidden| hidden.name() == name)
+    }
+
+    pub fn of(op: &Op) -> Option<Self> {
+        let Op::Builtin { name, .. } = op else { return None };
+        Self::named(name)
+    }
+}
