@@ -1,0 +1,326 @@
+"""Writes random, well-typed expressions and statements.
+
+A built-in's failure counts only if a reader comes to it, and so does an item of an `each` that stops early. Such a
+*lazy* stream is only written straight before its reader, or with a sink that reads all of it.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from textwrap import indent
+
+from commands import ADD, COUNT, HEAD, PAUSE
+from dice import Dice
+from setting import BOOL, COMMAND, GENERIC, INT, PAIR, STREAM, Setting
+
+Form = Callable[[Dice, Setting], str]
+
+
+def expression(type: str, parent: Dice, at: Setting) -> str:
+    dice = parent.child()
+    if dice.pruned or at.depth <= 0 or dice.chance(0.2):
+        return leaf(type, dice, at)
+    return dice.weighted(forms(type, at))(dice, at.deeper())
+
+
+def forms(type: str, at: Setting) -> dict[Form, float]:
+    common: dict[Form, float] = {
+        lambda dice, at: choice(type, dice, at): 1.5 * at.has("if"),
+        lambda dice, at: call(type, dice, at): 4,
+        lambda dice, at: f"({block(type, dice, at)}{hand_off(dice, at)})": 0.5,
+    }
+    early = at.has("early_readers")
+    own: dict[str, dict[Form, float]] = {
+        INT: {arithmetic: 2, status: 3, summary: 4, fallback: 1, part_n: 0.5, sink: 0.5 * at.has("sink_results")},
+        BOOL: {comparison: 4, logic: 4, lambda dice, at: f"!{expression(BOOL, dice, at)}": 0.5},
+        STREAM: {printed: 3, each: 5, reshaped: 2, shortened: 2 * early, generic: 2 * at.has("generics"), part_s: 1},
+        PAIR: {pair: 3, each_pair: 2},
+    }
+    return common | own[type]
+
+
+def leaf(type: str, dice: Dice, at: Setting) -> str:
+    known = at.values_of(type)
+    if dice.rarely(0.75) and known:
+        return dice.favourite(known)
+    if type == PAIR:
+        return f"(s: {leaf(STREAM, dice, at)}, n: {leaf(INT, dice, at)})"
+    number = dice.number(0, 4)
+    return {INT: f"{number}", BOOL: "true" if number % 2 else "false", STREAM: f"range({number})"}[type]
+
+
+def hand_off(dice: Dice, at: Setting) -> str:
+    if not dice.rarely(0.12):
+        return ""
+    return " on pool(size: 2)" if dice.rarely(0.5) and at.in_each else " on engine()"
+
+
+def braces(lines: list[str]) -> str:
+    text = "\n".join(lines)
+    return f"{{\n{indent(text, '    ')}\n}}" if "\n" in text else f"{{ {text} }}"
+
+
+def block(type: str, dice: Dice, at: Setting) -> str:
+    lines, at = statements(dice.pick([0, 0, 1, 2]), dice, at)
+    return braces([*lines, expression(type, dice, at)])
+
+
+def choice(type: str, dice: Dice, at: Setting) -> str:
+    condition, chosen = expression(BOOL, dice, at), block(type, dice, at)
+    other = block(type, dice.child(), at)
+    return f"(if {condition} {chosen} else {'{ ' + failing(dice, at) + ' }' if dice.rarely(at.risk) else other})"
+
+
+def failing(dice: Dice, at: Setting) -> str:
+    return f'fail("on purpose"{after(dice, at)})'
+
+
+def call(type: str, dice: Dice, at: Setting) -> str:
+    known = at.treatments_of(type)
+    if not known:
+        return leaf(type, dice, at)
+    name, stream = dice.favourite(known), expression(STREAM, dice, at)
+    arguments = f"{at.path()}, {expression(INT, dice, at)}, late: {expression(INT, dice, at)}"
+    arguments += f", other: {expression(STREAM, dice, at)}"
+    arguments += f", k: {dice.number(0, 3)}" if dice.rarely(0.3) else ""
+    return f"({stream} | {name}({arguments}){hand_off(dice, at)})"
+
+
+def generic(dice: Dice, at: Setting) -> str:
+    known, stream = at.treatments_of(GENERIC), expression(STREAM, dice, at)
+    if not known:
+        return stream
+    called = f"{dice.favourite(known)}({at.path()}, {dice.number(0, 2)}){hand_off(dice, at)}"
+    if dice.rarely(0.5):
+        return f"({stream} | map(x => {{ inner: x }}) | {called} | map(x => x.inner))"
+    return f"({stream} | {called})"
+
+
+def after(dice: Dice, at: Setting) -> str:
+    known = at.values_of(INT, BOOL, COMMAND)
+    return f", after: [{dice.favourite(known)}]" if dice.rarely(0.3) and known else ""
+
+
+def shell(script: str, number: str, parent: Dice, at: Setting, options: str = "") -> str:
+    dice = parent.child()
+    code = f"{leaf(INT, dice.child(), at)} % 3" if dice.rarely(2 * at.risk) else "0"
+    pause = PAUSE if dice.rarely(0.1) else ""
+    return f"sh('''{pause}{script}''', env: {{ ID: {at.path('.ran')}, N: {number}, X: {code} }}{options})"
+
+
+def command(dice: Dice, at: Setting) -> str:
+    number, options = f"{expression(INT, dice, at)} % 5", after(dice, at)
+    if dice.rarely(0.4) and at.has("stdin"):
+        script = HEAD if dice.rarely(0.4) and at.has("early_readers") else ADD
+        return f"({lazy(dice, at)} | to_json() | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
+    if dice.rarely(0.25):
+        options += dice.pick([", check: false", ", check: [0, 1]", ", repeatable: true"])
+    return f"({shell(COUNT, number, dice, at, options)}{hand_off(dice, at)})"
+
+
+def status(dice: Dice, at: Setting) -> str:
+    return f"{command(dice, at)}.status"
+
+
+def printed(dice: Dice, at: Setting) -> str:
+    return f"({command(dice, at)}{dice.pick(['', '.stdout'])} | parse_json<Int>())"
+
+
+def sink(dice: Dice, at: Setting) -> str:
+    return save(lazy(dice, at), STREAM, dice, at)
+
+
+def save(text: str, type: str, dice: Dice, at: Setting) -> str:
+    stream = text if type == STREAM else f"items([{text}])"
+    waits = after(dice, at)
+    return f"({stream} | to_json() | write({at.path('.out')}{waits if at.has('sink_after') else ''}))"
+
+
+def unsafe(number: str, dice: Dice) -> str:
+    """An expression that fails for some values of `number`."""
+    return dice.pick([f"(12 / (({number} + 1) % 3))", f"[5, 6, 7][{number} % 4]"])
+
+
+def arithmetic(dice: Dice, at: Setting) -> str:
+    total = f"({expression(INT, dice, at)} + {expression(INT, dice, at)})"
+    # The compiler may refuse an expression of literals that fails, so this one has a parameter in it.
+    return unsafe(f"({total} + k)", dice) if dice.rarely(3 * at.risk) and at.has("bad_expressions") else total
+
+
+def comparison(dice: Dice, at: Setting) -> str:
+    return f"({expression(INT, dice, at)} {dice.pick(['==', '!=', '<', '>'])} {dice.number(0, 2)})"
+
+
+def right_side(type: str, dice: Dice, at: Setting) -> str:
+    return expression(type, dice, at if at.has("right_side") else replace(at, depth=0))
+
+
+def logic(dice: Dice, at: Setting) -> str:
+    return f"({expression(BOOL, dice, at)} {dice.pick(['&&', '||'])} {right_side(BOOL, dice, at)})"
+
+
+def fallback(dice: Dice, at: Setting) -> str:
+    option, other = f"at([3, 1], {expression(INT, dice, at)})", right_side(INT, dice, at)
+    return f"({option} ?? {failing(dice, at) if dice.rarely(at.risk) else other})"
+
+
+def summary(dice: Dice, at: Setting) -> str:
+    stream = lazy(dice, at)
+    if dice.rarely(0.3) and at.has("early_readers"):
+        return f"({stream} | first())" if dice.rarely(2 * at.risk) else f"(concat({stream}, range(1)) | first())"
+    return f"({stream} | {dice.pick(['count()', 'fold(1, (a, x) => (a * 3 + x) % 7)', 'collect() | sum()'])})"
+
+
+def lazy(parent: Dice, at: Setting) -> str:
+    stream, dice = expression(STREAM, parent, at), parent.child()
+    if dice.pruned or dice.chance(0.6):
+        return stream
+    item = at.name("x")
+    body = unsafe(item, dice) if dice.rarely(3 * at.risk) and at.has("bad_lambdas") else f"{item} + 1"
+    width = dice.number(1, 3)
+    if dice.rarely(0.35) and at.has("stop_early"):
+        inside = in_item(f"{item}.index", f"{item}.item", dice, at)
+        body = f"{shell(COUNT, '1', dice, inside)}.status + {item}.item"
+        stream = f"{stream} | enumerate() | each({item} => {body}, width: {width}, stop_early: true)"
+    else:
+        steps = [f"map({item} => {body})", f"filter({item} => {body} != 6)", f"each({item} => {body}, width: {width})"]
+        stream = f"{stream} | {dice.pick(steps)}"
+    return f"({stream} | take({dice.number(1, 3)}))" if dice.rarely(0.5) and at.has("early_readers") else f"({stream})"
+
+
+def shortened(dice: Dice, at: Setting) -> str:
+    return f"({expression(STREAM, dice, at)} | take({dice.number(0, 2)}))"
+
+
+def reshaped(dice: Dice, at: Setting) -> str:
+    stream = expression(STREAM, dice, at)
+    match dice.number(0, 3):
+        case 0:
+            return f"concat({stream}, {expression(STREAM, dice, at)})"
+        case 1:
+            return f"({stream} | skip(1))"
+        case 2:
+            outer = at.name("v")
+            return f"({{ let {outer} = {expression(INT, dice, at)}; {stream} | map(x => x + {outer}) }})"
+    return f"concat(range({expression(INT, dice, at)} % 4), {stream})"
+
+
+def in_item(index: str, item: str, dice: Dice, at: Setting) -> Setting:
+    return replace(at.knowing(dice.place, (item, INT)), prefix=f"{at.prefix}-{{{index}}}", in_each=True)
+
+
+def each_of(type: str, dice: Dice, at: Setting) -> str:
+    """An `each` that runs every item, because its body has a command."""
+    item = at.name("i")
+    if dice.chance(0.5):
+        source, inside = f"range({dice.number(1, 3)})", in_item(item, item, dice, at)
+    else:
+        source = f"{expression(STREAM, dice, at)} | take(4) | enumerate()"
+        inside = in_item(f"{item}.index", f"{item}.item", dice, at)
+    ran = at.name("c")
+    feeding = dice.child()
+    if feeding.rarely(0.4) and at.has("stdin"):
+        first = f"let {ran} = {leaf(STREAM, feeding, at)} | to_json() | {shell(ADD, '1', dice, inside)}"
+    else:
+        first = f"let {ran} = {shell(COUNT, '2', dice, inside)}"
+    inside = inside.knowing(f"{dice.place}c", *parts_of(ran, COMMAND))
+    lines, inside = statements(dice.pick([0, 0, 1]), dice, inside)
+    body = braces([first, *lines, expression(type, dice, inside)])
+    keep_going = ", keep_going: true" if dice.rarely(0.4) and at.has("keep_going") else ""
+    return f"({source} | each({item} => {body}{hand_off(dice, inside)}, width: {dice.number(1, 3)}{keep_going}))"
+
+
+def each(dice: Dice, at: Setting) -> str:
+    stream, name = each_of(dice.pick([INT, INT, STREAM]), dice, at), at.name("e")
+    if at.has("unread_each"):
+        return stream
+    return f"({braces([f'let {name} = {stream}', save(name, STREAM, dice, at), name])})"
+
+
+def each_pair(dice: Dice, at: Setting) -> str:
+    name = at.name("e")
+    bound = f"let {name} = {each_of(PAIR, dice, at)}"
+    saved = [] if at.has("unread_each") else [save(f"{name}.s", STREAM, dice, at)]
+    return f"({braces([bound, *saved, f'(s: {name}.s, n: {name}.n | count())'])})"
+
+
+def pair(dice: Dice, at: Setting) -> str:
+    return f"(s: {expression(STREAM, dice, at)}, n: {expression(INT, dice, at)})"
+
+
+def part_s(dice: Dice, at: Setting) -> str:
+    bundle = expression(PAIR, dice, at)
+    return dice.pick([f"{bundle}.s", f"({bundle} | skip(0))"])
+
+
+def part_n(dice: Dice, at: Setting) -> str:
+    return f"{expression(PAIR, dice, at)}.n"
+
+
+def parts_of(name: str, type: str) -> list[tuple[str, str]]:
+    parts = {
+        PAIR: [(f"{name}.s", STREAM), (f"{name}.n", INT)],
+        COMMAND: [(f"{name}.status", INT), (f"({name} | parse_json<Int>())", STREAM)],
+    }
+    return [(name, type), *parts.get(type, [])]
+
+
+def attempt(name: str, dice: Dice, at: Setting) -> tuple[str, list[tuple[str, str]]]:
+    inside = replace(at, risk=0.25, values=at.values if at.has("try_reads_outer") else ())
+    type = dice.pick([INT, STREAM, PAIR])
+    parts = {
+        INT: [(f"({name}.value ?? 9)", INT)],
+        STREAM: [(f"{name}.value", STREAM)],
+        PAIR: [(f"{name}.s", STREAM), (f"({name}.n ?? 9)", INT)],
+    }
+    return f"try {block(type, dice, inside)}", [(f"{name}.ok", BOOL), *parts[type]]
+
+
+def calls(dice: Dice, at: Setting) -> list[str]:
+    """Calls one treatment from two places, and saves all that it gives."""
+    known = dice.favourite({known.key: known for known in at.treatments})
+    only = replace(at.deeper(), treatments=(known,))
+    type = STREAM if known.type == GENERIC else known.type
+    lines = []
+    for each_call in (dice.child(), dice.child()):
+        if not each_call.pruned:
+            name = at.name("v")
+            text = generic(each_call, only) if known.type == GENERIC else call(type, each_call, only)
+            lines.append(f"let {name} = {text}")
+            lines += [save(part, its, each_call, at) for part, its in parts_of(name, type) if its != PAIR]
+    return lines
+
+
+def statement(dice: Dice, at: Setting) -> tuple[list[str], Setting]:
+    name = at.name("v")
+    others = {"try": 3 * at.has("try"), "if": 2 * at.has("if"), "lazy": 1, "calls": 3 * bool(at.treatments)}
+    kind = dice.weighted({INT: 3, BOOL: 2, STREAM: 4, PAIR: 1, COMMAND: 2, **others})
+    if kind == "calls":
+        return calls(dice, at), at
+    if kind == "if":
+        condition = expression(BOOL, dice, at.deeper())
+        lines, inside = statements(1, dice, at.deeper())
+        last = failing(dice, inside) if dice.rarely(at.risk) else command(dice, inside)
+        return [f"if {condition} {braces([*lines, last])}"], at
+    if kind == "try":
+        text, parts = attempt(name, dice, at)
+    elif kind == "lazy":
+        text, parts = lazy(dice, at), [(name, STREAM)]
+    else:
+        text = command(dice, at.deeper()) if kind == COMMAND else expression(kind, dice, at)
+        parts = parts_of(name, kind)
+    lines = [f"let {name} = {text}"]
+    for part, type in parts:
+        saving = dice.child()
+        if type in (INT, BOOL, STREAM) and (kind == "lazy" or saving.rarely(0.5)):
+            lines.append(save(part, type, saving, at))
+    return lines, at.knowing(dice.place, *parts)
+
+
+def statements(count: int, parent: Dice, at: Setting) -> tuple[list[str], Setting]:
+    lines: list[str] = []
+    for _ in range(count):
+        dice = parent.child()
+        if not dice.pruned and at.depth > 0:
+            added, at = statement(dice, at)
+            lines += added
+    return lines, at

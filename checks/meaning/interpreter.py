@@ -1,0 +1,220 @@
+"""Works out what a program means, one statement after another. A failure is a value, which skips what meets it."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+from library import OPERATORS, Lambda, Library, show
+from parsing import parse
+from scope import Run, Scope
+from syntax import PIPED, Node, Treatment
+from values import Bundle, Catcher, Expected, Failure, Stream, Value, first_failure, items_of, part, single
+
+MAIN = "main.flow"
+EFFECTS = {"sh", "write", "fail"}
+
+
+def interpret(sources: dict[str, str], arguments: dict[str, Value]) -> Expected:
+    run = Run(parse(sources))
+    scope = Scope(run, MAIN, arguments, Catcher())
+    treatments, expected = run.files[MAIN].treatments, run.expected
+    to_its_end(evaluate(treatments["main"].body, scope))
+    run.unneeded = True
+    for items in run.stoppable:
+        list(items)
+    run.unneeded = False
+    if "finally" in treatments:
+        before = set(expected.commands)
+        status = "failed" if scope.catcher.failed else "succeeded"
+        evaluate(treatments["finally"].body, scope.binding({"status": status}))
+        expected.final_commands = expected.commands - before
+    expected.exit_code = int(scope.catcher.failed)
+    return expected
+
+
+def evaluate(node: Node, scope: Scope) -> Value:
+    value = value_of(node, scope)
+    if isinstance(value, Failure):
+        scope.catcher.meet(value)
+    return value
+
+
+def value_of(node: Node, scope: Scope) -> Value:
+    match node.kind:
+        case "int":
+            return int(node.text)
+        case "bool":
+            return node.text == "true"
+        case "text":
+            return node.text
+        case "name":
+            return scope.names[node.text]
+        case "field":
+            return part(evaluate(node.children[0], scope), node.text)
+        case "bundle":
+            return Bundle(dict(labelled(node, scope)))
+        case "template" | "list" | "record":
+            return compound(node, scope)
+        case "operator":
+            return operate(node, scope)
+        case "if":
+            return choose(node, scope)
+        case "block":
+            return block(node.children, scope)
+        case "try":
+            return attempt(node.children[0], scope)
+        case "lambda":
+            return function(node, scope)
+    return call(node, scope)
+
+
+def labelled(node: Node, scope: Scope) -> list[tuple[str, Value]]:
+    return [(label, evaluate(child, scope)) for label, child in zip(node.labels, node.children, strict=True)]
+
+
+def compound(node: Node, scope: Scope) -> Value:
+    values = [evaluate(child, scope) for child in node.children]
+    # Only `after:` has a command in a list, where it stands for its status.
+    values = [part(value, "status") if isinstance(value, Bundle) else value for value in values]
+    if failure := first_failure(values):
+        return failure
+    if node.kind == "template":
+        return "".join(show(value) for value in values)
+    return values if node.kind == "list" else dict(zip(node.labels, values, strict=True))
+
+
+def operate(node: Node, scope: Scope) -> Value:
+    left = evaluate(node.children[0], scope)
+    if node.text in ("&&", "||", "??"):
+        needs_right = left is {"&&": True, "||": False, "??": None}[node.text]
+        return evaluate(node.children[1], scope) if needs_right else left
+    operands = [left, *(evaluate(child, scope) for child in node.children[1:])]
+    try:
+        return first_failure(operands) or OPERATORS[node.text](*operands)
+    except (ZeroDivisionError, IndexError):
+        return scope.fail()
+
+
+def choose(node: Node, scope: Scope) -> Value:
+    condition = evaluate(node.children[0], scope)
+    if isinstance(condition, Failure):
+        return condition
+    chosen = node.children[1:2] if condition else node.children[2:]
+    return evaluate(chosen[0], scope) if chosen else None
+
+
+def block(statements: tuple[Node, ...], scope: Scope) -> Value:
+    value = None
+    for place, statement in enumerate(statements):
+        rest = statements[place + 1 :]
+        if statement.kind == "let":
+            value = evaluate(statement.children[0], scope)
+            scope = scope.binding({statement.text: value})
+            unread = isinstance(value, Stream) and not any(statement.text in later.names() for later in rest)
+        else:
+            value = evaluate(statement, scope)
+            unread = bool(rest)
+        if unread:
+            to_its_end(value)
+    return value
+
+
+def to_its_end(value: Value) -> None:
+    if isinstance(value, Stream):
+        value.finish()
+
+
+def attempt(body: Node, scope: Scope) -> Bundle:
+    catcher = Catcher(scope.catcher)
+    inside = replace(scope, catcher=catcher)
+
+    def is_caught(value: Value) -> bool:
+        return isinstance(value, Failure) and value.catcher is catcher
+
+    def leaving(value: Value) -> Value:
+        if isinstance(value, Stream):
+            return Stream([item for item in inside.read(value) if not is_caught(item)])
+        return None if is_caught(value) else value
+
+    result = evaluate(body, inside)
+    if not isinstance(result, Bundle):
+        result = Bundle({"value": result}, otherwise=result)
+    parts = {name: leaving(value) for name, value in result.parts.items()}
+    otherwise = leaving(result.otherwise)
+    return Bundle((parts or {"value": otherwise}) | {"ok": catcher.skipped_by or not catcher.failed}, otherwise)
+
+
+def function(node: Node, scope: Scope) -> Lambda | Failure:
+    """A built-in waits for the outer blocks that its lambda names."""
+    body = node.children[0]
+    outer = (scope.names[name] for name in sorted(body.names() - set(node.labels)))
+    could_fail = any(inner.kind in ("operator", "call") for inner in body.walk())
+    return first_failure(outer) or Lambda(
+        lambda *values: evaluate(body, scope.binding(dict(zip(node.labels, values, strict=True)))), could_fail
+    )
+
+
+def call(node: Node, scope: Scope) -> Value:
+    if node.text == "each":
+        return each(node, scope)
+    arguments = labelled(node, scope)
+    if treatment := scope.treatment(node.text):
+        return call_treatment(treatment, arguments, scope)
+    # A stream that failed before its first item is read like any other.
+    streams = {"concat": len(arguments), "sum": 0, "items": 0}.get(node.text, node.labels.count(PIPED))
+    if failure := first_failure(value for _, value in arguments[streams:]):
+        return failure
+    positional = [value for label, value in arguments if label in ("", PIPED)]
+    named = {label: value for label, value in arguments if label not in ("", PIPED)}
+    return getattr(Library(scope), node.text)(*positional, **named)
+
+
+def call_treatment(treatment: Treatment, arguments: list[tuple[str, Value]], scope: Scope) -> Value:
+    parameters = treatment.parameters
+    takes_pipe = next((one for one in parameters if one.type_name == "Stream"), parameters[0])
+    names = {takes_pipe.name if label == PIPED else label: value for label, value in arguments if label}
+    positional = [value for label, value in arguments if not label]
+    names |= zip([parameter.name for parameter in parameters if parameter.name not in names], positional, strict=False)
+    inside = replace(scope, file=treatment.file, names=names)
+    for parameter in parameters:
+        if parameter.name not in names and parameter.default:
+            names[parameter.name] = evaluate(parameter.default, inside)
+        value = names[parameter.name] = single(names[parameter.name])
+        if parameter.type_name == "Stream":
+            names[parameter.name] = Stream(items_of(value))
+        elif isinstance(value, Failure):
+            return value
+    return evaluate(treatment.body, inside)
+
+
+def each(node: Node, scope: Scope) -> Value:
+    source, body = evaluate(node.children[0], scope), node.children[1]
+    results = (
+        item if isinstance(item, Failure) else evaluate(body.children[0], scope.binding({body.labels[0]: item}))
+        for item in scope.read(source)
+    )
+    if "stop_early" in node.labels:
+        scope.run.stoppable.append(results)
+        return Stream(joined(results, scope))
+    if not has_effects(body, scope, set()):
+        return scope.fallible(joined(results, scope))
+    finished = list(results)
+    bundles = [result for result in finished if isinstance(result, Bundle)]
+    if not bundles:
+        return Stream(joined(finished, scope))
+    return Bundle({name: Stream(joined([part(r, name) for r in finished], scope)) for name in bundles[0].parts})
+
+
+def joined(results: Iterable[Value], scope: Scope) -> Iterator[Value]:
+    return (item for result in results for item in scope.read(result))
+
+
+def has_effects(body: Node, scope: Scope, seen: set[int]) -> bool:
+    for node in body.walk():
+        treatment = scope.treatment(node.text) if node.kind == "call" else None
+        if treatment and id(treatment) not in seen:
+            seen.add(id(treatment))
+            if has_effects(treatment.body, replace(scope, file=treatment.file), seen):
+                return True
+        elif node.kind == "call" and node.text in EFFECTS:
+            return True
+    return False

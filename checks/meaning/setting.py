@@ -1,0 +1,76 @@
+"""What the generator knows at one place in a program."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+FEATURES = {
+    "use": "libraries",
+    "hiding": "a treatment that hides a library's",
+    "hiding_builtins": "a treatment that hides a built-in",
+    "finally": "the program's own `finally`",
+    "used_finally": "a library's `finally`",
+    "generics": "generic and recursive treatments",
+    "if": "`if`",
+    "right_side": "commands and treatments on the right of `&&`, `||` and `??`",
+    "try": "`try`",
+    "try_reads_outer": "a `try` that reads names from outside it, which may have failed",
+    "bad_expressions": "expressions that fail, outside lambdas",
+    "bad_lambdas": "lambdas and command-free `each` bodies that fail",
+    "keep_going": "`keep_going`",
+    "unread_each": "an `each` with commands, of whose result little or nothing is read",
+    "stop_early": "`stop_early`",
+    "stdin": "commands that read a stream, which may fail",
+    "early_readers": "`take`, `first` and `head`",
+    "sink_results": "steps that wait for a sink's result",
+    "sink_after": "`after:` on sinks",
+}
+
+INT, BOOL, STREAM, PAIR = "Block<Int>", "Block<Bool>", "Stream<Int>", "(s: Stream<Int>, n: Block<Int>)"
+COMMAND, GENERIC = "a command", "Stream<T>"
+
+
+@dataclass(frozen=True)
+class Known:
+    """An expression that is in scope, or a treatment. `key` stays the same as the program shrinks."""
+
+    key: str
+    text: str
+    type: str
+
+
+@dataclass(frozen=True)
+class Setting:
+    features: frozenset[str]
+    # The chance that a step which could fail is written so that it may.
+    risk: float
+    counter: Iterator[int]
+    depth: int = 0
+    values: tuple[Known, ...] = ()
+    treatments: tuple[Known, ...] = ()
+    # Every command and sink has a path of its own, which starts with this.
+    prefix: str = "{at}"
+    in_each: bool = False
+
+    def has(self, feature: str) -> bool:
+        return feature in self.features
+
+    def deeper(self) -> Setting:
+        return replace(self, depth=self.depth - 1)
+
+    def knowing(self, key: str, *values: tuple[str, str]) -> Setting:
+        added = (Known(f"{key}:{place}", text, type) for place, (text, type) in enumerate(values))
+        return replace(self, values=(*self.values, *added))
+
+    def values_of(self, *types: str) -> dict[str, str]:
+        return {known.key: known.text for known in self.values if known.type in types}
+
+    def treatments_of(self, type: str) -> dict[str, str]:
+        return {known.key: known.text for known in self.treatments if known.type == type}
+
+    def name(self, stem: str) -> str:
+        return f"{stem}{next(self.counter)}"
+
+    def path(self, suffix: str = "") -> str:
+        return f'"{self.prefix}{self.name("_")}{suffix}"'
