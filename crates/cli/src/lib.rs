@@ -90,7 +90,7 @@ fn parse_command() -> std::result::Result<commands::Command, clap::Error> {
 
 /// Prints a command's result. A reader that stops early is no error.
 fn print(text: impl AsRef<[u8]>) -> Result {
-    let mut out = io::stdout().lock();
+    let mut out = offshoot_os::Patient(io::stdout().lock());
     match out.write_all(text.as_ref()).and_then(|()| out.flush()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(Error::failed_to("print")(error)),
         _ => Ok(()),
@@ -98,7 +98,7 @@ fn print(text: impl AsRef<[u8]>) -> Result {
 }
 
 fn print_error(text: &str) {
-    _ = io::stderr().write_all(format!("{}\n", text.trim_end()).as_bytes());
+    _ = offshoot_os::Patient(io::stderr()).write_all(format!("{}\n", text.trim_end()).as_bytes());
 }
 
 /// A path as one word of a command that the user can paste.

@@ -21,5 +21,8 @@ pub use root::{Launch, Orchestrator, Root};
 
 /// Tells the user. A standard error that has gone away is no reason to stop.
 fn warn(message: impl std::fmt::Display) {
-    _ = std::io::Write::write_all(&mut std::io::stderr(), format!("offshoot: {message}\n").as_bytes());
+    _ = std::io::Write::write_all(
+        &mut offshoot_os::Patient(std::io::stderr()),
+        format!("offshoot: {message}\n").as_bytes(),
+    );
 }

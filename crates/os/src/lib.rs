@@ -2,6 +2,7 @@
 //!
 //! Linux is built and tested. The macOS and Windows versions are type-checked, and have never been linked or run.
 
+mod access;
 mod clock;
 mod files;
 mod machine;
@@ -16,6 +17,7 @@ mod staging;
 mod stdio;
 pub mod supervise;
 
+pub use access::{is_user_name, pass_access_on, why_irreplaceable};
 pub use clock::now;
 pub use files::{
     FileIdentity, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full, private_file_options,
@@ -29,5 +31,5 @@ pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
 pub use signals::StopSignals;
 pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
-pub use staging::{CAN_SYNC_DISK, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
-pub use stdio::{file_behind, grow_stdin_pipe};
+pub use staging::{can_sync_disk_of, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
+pub use stdio::{Patient, file_behind, grow_stdin_pipe};

@@ -4,8 +4,26 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-/// Whether [`sync_disk_of`] works here.
-pub const CAN_SYNC_DISK: bool = cfg!(target_os = "linux");
+/// Whether [`sync_disk_of`] is known to work on the file system that holds `folder`. Others, such as FUSE, may report
+/// success and do nothing.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn can_sync_disk_of(folder: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC};
+        let known = [
+            EXT4_SUPER_MAGIC,
+            libc::XFS_SUPER_MAGIC,
+            BTRFS_SUPER_MAGIC,
+            F2FS_SUPER_MAGIC,
+            OVERLAYFS_SUPER_MAGIC,
+            TMPFS_MAGIC,
+        ];
+        rustix::fs::statfs(folder).is_ok_and(|disk| known.iter().any(|&kind| kind as u32 == disk.f_type as u32))
+    }
+    #[cfg(not(target_os = "linux"))]
+    false
+}
 
 /// A descriptor on each file system, by its device. Linux reports to it every write that has failed since it was opened,
 /// while a new one would miss those that another process has been told of.

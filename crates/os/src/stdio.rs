@@ -1,6 +1,7 @@
 //! The standard streams of this process.
 
 use std::fs::File;
+use std::io::{self, Read, Write};
 #[cfg(unix)]
 use std::os::fd::AsFd as Stream;
 #[cfg(windows)]
@@ -20,4 +21,45 @@ pub fn file_behind(stream: impl Stream) -> Option<File> {
     #[cfg(windows)]
     let own = stream.as_handle().try_clone_to_owned();
     own.ok().map(File::from).filter(|file| file.metadata().is_ok_and(|metadata| metadata.is_file()))
+}
+
+/// A standard stream that waits until it is ready. A parent such as Node.js shares streams that don't, and changing that
+/// would change them for the parent too.
+pub struct Patient<S>(pub S);
+
+impl<S: Stream> Patient<S> {
+    #[cfg(unix)]
+    fn until_ready<T>(&mut self, is_output: bool, mut call: impl FnMut(&mut S) -> io::Result<T>) -> io::Result<T> {
+        use rustix::event::{PollFd, PollFlags, poll};
+        let wanted = if is_output { PollFlags::OUT } else { PollFlags::IN };
+        loop {
+            match call(&mut self.0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.0, wanted)], None))?;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    #[cfg(windows)]
+    fn until_ready<T>(&mut self, _is_output: bool, mut call: impl FnMut(&mut S) -> io::Result<T>) -> io::Result<T> {
+        call(&mut self.0)
+    }
+}
+
+impl<S: Stream + Read> Read for Patient<S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.until_ready(false, |stream| stream.read(buffer))
+    }
+}
+
+impl<S: Stream + Write> Write for Patient<S> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.until_ready(true, |stream| stream.write(data))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.until_ready(true, S::flush)
+    }
 }

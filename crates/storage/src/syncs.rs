@@ -1,14 +1,18 @@
 //! Makes many files and folders durable at once.
 
 use crate::error::{Context, Result, found};
-use offshoot_os::{CAN_SYNC_DISK, file_identity, sync_dir, sync_disk_of};
+use offshoot_os::{can_sync_disk_of, file_identity, sync_dir, sync_disk_of};
+use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-/// Beyond this many paths, whole disks are synced. That also waits for other programs' writes, so it isn't done sooner.
+/// Beyond this many paths, whole disks are synced where that works. It also waits for other programs' writes, so it isn't
+/// done sooner.
 const PATHS_MAX: usize = 256;
+/// Elsewhere, files are synced whenever this many wait, so that their names needn't all be held.
+const WAITING_FILES_MAX: usize = 4096;
 /// Concurrent syncs share the disk's flushes.
 const THREADS_MAX: usize = 16;
 
@@ -16,56 +20,66 @@ const THREADS_MAX: usize = 16;
 pub struct Syncs {
     files: BTreeSet<PathBuf>,
     folders: BTreeSet<PathBuf>,
+    is_crowded: bool,
     /// A folder on each device that is synced whole.
     disks: BTreeMap<u64, PathBuf>,
+    /// The last folder that was asked about, and whether `disks` covers it.
+    last: Option<(PathBuf, bool)>,
+    fault: Option<Fault>,
 }
 
 impl Syncs {
-    /// A file's content, without its name.
+    /// A file's content, without its name. It must not change after the next call of this.
     pub fn content(&mut self, file: &Path) {
-        if self.is_crowded() {
-            self.name(file);
-        } else {
-            self.files.insert(file.to_owned());
+        if self.is_covered(folder_of(file)) {
+            return;
         }
+        if self.files.len() >= WAITING_FILES_MAX {
+            let files = Vec::from_iter(std::mem::take(&mut self.files));
+            let synced = in_parallel(&files, |path| sync_file(path).cant("sync", path));
+            self.fault = self.fault.take().or(synced.err());
+        }
+        self.files.insert(file.to_owned());
     }
 
     /// The entry for `path` in its folder.
     pub fn name(&mut self, path: &Path) {
-        let folder = path.parent().unwrap_or(path);
-        if self.folders.contains(folder) && !self.is_crowded() || self.disks.values().any(|known| known == folder) {
-            return;
-        }
-        if self.is_crowded()
-            && let Ok(metadata) = fs::metadata(folder)
-        {
-            self.disks.insert(file_identity(&metadata).device, folder.to_owned());
-        } else {
+        let folder = folder_of(path);
+        if !self.folders.contains(folder) && !self.is_covered(folder) {
             self.folders.insert(folder.to_owned());
         }
     }
 
-    fn is_crowded(&self) -> bool {
-        CAN_SYNC_DISK && (!self.disks.is_empty() || self.files.len() + self.folders.len() >= PATHS_MAX)
+    /// Whether the folder's whole disk will be synced.
+    fn is_covered(&mut self, folder: &Path) -> bool {
+        self.is_crowded |= self.files.len() + self.folders.len() >= PATHS_MAX;
+        if !self.is_crowded {
+            return false;
+        }
+        if let Some((_, is_covered)) = self.last.as_ref().filter(|(last, _)| last == folder) {
+            return *is_covered;
+        }
+        let is_covered = can_sync_disk_of(folder)
+            && fs::metadata(folder).map(|it| self.disks.insert(file_identity(&it).device, folder.to_owned())).is_ok();
+        self.last = Some((folder.to_owned(), is_covered));
+        is_covered
     }
 
     pub fn run(mut self) -> Result<()> {
-        if self.is_crowded() {
-            let (files, folders) = (std::mem::take(&mut self.files), std::mem::take(&mut self.folders));
-            let folders: BTreeSet<_> =
-                files.iter().filter_map(|file| file.parent()).chain(folders.iter().map(|f| &**f)).collect();
-            for folder in folders {
-                if let Some(metadata) = found(fs::metadata(folder)).cant("sync", folder)? {
-                    self.disks.insert(file_identity(&metadata).device, folder.to_owned());
-                }
-            }
-        }
-        let files = self.files.iter().map(|path| (path, sync_file as SyncCall));
-        let folders = self.folders.iter().map(|path| (path, sync_folder as SyncCall));
+        self.fault.take().map_or(Ok(()), Err)?;
+        let (mut files, mut folders) = (std::mem::take(&mut self.files), std::mem::take(&mut self.folders));
+        files.retain(|file| !self.is_covered(folder_of(file)));
+        folders.retain(|folder| !self.is_covered(folder));
+        let files = files.iter().map(|path| (path, sync_file as SyncCall));
+        let folders = folders.iter().map(|path| (path, sync_folder as SyncCall));
         let disks = self.disks.values().map(|path| (path, sync_disk_of as SyncCall));
         let jobs: Vec<_> = files.chain(folders).chain(disks).collect();
         in_parallel(&jobs, |(path, sync)| sync(path).cant("sync", path))
     }
+}
+
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
 }
 
 type SyncCall = fn(&Path) -> std::io::Result<()>;

@@ -26,7 +26,8 @@ pub fn run(args: Args) -> Result {
     let state = args.state.existing()?;
     let unreadable = Error::failed_to("read the run's log");
     let mut reader = LogReader::open(state, args.name.as_deref().unwrap_or_default()).map_err(&unreadable)?;
-    let mut sections = Sections { out: BufWriter::new(io::stdout().lock()), current: None, mid_line: false };
+    let mut sections =
+        Sections { out: BufWriter::new(offshoot_os::Patient(io::stdout().lock())), current: None, mid_line: false };
     loop {
         // Asked first, so that the last read sees everything.
         let more = args.follow && offshoot_engine::is_live(state).map_err(&unreadable)?;

@@ -6,6 +6,7 @@ use crate::relative_names::relative_names;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use offshoot_core::Status;
+use offshoot_os::Patient;
 use offshoot_run::{Options, Sources, folder};
 use offshoot_service::model::{Run, Submission};
 use offshoot_service::{Client, Destination, LOCAL_URL, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
@@ -85,7 +86,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 async fn wait(client: &Client, id: &str) -> Result {
     say!("following run {id}");
     let (stdout, stderr) = (RunFile::Stdout, RunFile::Stderr);
-    tokio::try_join!(client.follow(id, stdout, io::stdout()), client.follow(id, stderr, io::stderr()))?;
+    tokio::try_join!(
+        client.follow(id, stdout, Patient(io::stdout())),
+        client.follow(id, stderr, Patient(io::stderr()))
+    )?;
     let Run { status, message, .. } = client.run(id).await?;
     match serde_json::from_value(serde_json::json!(status)) {
         Ok(Status::Succeeded) => Ok(()),

@@ -3,6 +3,7 @@
 //! The cursor rests at the panel's first column and row, so erasing all below it removes the panel, whatever has
 //! happened to the window meanwhile.
 
+use offshoot_os::Patient;
 use std::io::{self, IsTerminal, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use terminal_size::{Height, Width, terminal_size_of};
@@ -61,7 +62,7 @@ impl Screen {
         if !state.is_closed {
             let start = if state.is_mid_line { "\n" } else { "" };
             let line = format!("{start}offshoot: {}\n", String::from_iter(printable(words)));
-            _ = state.write(&mut io::stderr(), line.as_bytes());
+            _ = state.write(&mut Patient(io::stderr()), line.as_bytes());
             state.has_reported = true;
             state.draw();
         }
@@ -76,20 +77,20 @@ impl Screen {
     }
 
     pub fn stderr(&self) -> impl Write + Send + use<> {
-        Shared { screen: self.clone(), out: io::stderr() }
+        Shared { screen: self.clone(), out: Patient(io::stderr()) }
     }
 
     pub fn stdout(&self) -> Box<dyn Write + Send> {
         if io::stdout().is_terminal() {
-            return Box::new(Shared { screen: self.clone(), out: io::stdout() });
+            return Box::new(Shared { screen: self.clone(), out: Patient(io::stdout()) });
         }
         // Whatever reads a pipe may print to this terminal too.
         let is_file = std::fs::metadata("/dev/stdout").is_ok_and(|target| target.is_file());
-        Box::new(Rival { screen: (!is_file).then(|| self.clone()), stream: io::stdout() })
+        Box::new(Rival { screen: (!is_file).then(|| self.clone()), stream: Patient(io::stdout()) })
     }
 
     pub fn stdin(&self) -> impl Read + Send + use<> {
-        Rival { screen: io::stdin().is_terminal().then(|| self.clone()), stream: io::stdin() }
+        Rival { screen: io::stdin().is_terminal().then(|| self.clone()), stream: Patient(io::stdin()) }
     }
 }
 
@@ -101,13 +102,13 @@ fn printable(text: &str) -> impl Iterator<Item = char> {
 impl State {
     fn draw(&mut self) {
         if self.is_live && !self.is_mid_line && !self.frame.is_empty() {
-            self.is_drawn = io::stderr().write_all(self.frame.as_bytes()).is_ok();
+            self.is_drawn = Patient(io::stderr()).write_all(self.frame.as_bytes()).is_ok();
         }
     }
 
     fn erase(&mut self) {
         if std::mem::take(&mut self.is_drawn) {
-            _ = io::stderr().write_all(ERASE_BELOW.as_bytes());
+            _ = Patient(io::stderr()).write_all(ERASE_BELOW.as_bytes());
         }
     }
 

@@ -42,7 +42,7 @@ enum Destination {
 impl Destination {
     fn stdout(printed: u64, is_resumed: bool) -> io::Result<Self> {
         let Some(file) = offshoot_os::file_behind(io::stdout()) else {
-            return Ok(Self::Stream(Box::new(io::stdout())));
+            return Ok(Self::Stream(Box::new(offshoot_os::Patient(io::stdout()))));
         };
         if let Some(path) = std::env::var_os(OWN_STDOUT_VARIABLE) {
             continue_at(path.as_ref(), &file, printed)?;

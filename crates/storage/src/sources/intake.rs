@@ -83,7 +83,7 @@ impl Intake {
         if last_tag != Some(END) {
             let input = state.input.take().unwrap_or_else(|| {
                 offshoot_os::grow_stdin_pipe(FRAME_BYTES_MAX * 2);
-                Box::new(io::stdin())
+                Box::new(offshoot_os::Patient(io::stdin()))
             });
             let (folder, journal) = (root.folder.clone(), root.journal.clone());
             let copier = Copier { intake: self.clone(), log: log.clone(), folder, journal, input };
