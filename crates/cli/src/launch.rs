@@ -72,6 +72,7 @@ impl Prepared {
             base: record.working_directory,
             settings: options.settings(),
             memory_bytes: options.memory,
+            log_bytes_max: options.log_limit,
             seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),
             listen: options.listen,
             scratch: options.local.scratch.map(|scratch| scratch.join(format!("offshoot-{}", record.id))),

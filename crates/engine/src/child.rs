@@ -41,7 +41,7 @@ fn serve(
     let setup = Setup { me, pid: std::process::id(), settings, registry, scratch };
     let core = Engine::child(setup, root, offshoot_os::now());
     let signalled = driver.clone();
-    process.on_stop_signal(move || signalled.hand_in([Input::Leave]));
+    process.on_stop_signal(move |_| signalled.hand_in([Input::Leave]));
 
     let (ending, Wiring { network, runner, .. }) = driver.run(Wiring { core, network, runner, root: None });
     let Ending::Exit { orphaned } = ending else { unreachable!("only the root finishes a run") };

@@ -1,6 +1,6 @@
 //! What an engine needs once for its whole process.
 
-use offshoot_os::StopSignals;
+use offshoot_os::{Stop, StopSignals};
 use std::io;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -28,13 +28,13 @@ impl Process {
         &self.handle
     }
 
-    /// Reacts to each SIGTERM and Ctrl-C.
-    pub fn on_stop_signal(&mut self, react: impl Fn() + Send + 'static) {
+    /// Reacts to each stop signal.
+    pub fn on_stop_signal(&mut self, react: impl Fn(Stop) + Send + 'static) {
         let mut signals = self.signals.take().expect("signals have one reader");
         self.handle.spawn(async move {
             loop {
-                signals.next().await;
-                react();
+                let stop = signals.next().await;
+                react(stop);
             }
         });
     }

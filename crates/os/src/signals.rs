@@ -1,33 +1,100 @@
 //! Requests from outside that this process stop.
 
 use std::io;
+use std::time::{Duration, Instant};
 
-/// Ctrl-C, and SIGTERM or a shutdown of Windows. Once one of these is made, neither ends the process by itself.
+/// One request often comes twice, as when `timeout` signals a process and then its group.
+const ECHO_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Ctrl-C, SIGTERM or a shutdown of Windows.
+    Asked,
+    /// The terminal was closed. A process that `nohup` started doesn't hear of this.
+    HungUp,
+}
+
+/// Once one of these is made, no [`Stop`] ends the process by itself.
 pub struct StopSignals {
-    #[cfg(unix)]
-    streams: (tokio::signal::unix::Signal, tokio::signal::unix::Signal),
-    #[cfg(windows)]
-    streams: (tokio::signal::windows::CtrlShutdown, tokio::signal::windows::CtrlC),
+    streams: system::Streams,
+    last: Option<Instant>,
 }
 
 impl StopSignals {
     /// Must be called within a tokio runtime.
     pub fn listen() -> io::Result<Self> {
-        #[cfg(unix)]
-        let streams = {
-            use tokio::signal::unix::{SignalKind, signal};
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
-        };
-        #[cfg(windows)]
-        let streams = (tokio::signal::windows::ctrl_shutdown()?, tokio::signal::windows::ctrl_c()?);
-        Ok(Self { streams })
+        Ok(Self { streams: system::Streams::listen()?, last: None })
     }
 
-    /// Cancelling this loses no signal.
-    pub async fn next(&mut self) {
-        tokio::select! {
-            _ = self.streams.0.recv() => {}
-            _ = self.streams.1.recv() => {}
+    /// Signals within a second of one that was given count as that one. Cancelling this loses no signal.
+    pub async fn next(&mut self) -> Stop {
+        loop {
+            let stop = self.streams.next().await;
+            if self.last.is_none_or(|last| last.elapsed() > ECHO_MAX) {
+                self.last = Some(Instant::now());
+                return stop;
+            }
+        }
+    }
+}
+
+#[cfg(unix)]
+mod system {
+    use super::*;
+    use tokio::signal::unix::{Signal, SignalKind, signal};
+
+    pub struct Streams {
+        terminate: Signal,
+        interrupt: Signal,
+        hang_up: Option<Signal>,
+    }
+
+    impl Streams {
+        pub fn listen() -> io::Result<Self> {
+            let hang_up = (!is_ignored(libc::SIGHUP)).then(|| signal(SignalKind::hangup())).transpose()?;
+            Ok(Self {
+                terminate: signal(SignalKind::terminate())?,
+                interrupt: signal(SignalKind::interrupt())?,
+                hang_up,
+            })
+        }
+
+        pub async fn next(&mut self) -> Stop {
+            tokio::select! {
+                _ = self.terminate.recv() => Stop::Asked,
+                _ = self.interrupt.recv() => Stop::Asked,
+                Some(()) = async { self.hang_up.as_mut()?.recv().await } => Stop::HungUp,
+            }
+        }
+    }
+
+    fn is_ignored(signal: libc::c_int) -> bool {
+        // SAFETY: zeros are a valid action, and without a new one the call only fills in the present one.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+        }
+    }
+}
+
+#[cfg(windows)]
+mod system {
+    use super::*;
+    use tokio::signal::windows::{CtrlC, CtrlClose, CtrlShutdown, ctrl_c, ctrl_close, ctrl_shutdown};
+
+    pub struct Streams(CtrlShutdown, CtrlC, CtrlClose);
+
+    impl Streams {
+        pub fn listen() -> io::Result<Self> {
+            Ok(Self(ctrl_shutdown()?, ctrl_c()?, ctrl_close()?))
+        }
+
+        pub async fn next(&mut self) -> Stop {
+            tokio::select! {
+                _ = self.0.recv() => Stop::Asked,
+                _ = self.1.recv() => Stop::Asked,
+                _ = self.2.recv() => Stop::HungUp,
+            }
         }
     }
 }

@@ -18,6 +18,8 @@ use std::time::Duration;
 /// A shorter lease would expire on any busy machine.
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_hours(24);
 const GRACE_MAX: Duration = Duration::from_hours(1);
+/// A smaller one would leave no room for how a failed command ended.
+const LOG_LIMIT_MIN: u64 = 1 << 20;
 const EXTRA_MAX: f64 = 4.0;
 /// The options that concern one run alone, which a submission to a service may give. The service chooses the rest.
 const SUBMITTABLE: &str = "submittable";
@@ -46,6 +48,9 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", default_value = "50GiB", value_parser = parse_size, help_heading = "Limits")]
     #[arg(group = SUBMITTABLE)]
     pub spool: u64,
+    /// The most that is kept of what commands print. Near it, only the start and the end of each are
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_log_limit, help_heading = "Limits")]
+    pub log_limit: u64,
     /// How long an engine that is cut off may carry on
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_lease, help_heading = "Limits")]
     #[arg(group = SUBMITTABLE)]
@@ -134,6 +139,10 @@ fn parse_memory(text: &str) -> std::result::Result<u64, String> {
         bytes if bytes < Limits::MEMORY_MIN => Err(format!("an engine needs at least {}MiB", Limits::MEMORY_MIN >> 20)),
         bytes => Ok(bytes),
     }
+}
+
+pub fn parse_log_limit(text: &str) -> std::result::Result<u64, String> {
+    Some(parse_size(text)?).filter(|&bytes| bytes >= LOG_LIMIT_MIN).ok_or("a log needs at least 1MiB".into())
 }
 
 fn parse_lease(text: &str) -> std::result::Result<Duration, String> {

@@ -2,6 +2,7 @@
 
 use offshoot_lang::parse_duration;
 use offshoot_orchestrator::LocalOptions;
+use offshoot_run::parse_log_limit;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -35,9 +36,12 @@ pub struct ServeOptions {
     /// Tokens that may do everything, one a line [default: `token` in the data folder, made on the first start]
     #[arg(long, value_name = "FILE", help_heading = "Access")]
     pub token_file: Option<PathBuf>,
-    /// Tokens that may only look, one a line
+    /// Tokens that may look at every run and its logs, one a line
     #[arg(long, value_name = "FILE", help_heading = "Access")]
     pub read_token_file: Option<PathBuf>,
+    /// Tokens that may only get /metrics, one a line
+    #[arg(long, value_name = "FILE", help_heading = "Access")]
+    pub metrics_token_file: Option<PathBuf>,
 
     /// The most runs at once
     #[arg(long, value_name = "N", default_value_t = 64, help_heading = "Limits")]
@@ -49,6 +53,9 @@ pub struct ServeOptions {
     /// How many times a run is resumed after its root dies, before it fails
     #[arg(long, value_name = "N", default_value_t = 5, help_heading = "Limits")]
     pub resumes: u32,
+    /// The most that each run keeps of what its commands print. Its `stderr` takes as much again
+    #[arg(long, value_name = "SIZE", default_value = "64MiB", value_parser = parse_log_limit, help_heading = "Limits")]
+    pub log_limit: u64,
     /// How long a run is kept after it ends
     #[arg(long, value_name = "TIME", default_value = "168h", value_parser = parse_duration, help_heading = "Limits")]
     pub keep_for: Duration,

@@ -92,8 +92,8 @@ fn load_tokens(options: &ServeOptions) -> Result<Tokens> {
     }
     let mut tokens = Tokens::default();
     tokens.grant(Right::Write, &read_tokens(options.token_file.as_ref().unwrap_or(&own))?);
-    if let Some(path) = &options.read_token_file {
-        tokens.grant(Right::Read, &read_tokens(path)?);
+    for (right, file) in [(Right::Read, &options.read_token_file), (Right::Metrics, &options.metrics_token_file)] {
+        tokens.grant(right, &file.as_deref().map(read_tokens).transpose()?.unwrap_or_default());
     }
     Ok(tokens)
 }

@@ -14,6 +14,7 @@ const RANDOM_BYTES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
+    Metrics,
     Read,
     Write,
 }

@@ -26,11 +26,17 @@ pub fn run(args: Args) -> Result {
     }
     // A root that is already ending gives no answer.
     let answer = offshoot_engine::ask_root(state, Request::Cancel).map_err(&unreachable)?;
-    let asked = Instant::now();
+    let mut heard = Instant::now();
     while offshoot_engine::is_live(state).map_err(&unreachable)? {
-        if asked.elapsed() > END_WAIT_MAX {
-            let problem = if answer.is_some() { "was cancelled, but" } else { "did not answer, and" };
-            return Err(Error::failed(format!("the run {problem} has not ended after {END_WAIT_MAX:?}")));
+        if heard.elapsed() > END_WAIT_MAX {
+            // One that answers keeps to its own limits, such as `--finally-timeout`.
+            if offshoot_engine::ask_root(state, Request::Status).map_err(&unreachable)?.is_none()
+                && offshoot_engine::is_live(state).map_err(&unreachable)?
+            {
+                let problem = if answer.is_some() { "was cancelled, but" } else { "did not answer, and" };
+                return Err(Error::failed(format!("the run {problem} has not ended after {END_WAIT_MAX:?}")));
+            }
+            heard = Instant::now();
         }
         std::thread::sleep(POLL);
     }

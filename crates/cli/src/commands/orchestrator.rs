@@ -6,7 +6,7 @@ use offshoot_orchestrator::{HOST_TOKEN_VARIABLE, ServiceOptions};
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "Examples:
-  openssl rand -hex 24 > token
+  (umask 077; openssl rand -hex 24 > token)
   offshoot orchestrator --token-file token --listen 0.0.0.0:7400
   offshoot orchestrator --token-file token --backend local --capacity 50
   offshoot orchestrator --token-file token --backend command --program ./cloud.sh";

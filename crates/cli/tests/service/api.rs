@@ -12,9 +12,11 @@ const PAUSED: [&str; 2] = ["--concurrency", "0"];
 #[test]
 fn every_documented_operation_exists_and_needs_a_token_that_allows_it() {
     const READER: &str = "a-token-that-only-reads";
+    const SCRAPER: &str = "a-token-for-metrics";
     let mut service = Service::stopped();
-    service.write("readers", &format!("\u{feff}# Prometheus\r\n{READER}\r\n"));
-    service.start(&["--read-token-file", "readers"]);
+    service.write("readers", &format!("\u{feff}# Dashboards\r\n{READER}\r\n"));
+    service.write("scrapers", SCRAPER);
+    service.start(&["--read-token-file", "readers", "--metrics-token-file", "scrapers"]);
     let id = service.submit(&service.submission("a"));
     service.expect_output(&id, "a");
     let document = service.get("/v1/openapi.json");
@@ -28,6 +30,8 @@ fn every_documented_operation_exists_and_needs_a_token_that_allows_it() {
             answer(request().bearer_auth(&READER[1..]), 401);
             let expected = if method == Method::GET { 200 } else { 403 };
             assert_eq!(request().bearer_auth(READER).send().unwrap().status(), expected, "{method} {path}");
+            let expected = if path == "/metrics" { 200 } else { 403 };
+            assert_eq!(request().bearer_auth(SCRAPER).send().unwrap().status(), expected, "{method} {path}");
         }
     }
     for reference in document.to_string().split("#/components/schemas/").skip(1) {

@@ -3,6 +3,7 @@
 
 mod api;
 mod faults;
+mod machine;
 mod object_storage;
 mod page;
 #[path = "../places/mod.rs"]

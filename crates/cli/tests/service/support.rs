@@ -64,6 +64,8 @@ pub struct Service {
     process: Option<Process>,
     pub folder: TempDir,
     pub url: String,
+    /// For every process that is started from here.
+    pub environment: Vec<(&'static str, String)>,
     http: Client,
 }
 
@@ -73,6 +75,7 @@ impl Service {
             process: None,
             folder: tempfile::Builder::new().prefix("a földer ").tempdir().unwrap(),
             url: String::new(),
+            environment: Vec::new(),
             http: Client::builder()
                 .no_proxy()
                 .tls_certs_only([])
@@ -112,7 +115,7 @@ impl Service {
         let mut command = Command::new(crate::places::binary());
         command.args(words).current_dir(&self.folder).stdin(Stdio::null());
         command.env("OFFSHOOT_SERVICE", &self.url).env_remove("OFFSHOOT_SERVICE_TOKEN");
-        command.envs(crate::object_storage::settings());
+        command.envs(crate::object_storage::settings()).envs(self.environment.clone());
         command
     }
 

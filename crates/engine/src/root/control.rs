@@ -63,7 +63,8 @@ impl Control {
         let secret = blake3::Hash::from(random);
         let endpoint = Endpoint { version: VERSION, address: listener.local_addr()?, secret: secret.to_string() };
         let (path, fresh) = (state.join(CONTROL), state.join("control.new"));
-        let mut file = offshoot_os::private_file_options().write(true).create(true).truncate(true).open(&fresh)?;
+        let mut file =
+            offshoot_os::private_file_options().read(true).write(true).create(true).truncate(true).open(&fresh)?;
         file.write_all(&serde_json::to_vec(&endpoint)?)?;
         file.lock_shared()?;
         fs::rename(fresh, &path)?;
@@ -116,7 +117,9 @@ async fn answer(
 
 /// The endpoint's file, if a root holds it.
 fn open_live(state: &Path) -> io::Result<Option<File>> {
-    let file = match File::open(folder::local(state).join(CONTROL)) {
+    // On NFS, only a file that is open for writing can be locked exclusively.
+    let path = folder::local(state).join(CONTROL);
+    let file = match File::options().read(true).write(true).open(&path).or_else(|_| File::open(&path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other?,
     };

@@ -73,7 +73,9 @@ impl Live {
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
 
-        let (writers, journal, log) = Writers::start(root, &driver, lease, launch.events, launch.echo)
+        // A service keeps the echo in a file, so the limit is for that too.
+        let (writers, journal, log) = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served)
+            .and_then(|log_writer| Writers::start(root, &driver, lease, launch.events, log_writer, launch.echo))
             .map_err(cannot("write in the state folder"))?;
         let asked = driver.clone();
         let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
@@ -89,7 +91,7 @@ impl Live {
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
         let Self { driver, local, control, writers, is_served } = self;
         let (signalled, store) = (driver.clone(), root.store());
-        root.process.on_stop_signal(move || {
+        root.process.on_stop_signal(move |_| {
             if signalled.has_ended() {
                 // All that can still take long is a reader of stdout, and this gives up on it.
                 let store = store.clone();
@@ -133,9 +135,9 @@ impl Writers {
         driver: &Driver,
         lease: Duration,
         copy: Option<EventFile>,
+        log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
     ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
-        let log_writer = LogWriter::open(&root.state)?;
         let files = [EventFile::open(&Root::events_path(&root.state), true)?].into_iter().chain(copy).collect();
         let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
         let (store, events) = (root.store(), root.events.clone());

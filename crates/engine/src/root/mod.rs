@@ -47,6 +47,7 @@ pub struct Launch {
     pub base: PathBuf,
     pub settings: Settings,
     pub memory_bytes: u64,
+    pub log_bytes_max: u64,
     pub seed: u64,
     pub listen: IpAddr,
     pub orchestrator: Orchestrator,

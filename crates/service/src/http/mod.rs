@@ -35,6 +35,7 @@ const WRITES_AT_ONCE_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 /// Requests that take a process or a thread for a while, so that these never hold up the start of a run.
 const INSPECTIONS_AT_ONCE_MAX: usize = 16;
+const METRICS_PATH: &str = "/metrics";
 const REJECTION_BYTES_MAX: usize = 4 << 10;
 
 /// Nothing but the page's own files may run or load, and no text can become markup.
@@ -76,7 +77,7 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/stderr", get(follow::stderr))
         .route("/v1/runs/{id}/logs", get(logs::logs))
         .route("/v1/openapi.json", get(openapi::document))
-        .route("/metrics", get(inspect::metrics))
+        .route(METRICS_PATH, get(inspect::metrics))
         .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
         .layer(middleware::from_fn_with_state(app.clone(), admit))
         .merge(page::router())
@@ -93,6 +94,9 @@ async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response
         return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
     };
     let is_write = ![Method::GET, Method::HEAD].contains(request.method());
+    if right == Right::Metrics && request.uri().path() != METRICS_PATH {
+        return problem(StatusCode::FORBIDDEN, format!("this token may only get {METRICS_PATH}"));
+    }
     if is_write && right < Right::Write {
         return problem(StatusCode::FORBIDDEN, "this token may only read".into());
     }

@@ -23,7 +23,7 @@ pub async fn document() -> Json<openapi::OpenApi> {
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     api.components.get_or_insert_default().add_security_scheme("token", bearer);
     let problem = ResponseBuilder::new()
-        .description("400: malformed. 401: no valid token. 403: the token may only read. 404: no such run")
+        .description("400: malformed. 401: no valid token. 403: the token may not do this. 404: no such run")
         .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
         .build();
     for operation in api.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten() {

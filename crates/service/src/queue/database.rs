@@ -19,6 +19,7 @@ pub struct Database(mpsc::Sender<Job>);
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
+        make_private(path).map_err(Error::cannot(format!("make `{}` private", path.display())))?;
         let mut connection = Connection::open(path)?;
         connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON")?;
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED_MAX);
@@ -42,6 +43,13 @@ impl Database {
         _ = self.0.send(job).await;
         reply.await.map_err(Error::cannot("reach the queue's database"))?
     }
+}
+
+/// The data folder may be open to all. SQLite gives the files that it adds later the mode of the first.
+fn make_private(path: &Path) -> std::io::Result<()> {
+    offshoot_os::private_file_options().append(true).create(true).open(path)?;
+    let files = ["db", "db-wal", "db-shm"].map(|extension| path.with_extension(extension));
+    files.iter().filter(|file| file.exists()).try_for_each(|file| offshoot_os::set_file_mode(file, 0o600))
 }
 
 fn in_savepoint<T>(connection: &mut Connection, job: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {

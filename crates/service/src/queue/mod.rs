@@ -3,6 +3,7 @@
 mod admission;
 mod database;
 mod retention;
+mod room;
 mod root;
 mod rows;
 mod succession;
@@ -19,6 +20,7 @@ use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;
 use offshoot_treatment::Registry;
+use room::Room;
 use rows::{NewRun, Row};
 use rusqlite::Connection;
 use std::path::{Path, PathBuf};
@@ -39,6 +41,7 @@ pub struct Queue {
     options: ServeOptions,
     database: Database,
     engines: Engines,
+    room: Room,
     watcher: FileWatcher,
     executable: PathBuf,
     /// Raised when a run may have joined the queue or left a place.
@@ -64,6 +67,7 @@ impl Queue {
             changes: Signals::default(),
             database: Database::open(&options.data.join("queue.db"))?,
             engines: Engines::start(&options).await?,
+            room: Room::new(&options.data),
             options,
             watcher,
             executable,
@@ -90,6 +94,7 @@ impl Queue {
     async fn keep_dispatching(self: Arc<Self>) {
         let running_max = self.options.concurrency;
         loop {
+            self.room.wait().await;
             let mut claimed = persist(|| self.database.run(move |db| rows::claim(db, running_max))).await;
             claimed.sort_by_key(|row| row.number);
             for row in claimed {

@@ -30,17 +30,19 @@ pub enum Root {
 
 impl Root {
     pub fn find(folder: &RunFolder, watcher: &FileWatcher) -> Result<Option<Self>> {
-        let lock = match File::open(folder.root_lock()) {
+        // On NFS, only a file that is open for writing can be locked.
+        let lock = match File::options().append(true).open(folder.root_lock()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             other => other.map_err(Error::cannot("open the root's lock"))?,
         };
         let pid = fs::read_to_string(folder.root_pid()).ok().and_then(|text| text.parse().ok());
-        Ok(is_held(&lock).then(|| Self::Found { lock, closes: watcher.listen(&folder.root_lock()), pid }))
+        let is_live = is_held(&lock).map_err(Error::cannot("try the root's lock"))?;
+        Ok(is_live.then(|| Self::Found { lock, closes: watcher.listen(&folder.root_lock()), pid }))
     }
 
-    /// Resumes the run if anything of it was saved.
-    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>) -> Result<Self> {
-        let (run, is_first) = (&row.run, row.turns == 1 && row.run.deaths == 0);
+    /// Resumes the run if anything of it was saved. That needn't be asked for its very first root.
+    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, is_first: bool) -> Result<Self> {
+        let run = &row.run;
         let (folder, state) = (queue.folder(&run.id), Path::new(&run.state));
         offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot("make the run's folder"))?;
         let lock = File::options().read(true).append(true).create(true).open(folder.root_lock());
@@ -78,7 +80,7 @@ impl Root {
             }
             Self::Found { lock, closes, .. } => {
                 let mut pause = RECHECK_MIN;
-                while is_held(lock) {
+                while is_held(lock).unwrap_or(true) {
                     let closed = tokio::time::timeout(pause, file_change(closes)).await.is_ok();
                     pause = if closed { RECHECK_MIN } else { RECHECK_MAX.min(pause * 2) };
                 }
@@ -91,16 +93,19 @@ impl Root {
     pub fn pid(&self) -> Option<u32> {
         match self {
             Self::Child(child) => child.id(),
-            Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock)),
+            Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock).unwrap_or(false)),
         }
     }
 }
 
-fn is_held(lock: &File) -> bool {
-    let is_held = matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
-    // Closing wouldn't free it at once, since another root that is being started has a copy of every open file.
-    _ = lock.unlock();
-    is_held
+/// An error says nothing about the root.
+fn is_held(lock: &File) -> io::Result<bool> {
+    match lock.try_lock() {
+        // Closing wouldn't free it at once, since another root that is being started has a copy of every open file.
+        Ok(()) => lock.unlock().map(|()| false),
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
 }
 
 /// Gives the program's path and the working directory. Nothing is synced: the database has the files, and the root
@@ -120,6 +125,7 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
 fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, folder: &RunFolder) -> &'a mut Command {
     command.arg("--briefing").arg(folder.briefing()).arg("--events").arg(folder.file(RunFile::Events));
     command.arg("--orchestrator").arg(&queue.engines.url).arg("--token-file").arg(&queue.engines.token_file);
+    command.arg("--log-limit").arg(format!("{}B", queue.options.log_limit));
     command.arg("--listen").arg(queue.options.root_address.to_string()).arg("--")
 }
 

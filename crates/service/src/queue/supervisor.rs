@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 /// The pause before a dead root is replaced grows fourfold from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// How long a cancelled root has to end by itself, before it is killed.
-const CANCEL_TIME_MAX: Duration = Duration::from_secs(60);
-/// How often a cancelled root whose process id isn't known is asked again.
+/// A cancelled root that answers keeps to its own limits, such as `--finally-timeout`. One that has been silent for
+/// this long is killed.
+const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
+/// How often a cancelled root is asked.
 const CANCEL_REPEAT: Duration = Duration::from_secs(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 
@@ -28,6 +29,8 @@ struct Supervisor {
     row: Row,
     folder: RunFolder,
     changes: Listener<String>,
+    /// No root of this run has ever been started.
+    is_first: bool,
 }
 
 /// Keeps every `stdout` from being read until each of its holders has been dropped.
@@ -36,7 +39,8 @@ pub type Adoption = Arc<OwnedRwLockWriteGuard<()>>;
 /// `adoption` is given for a run that an earlier service left running.
 pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoption>) {
     let (folder, changes) = (queue.folder(&row.run.id), queue.changes.listen(row.run.id.clone()));
-    let mut this = Supervisor { queue, row, folder, changes };
+    let is_first = adoption.is_none() && row.turns == 1;
+    let mut this = Supervisor { queue, row, folder, changes, is_first };
     loop {
         this.refresh().await;
         let how = match adoption.take() {
@@ -47,7 +51,9 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
         let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
         let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.outcome.engine_seconds)).unzip();
         this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
+        let lacked_room = this.lacked_room(ending.as_ref()).await;
         match verdict(&this.row, ending, &how, this.queue.options.resumes) {
+            _ if lacked_room => this.wait_for_room().await,
             Some((status, message)) => return this.finish(status, message, time).await,
             None if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
             None => this.mourn(&how, time).await,
@@ -112,10 +118,10 @@ impl Supervisor {
         if self.row.run.cancelling {
             return Ok("it was never started".into());
         }
-        let (queue, row) = (self.queue.clone(), self.row.clone());
+        let (queue, row, is_first) = (self.queue.clone(), self.row.clone(), std::mem::take(&mut self.is_first));
         let turn = self.queue.starts.acquire().await;
         let submission = queue.submission(&row.run.id).await?;
-        let root = blocking(move || Root::start(&queue, &row, submission)).await?;
+        let root = blocking(move || Root::start(&queue, &row, submission, is_first)).await?;
         drop(turn);
         // The run's folder exists now, for those who follow its files.
         self.queue.changes.raise(&self.row.run.id);
@@ -123,26 +129,52 @@ impl Supervisor {
     }
 
     async fn watch(&mut self, mut root: Root) -> String {
+        if let Some(how) = self.unless_cancelled(root.wait()).await {
+            return how;
+        }
+        // Unlike a request, a signal also reaches a root that is still starting.
+        let mut is_told = root.pid().is_some_and(|pid| offshoot_os::terminate_process(pid).is_ok());
+        let mut heard = Instant::now();
+        loop {
+            if let Ok(how) = timeout(CANCEL_REPEAT, root.wait()).await {
+                return how;
+            }
+            let state = self.folder.local_state.clone();
+            let request = if is_told { Request::Status } else { Request::Cancel };
+            if let Ok(Ok(Some(_))) = blocking(move || Ok(offshoot_engine::ask_root(&state, request))).await {
+                (is_told, heard) = (true, Instant::now());
+            } else if heard.elapsed() > CANCEL_SILENCE_MAX {
+                _ = root.pid().map(offshoot_os::kill_process);
+            }
+        }
+    }
+
+    /// Whether the service's full disk may be why the root ended.
+    async fn lacked_room(&self, ending: Option<&Ending>) -> bool {
+        let is_in_doubt = ending.is_none_or(|it| matches!(it.outcome.status, Status::Invalid | Status::OverLimit));
+        is_in_doubt && !self.row.run.cancelling && self.queue.room.is_full().await
+    }
+
+    /// It costs the run none of its resumes.
+    async fn wait_for_room(&mut self) {
+        let (queue, state) = (self.queue.clone(), self.folder.local_state.clone());
+        _ = blocking(move || {
+            Ending::forget(&state);
+            Ok(())
+        })
+        .await;
+        self.unless_cancelled(queue.room.wait()).await;
+    }
+
+    async fn unless_cancelled<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
         while !self.row.run.cancelling {
             tokio::select! {
-                how = root.wait() => return how,
+                result = &mut work => return Some(result),
                 () = self.changes.next() => self.refresh().await,
             }
         }
-        let asked = Instant::now();
-        // Unlike a request, a signal also reaches a root that is still starting.
-        _ = root.pid().map(offshoot_os::terminate_process);
-        loop {
-            match (timeout(CANCEL_REPEAT, root.wait()).await, root.pid()) {
-                (Ok(how), _) => return how,
-                (_, Some(pid)) if asked.elapsed() > CANCEL_TIME_MAX => _ = offshoot_os::kill_process(pid),
-                (_, Some(_)) => {}
-                (_, None) => {
-                    let state = self.folder.local_state.clone();
-                    _ = blocking(move || Ok(offshoot_engine::ask_root(&state, Request::Cancel))).await;
-                }
-            }
-        }
+        None
     }
 
     async fn new_ending(&self) -> Option<Ending> {

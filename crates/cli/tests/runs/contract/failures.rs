@@ -140,6 +140,35 @@ fn finally_runs_however_the_run_ends() {
 }
 
 #[test]
+fn finally_runs_when_the_terminal_closes_or_a_signal_comes_twice() {
+    for signals in [&[Signal::HUP][..], &[Signal::TERM, Signal::TERM], &[Signal::INT, Signal::HUP]] {
+        let folder = Folder::new();
+        let mut run = folder.start(CLEANING, "work=hold tidy=hold");
+        run.until_held("go", 1);
+        for &signal in signals {
+            folder.signal(run.pid(), signal);
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        run.until_held("tidy", 1);
+        folder.release("tidy");
+        run.ends("cancelled");
+        assert_eq!(folder.text("tidied"), "cancelled\n");
+    }
+}
+
+#[test]
+fn a_run_under_nohup_outlives_its_terminal() {
+    let folder = Folder::new();
+    folder.write("p.flow", CLEANING);
+    let mut command = folder.command("nohup");
+    let mut root = command.arg(crate::places::binary()).args(["run", "-q", "p.flow", "work=hold"]).spawn().unwrap();
+    wait_until("the command started", || folder.tally("go") == 1);
+    folder.signal(root.id(), Signal::HUP);
+    folder.release("go");
+    assert!(root.wait().unwrap().success());
+}
+
+#[test]
 fn finally_is_bounded_and_its_failure_is_reported() {
     let folder = Folder::new();
     let writing = r#"treatment main() {}
@@ -153,6 +182,8 @@ fn finally_is_bounded_and_its_failure_is_reported() {
     let mut run = folder.start(CLEANING, "work=hold tidy=hold");
     for step in ["go", "tidy"] {
         run.until_held(step, 1);
+        // Any sooner, the second would count as an echo of the first.
+        std::thread::sleep(std::time::Duration::from_millis(1100));
         folder.signal(run.pid(), Signal::INT);
     }
     run.ends("cancelled").assert_says("`finally` did not finish");

@@ -19,7 +19,9 @@ impl EventFile {
             return Err(io::Error::other("it is named like a program"));
         }
         path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
-        let file = File::options().append(true).create(true).open(path)?;
+        // On NFS, only a file that is open for reading takes a shared lock. A pipe must not be opened for that.
+        let is_special = path.metadata().is_ok_and(|file| !file.is_file());
+        let file = File::options().read(!is_special).append(true).create(true).open(path)?;
         if file.metadata()?.is_file() {
             file.try_lock().map_err(|error| match error {
                 TryLockError::WouldBlock => io::Error::other("another run is writing to it"),

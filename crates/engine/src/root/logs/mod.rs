@@ -2,6 +2,7 @@
 
 mod echo;
 mod file;
+mod limit;
 mod reader;
 mod writer;
 
@@ -23,7 +24,10 @@ mod tests {
         }
         drop(sender);
         let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
-        LogWriter::open(state).unwrap().run(queue, &mut echo, |ids| saved.borrow_mut().extend(ids)).unwrap();
+        LogWriter::open(state, u64::MAX, false)
+            .unwrap()
+            .run(queue, &mut echo, |ids| saved.borrow_mut().extend(ids))
+            .unwrap();
         assert_eq!(saved.into_inner(), (0..entries.len() as u64).collect::<Vec<_>>());
         String::from_utf8(echo).unwrap()
     }

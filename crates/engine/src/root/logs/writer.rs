@@ -2,6 +2,7 @@
 
 use super::echo::Echo;
 use super::file::{Entry, MAGIC, Records, name_key};
+use super::limit::{Limit, Part};
 use bytes::Bytes;
 use offshoot_run::folder::LOG;
 use std::collections::HashMap;
@@ -29,11 +30,14 @@ pub struct LogWriter {
     file: File,
     /// For each command, the last attempt that earlier incarnations logged.
     earlier_attempts: HashMap<[u8; 12], u32>,
+    limit: Limit,
+    /// The echo shows only what is saved.
+    limits_echo: bool,
 }
 
 impl LogWriter {
     /// Carries on after the last whole record. The caller must hold the state folder's lock.
-    pub fn open(state: &Path) -> io::Result<Self> {
+    pub fn open(state: &Path, bytes_max: u64, limits_echo: bool) -> io::Result<Self> {
         let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(LOG))?;
         let (mut records, mut end, mut earlier_attempts) = (Records::open(state)?, Records::START, HashMap::new());
         while let Some((entry, next)) = records.at(end)? {
@@ -47,36 +51,50 @@ impl LogWriter {
         } else {
             file.set_len(end)?;
         }
-        Ok(Self { file, earlier_attempts })
+        Ok(Self { file, earlier_attempts, limit: Limit::new(bytes_max, end), limits_echo })
     }
 
     /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch.
     pub fn run(mut self, queue: Receiver<Printed>, echo: impl Write, saved: impl Fn(Vec<u64>)) -> io::Result<()> {
-        let (mut echo, mut encoded, mut wrote) = (Echo::new(echo), Vec::new(), false);
+        let (mut echo, mut wrote) = (Echo::new(echo), false);
         loop {
             let first = match queue.recv_timeout(if echo.is_holding() { QUIET_MAX } else { Duration::MAX }) {
                 Ok(first) => first,
-                Err(error) => {
+                Err(RecvTimeoutError::Timeout) => {
                     echo.release();
-                    if error == RecvTimeoutError::Disconnected {
-                        return if wrote { self.file.sync_data() } else { Ok(()) };
-                    }
                     continue;
                 }
+                Err(RecvTimeoutError::Disconnected) => break,
             };
-            let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX).collect();
-            let entries: Vec<_> = batch.iter().map(|printed| self.entry(printed)).collect();
-            encoded.clear();
-            entries.iter().for_each(|entry| entry.encode(&mut encoded));
-            self.file.write_all(&encoded)?;
+            let batch = [first].into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX);
+            let (ids, parts): (Vec<_>, Vec<_>) = batch.map(|printed| (printed.id, self.part(printed))).unzip();
+            let mut kept = Vec::new();
+            parts.iter().for_each(|part| self.limit.admit(part, &mut kept));
+            self.save(&kept)?;
             wrote = true;
-            echo.show(&entries);
-            saved(batch.iter().map(|printed| printed.id).collect());
+            echo.show(&entries(if self.limits_echo { &kept } else { &parts }));
+            saved(ids);
         }
+        let last = self.limit.finish();
+        if self.limits_echo {
+            echo.show(&entries(&last));
+        }
+        echo.release();
+        if wrote { self.save(&last).and_then(|()| self.file.sync_data()) } else { Ok(()) }
     }
 
-    fn entry<'a>(&self, printed: &'a Printed) -> Entry<'a> {
-        let earlier = self.earlier_attempts.get(&name_key(&printed.name)).unwrap_or(&0);
-        Entry { name: &printed.name, attempt: earlier.saturating_add(printed.attempt), text: &printed.text }
+    fn save(&mut self, parts: &[Part]) -> io::Result<()> {
+        let mut encoded = Vec::new();
+        entries(parts).iter().for_each(|entry| entry.encode(&mut encoded));
+        self.file.write_all(&encoded)
     }
+
+    fn part(&self, Printed { name, attempt, text, .. }: Printed) -> Part {
+        let earlier = self.earlier_attempts.get(&name_key(&name)).unwrap_or(&0);
+        Part { name, attempt: earlier.saturating_add(attempt), text }
+    }
+}
+
+fn entries(parts: &[Part]) -> Vec<Entry<'_>> {
+    parts.iter().map(|Part { name, attempt, text }| Entry { name, attempt: *attempt, text }).collect()
 }
