@@ -157,7 +157,7 @@ impl Walk {
             let target = fs::read_link(&on_disk).map_err(|error| about(&path, error))?;
             check_link(&path, path_bytes(&target)).map_err(refusal)?;
         }
-        Ok((FileHeader { path: path.into(), kind, mode }, on_disk))
+        Ok((FileHeader::new(path, kind, mode), on_disk))
     }
 }
 

@@ -10,7 +10,7 @@ use std::path::Path;
 type Item = (FileHeader, Vec<u8>);
 
 fn item(path: &[u8], kind: FileKind, mode: u32, body: &str) -> Item {
-    (FileHeader { path: path.to_vec().into(), kind, mode }, body.into())
+    (FileHeader::new(path.to_vec(), kind, mode), body.into())
 }
 
 fn file(path: &str) -> Item {

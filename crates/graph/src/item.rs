@@ -149,8 +149,8 @@ pub fn take_string<'a>(batch: &mut &'a [u8]) -> &'a [u8] {
     text
 }
 
-/// The fields of a record of `N` strings, truths and whole numbers, or `None` if `encoded` is anything else.
-pub(crate) fn flat_record<const N: usize>(mut encoded: &[u8]) -> Option<[View<'_>; N]> {
+/// Takes a record of `N` strings, truths and whole numbers, or gives `None` if `encoded` starts with anything else.
+pub(crate) fn take_flat_record<'a, const N: usize>(encoded: &mut &'a [u8]) -> Option<[View<'a>; N]> {
     if encoded.try_get_u8().ok()? != RECORD || encoded.try_get_u64_le().ok()? != N as u64 {
         return None;
     }
@@ -167,7 +167,7 @@ pub(crate) fn flat_record<const N: usize>(mut encoded: &[u8]) -> Option<[View<'_
             _ => return None,
         };
     }
-    encoded.is_empty().then_some(fields)
+    Some(fields)
 }
 
 /// Takes the first item without decoding it.

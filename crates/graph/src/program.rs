@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Command, Expr, NeedsExpr, OnFailure, Shape, Type};
+use crate::{Command, Expr, FileForm, NeedsExpr, OnFailure, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -19,6 +19,8 @@ pub struct Program {
     pub parameters: Vec<Parameter>,
     /// Runs once `main` has ended in any way. Its arguments are `main`'s, and then the name of the run's status.
     pub finally: Option<GraphId>,
+    /// Only whether it is the first matters, since that one has other digests.
+    pub file_form: FileForm,
 }
 
 impl Program {
@@ -86,8 +88,8 @@ pub enum Op {
     /// Like a local scope over one of two graphs, which have the same arguments, inputs and outputs.
     If { condition: Expr, then: GraphId, otherwise: GraphId },
     /// Runs `body` for each item of `inputs[0]`, which is never a `Stream<Byte>`, and joins the results' pieces.
-    /// The body's arguments are `args` and then the item, or a `File`'s header. Its inputs are the `File`'s body,
-    /// if the items are files, and then `inputs[1..]`.
+    /// The body's arguments are `args` and then the item, or a `File`'s record. Its inputs are a stream of
+    /// that one file, if the items are files, and then `inputs[1..]`. In [`FileForm::First`] it is the file's bytes.
     Each { body: GraphId, width: Expr },
 }
 

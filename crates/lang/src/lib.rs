@@ -27,11 +27,13 @@ pub use units::{parse_duration, parse_size};
 pub enum Edition {
     /// The right side of `??`, `||` and `&&` may fail though it isn't needed, and a line may start with `- `.
     First,
+    /// Files are of [`offshoot_graph::FileForm::First`].
     Second,
+    Third,
 }
 
 impl Edition {
-    pub const LATEST: Self = Self::Second;
+    pub const LATEST: Self = Self::Third;
 }
 
 /// Compiles the program at `path`. `load` is asked for it, and for each file that a `use` names, with that name

@@ -23,11 +23,13 @@ macro_rules! hidden {
 }
 
 hidden! {
+    Content "_content"
     Copy "_copy"
     Enter "_enter"
     Fail "_fail"
     Failure "_failure"
     Failures "_failures"
+    Item "_item"
     MissingRead "_missing_read"
     MissingReadFiles "_missing_read_files"
     Narrow "_narrow"

@@ -4,7 +4,7 @@ use super::paths;
 use crate::Entry;
 use crate::support::{Stage, Started, drive};
 use bytes::Bytes;
-use offshoot_graph::{FileHeader, Piece, item};
+use offshoot_graph::{FileHeader, Piece, Value, item};
 use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 
 pub const FILE: Entry = Entry {
@@ -26,13 +26,16 @@ pub const FILE: Entry = Entry {
 };
 
 pub const REFILE: Entry = Entry {
-    signature: "_refile(data: Stream<Byte>, header: { executable: Bool, kind: String, mode: Int, path: String }) \
-                -> Stream<File>",
-    doc: "Puts a file's header and body together again.",
+    signature: "_refile<T>(data: Stream<Byte>, header: T) -> Stream<File>",
+    doc: "Puts a file of the first form together again, from its record and its body.",
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
-    start: |start| one_file(start, Piece::FileStart(item::to_bytes(&start.args[0]))),
+    start: |start| {
+        // Such a header is the start of that record.
+        let basics = Value::Record(start.args[0].as_slice().iter().take(4).cloned().collect());
+        one_file(start, Piece::FileStart(item::to_bytes(&basics)))
+    },
 };
 
 fn one_file(start: &Start<'_>, header: Piece) -> Started {

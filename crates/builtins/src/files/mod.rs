@@ -1,13 +1,25 @@
 //! Built-ins that go between bytes and files.
 
 mod chunks;
+mod content;
 mod file;
 mod paths;
+mod relabel;
 mod tar;
 mod untar;
 
-pub(crate) const ALL: &[crate::Entry] =
-    &[chunks::CHUNKS, chunks::CHUNKS_AT, chunks::CONTENT_CHUNKS, file::FILE, file::REFILE, tar::TAR, untar::UNTAR];
+pub(crate) const ALL: &[crate::Entry] = &[
+    chunks::CHUNKS,
+    chunks::CHUNKS_AT,
+    chunks::CONTENT_CHUNKS,
+    content::CONTENT,
+    file::FILE,
+    file::REFILE,
+    relabel::ITEM,
+    relabel::UNDER,
+    tar::TAR,
+    untar::UNTAR,
+];
 
 /// A tar archive is made of blocks of this size.
 const BLOCK_BYTES: usize = 512;

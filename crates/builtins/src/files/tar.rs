@@ -52,8 +52,9 @@ impl Stage for Tar {
 
     const TAKES_BODIES: bool = true;
 
-    fn start_file(&mut self, header: FileHeader) {
+    fn start_file(&mut self, header: FileHeader, _: &mut Output) -> Result<(), Fault> {
         self.incoming = Some((header, spooled_tempfile_in(self.memory_bytes_max, &self.scratch)));
+        Ok(())
     }
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
@@ -61,7 +62,7 @@ impl Stage for Tar {
         body.write_all(&std::mem::take(data)).map_err(scratch_fault)
     }
 
-    fn end_file(&mut self) -> Result<(), Fault> {
+    fn end_file(&mut self, _: &mut Output) -> Result<(), Fault> {
         let (file, mut body) = self.incoming.take().expect("a file's end follows its header");
         let mut size = body.stream_position().map_err(scratch_fault)?;
         body.rewind().map_err(scratch_fault)?;

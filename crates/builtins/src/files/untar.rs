@@ -204,7 +204,7 @@ impl Reader {
             }
             _ if path.is_empty() => return Err(damaged("an entry has no name")),
             EntryType::Regular | EntryType::Continuous => {
-                out.piece(FileHeader { path: path.into(), kind: FileKind::File, mode }.to_piece());
+                out.piece(FileHeader::new(path, FileKind::File, mode).to_piece());
                 self.continue_body(size, size, out);
             }
             EntryType::Symlink => self.link(path, target, mode, limit, out)?,
@@ -226,7 +226,7 @@ impl Reader {
         self.links_bytes += size_of::<Vec<u8>>() + path.len();
         limit.check(self.links_bytes, "the list of the archive's links")?;
         self.links.insert(path.clone());
-        let header = FileHeader { path: path.into(), kind: FileKind::Symlink, mode };
+        let header = FileHeader::new(path, FileKind::Symlink, mode);
         out.pieces.extend([header.to_piece(), Piece::Data(target), Piece::FileEnd]);
         Ok(())
     }
@@ -235,8 +235,7 @@ impl Reader {
         if let Some((path, mode)) = self.folder.take()
             && !next_path.strip_prefix(&path[..]).is_some_and(|rest| rest.starts_with(b"/"))
         {
-            out.pieces
-                .extend([FileHeader { path: path.into(), kind: FileKind::Folder, mode }.to_piece(), Piece::FileEnd]);
+            out.pieces.extend([FileHeader::new(path, FileKind::Folder, mode).to_piece(), Piece::FileEnd]);
         }
     }
 }

@@ -1,11 +1,11 @@
 //! Lets a treatment over items take files.
 //!
-//! The treatment sees each file's header as one item. If its output is files too, it must answer a header at once,
-//! with a header or with nothing, and the body follows its answer.
+//! The treatment sees each file's record as one item. If its output is files too, it must answer a record at once,
+//! with that record or with nothing, and the whole file follows its answer.
 
 use super::{Started, state};
 use bytes::Bytes;
-use offshoot_graph::{Piece, Shape, Type};
+use offshoot_graph::{Piece, Shape, Type, file, item};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 
 pub fn over_headers(start: &Start<'_>, start_inner: impl FnOnce(&Start<'_>) -> Started) -> Started {
@@ -42,9 +42,9 @@ impl Treatment for OverHeaders {
         match input {
             Input::Piece(Piece::FileStart(header)) => {
                 let emitted = out.pieces.len();
-                self.inner.step(Input::Piece(Piece::Data(header)), out)?;
-                if let (true, [Piece::Data(answer)]) = (self.gives_files, &out.pieces[emitted..]) {
-                    out.pieces[emitted] = Piece::FileStart(answer.clone());
+                self.inner.step(Input::Piece(Piece::Data(item::to_bytes(&file::record_of(&header)))), out)?;
+                if let (true, [Piece::Data(_)]) = (self.gives_files, &out.pieces[emitted..]) {
+                    out.pieces[emitted] = Piece::FileStart(header);
                     self.passing = true;
                 }
             }

@@ -38,9 +38,11 @@ pub trait Stage: Send + 'static {
     }
 
     /// Only for a stage that takes whole files. Their bodies come through `feed`.
-    fn start_file(&mut self, _header: FileHeader) {}
+    fn start_file(&mut self, _header: FileHeader, _out: &mut Output) -> Result<(), Fault> {
+        Ok(())
+    }
 
-    fn end_file(&mut self) -> Result<(), Fault> {
+    fn end_file(&mut self, _out: &mut Output) -> Result<(), Fault> {
         Ok(())
     }
 
@@ -92,8 +94,8 @@ impl<S: Stage> Treatment for Driver<S> {
                 self.unread = data;
                 self.stage.feed(&mut self.unread, out)?;
             }
-            Input::Piece(Piece::FileStart(header)) => self.stage.start_file(FileHeader::decode(&header)),
-            Input::Piece(Piece::FileEnd) => self.stage.end_file()?,
+            Input::Piece(Piece::FileStart(header)) => self.stage.start_file(FileHeader::decode(&header), out)?,
+            Input::Piece(Piece::FileEnd) => self.stage.end_file(out)?,
             Input::End => {
                 self.ended = true;
                 self.stage.finish(out)?;

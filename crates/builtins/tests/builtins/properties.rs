@@ -62,6 +62,16 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
     ]
 }
 
+fn sparse_file(random: &mut Rng) -> Stream {
+    let (mut header, mut body) = (FileHeader::plain("sparse"), Vec::new());
+    for _ in 0..random.u8(..5) {
+        body.extend(some_noise(random, 9));
+        let offset = body.len() as u64 + header.layout.hole_bytes();
+        header.layout.holes.push(offshoot_graph::Hole { offset, length: random.u64(1..3000) });
+    }
+    Stream::of_files(&[(header, [body, some_noise(random, 3)].concat())])
+}
+
 fn calls(random: &mut Rng) -> Vec<Call> {
     let (data, files) = (Stream::of_bytes(some_noise(random, 15)), some_files(random));
     let strings = Stream::of_items(STRINGS, (0..random.u32(..200)).map(|_| text(some_noise(random, 9))));
@@ -93,7 +103,10 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("chunks_at", [&data], FILES).arg(size.clone()).arg(text(&"\naab"[random.usize(..4)..])),
         builtin("content_chunks", [&data], FILES).arg(size.clone()),
         builtin("file", [&data], FILES).arg(text("a/b")).arg(Value::Bool(true)),
-        builtin("_refile", [&data], FILES).arg(FileHeader::plain("a").to_value()),
+        builtin("_refile", [&data], FILES).arg(FileHeader::plain("a").to_record()),
+        builtin("under", [&files], FILES).arg(text("./to/here")),
+        builtin("_item", [&files], FILES),
+        builtin("_content", [&sparse_file(random)], BYTES),
         builtin("sha256", [&data], Shape::Block(Type::String)),
         builtin("blake3", [&data], Shape::Block(Type::String)),
         builtin("zstd", [&data], BYTES).arg(int(random.i64(-7..6))),
@@ -165,6 +178,8 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("unzstd", [&damaged(&packed("zstd"), random)], BYTES),
         builtin("untar", [&damaged(&builtin("tar", [&some_files(random)], BYTES).run(), random)], FILES),
         builtin("parse_json", [&damaged(&json, random)], INTS),
+        builtin("_content", [&Stream::of_files(&[(FileHeader::link("a", "b"), Vec::new())])], BYTES),
+        builtin("under", [&some_files(random)], FILES).arg(text("a".repeat(4095))),
         builtin("to_json", [&strings], BYTES),
         builtin("first", [&Stream::of_items(INTS, [])], Shape::Block(Type::Int)),
         builtin("map", [&ints], INTS).lambda(share(0)),

@@ -105,7 +105,7 @@ impl Stream {
 pub type File = (FileHeader, Vec<u8>);
 
 pub fn file(path: impl Into<Vec<u8>>, kind: FileKind, mode: u32, body: impl Into<Vec<u8>>) -> File {
-    (FileHeader { path: path.into().into(), kind, mode }, body.into())
+    (FileHeader::new(path.into(), kind, mode), body.into())
 }
 
 /// Bytes that compress a little, with line ends, zeros and bytes that aren't UTF-8 among them.

@@ -117,8 +117,8 @@ impl Buffer {
     }
 
     /// Adds a piece that starts at `start`, and gives the position after it.
-    pub fn push(&mut self, start: Pos, piece: Piece) -> Pos {
-        let end = start.after(&piece);
+    pub fn push(&mut self, start: Pos, form: offshoot_graph::FileForm, piece: Piece) -> Pos {
+        let end = start.after_in(form, &piece);
         if let (Piece::Data(new), Some(Cell { end: last_end, piece: Piece::Data(last), .. })) =
             (&piece, self.cells.back_mut())
             && *last_end == start

@@ -66,6 +66,7 @@ pub(crate) struct Pipe {
     /// Whether its data can be cut anywhere.
     raw: bool,
     pub tainted: bool,
+    pub file_form: offshoot_graph::FileForm,
     costly: bool,
     pub retained: bool,
     direct: bool,
@@ -185,6 +186,7 @@ impl Engine {
             boundaries: VecDeque::new(),
             block,
             raw: matches!(wire.shape, Shape::Stream(Type::Byte | Type::File)),
+            file_form: wire.file_form,
             tainted: wire.tainted,
             costly: wire.costly,
             retained: wire.retained || block,
@@ -252,7 +254,7 @@ impl Engine {
         assert!(!pipe.head.ended(), "data follows the end of a connection");
         let before = pipe.head.offset;
         for piece in pieces {
-            pipe.head = pipe.buffer.push(pipe.head, piece);
+            pipe.head = pipe.buffer.push(pipe.head, pipe.file_form, piece);
         }
         if pipe.head.offset == before {
             return;
@@ -301,7 +303,7 @@ impl Engine {
         }
         self.restart_at(id, Pos::START);
         let pipe = &mut self.pipes[id];
-        ending.pieces.into_iter().flatten().fold(Pos::START, |pos, piece| pipe.buffer.push(pos, piece));
+        ending.pieces.into_iter().flatten().fold(Pos::START, |pos, piece| pipe.buffer.push(pos, pipe.file_form, piece));
         pipe.head = ending.pos;
         self.account(id);
     }

@@ -284,7 +284,7 @@ impl Engine {
         page.loading = false;
         let mut end = page.start;
         let cell = |piece| {
-            let after = end.after(&piece);
+            let after = end.after_in(pipe.file_form, &piece);
             Cell { start: std::mem::replace(&mut end, after), end: after, piece }
         };
         let cells: VecDeque<Cell> = pieces.into_iter().flatten().map(cell).collect();

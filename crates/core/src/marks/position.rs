@@ -1,11 +1,15 @@
 //! A place in a connection.
 
 use crc_fast::{CrcAlgorithm, Digest};
-use offshoot_graph::Piece;
+use offshoot_graph::file::digested_part;
+use offshoot_graph::{FileForm, Piece};
 use serde::{Deserialize, Serialize};
 
 /// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
 const FILE_WEIGHT: u64 = 255;
+/// Added to the CRC's state at a file's end. A CRC weighs it by its place, so it fixes the file's own length, and a body
+/// that holds a header can't pass for two files.
+const FILE_END_SEAL: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// Eight pebibytes, which no connection reaches. The ranks of all of a step's connections then add up without overflow.
 pub(crate) const OFFSET_MAX: u64 = 1 << 53;
@@ -13,6 +17,12 @@ pub(crate) const OFFSET_MAX: u64 = 1 << 53;
 /// The digest of a value's encoding.
 pub(crate) fn digest_of(value: &impl Serialize) -> u64 {
     crc_fast::crc64_nvme(&postcard::to_extend(value, Vec::with_capacity(128)).expect("it always encodes"))
+}
+
+fn crc(state: u64, bytes: &[u8]) -> u64 {
+    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, state);
+    digest.update(bytes);
+    digest.get_state()
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,20 +65,40 @@ pub(crate) struct Pos {
 impl Pos {
     pub const START: Self = Self { offset: 0, digest: u64::MAX, end: End::NotYet };
 
+    /// Each unit of offset is one byte to the CRC, and no piece counts its own offset. So [`Self::combine`] works.
     pub fn after(self, piece: &Piece) -> Self {
-        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, self.digest);
-        match piece {
-            Piece::Data(bytes) | Piece::FileStart(bytes) => digest.update(bytes),
-            Piece::FileEnd => digest.update(&self.offset.to_le_bytes()),
-        }
-        Self { offset: self.offset + Self::length_of(piece), digest: digest.get_state(), end: End::NotYet }
+        let digest = match piece {
+            Piece::Data(bytes) => crc(self.digest, bytes),
+            Piece::FileStart(header) => crc(crc(self.digest, digested_part(header)), &[0; FILE_WEIGHT as usize]),
+            Piece::FileEnd => crc(self.digest, &[0]) ^ FILE_END_SEAL,
+        };
+        Self { offset: self.offset + Self::length_of(piece), digest, end: End::NotYet }
+    }
+
+    /// Like [`Self::after`], but in the first form with the digests that such a run has stored, which don't combine.
+    pub fn after_in(self, form: FileForm, piece: &Piece) -> Self {
+        let digest = match (form, piece) {
+            (FileForm::First, Piece::FileStart(header)) => crc(self.digest, digested_part(header)),
+            (FileForm::First, Piece::FileEnd) => crc(self.digest, &self.offset.to_le_bytes()),
+            _ => return self.after(piece),
+        };
+        Self { offset: self.offset + Self::length_of(piece), digest, end: End::NotYet }
+    }
+
+    /// The position after the data that leads here, and then the data that leads from [`Self::START`] to `next`.
+    /// Either may stop or start inside a file, so a body's position can stand in for its bytes.
+    #[cfg_attr(not(test), expect(dead_code, reason = "streams don't travel by reference yet"))]
+    pub fn combine(self, next: Self) -> Self {
+        // A finished CRC is the complement of its state.
+        let digest = !crc_fast::checksum_combine(CrcAlgorithm::Crc64Nvme, !self.digest, !next.digest, next.offset);
+        Self { offset: self.offset + next.offset, digest, end: next.end }
     }
 
     /// How far a piece moves the offset.
     pub fn length_of(piece: &Piece) -> u64 {
         match piece {
             Piece::Data(data) => data.len() as u64,
-            Piece::FileStart(header) => header.len() as u64 + FILE_WEIGHT,
+            Piece::FileStart(header) => digested_part(header).len() as u64 + FILE_WEIGHT,
             Piece::FileEnd => 1,
         }
     }
@@ -94,5 +124,46 @@ impl Pos {
     /// Whether it depends on anything from `offset` on, an end there included.
     pub fn is_past(self, offset: u64) -> bool {
         self.rank() > offset * 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use offshoot_graph::FileHeader;
+
+    fn end_of(pieces: &[Piece]) -> Pos {
+        pieces.iter().fold(Pos::START, Pos::after)
+    }
+
+    fn file(header: &FileHeader, body: &[u8]) -> Vec<Piece> {
+        let data = body.chunks(700).map(|part| Piece::Data(part.to_vec().into()));
+        [header.to_piece()].into_iter().chain(data).chain([Piece::FileEnd]).collect()
+    }
+
+    #[test]
+    fn two_positions_combine_wherever_a_stream_of_files_is_cut() {
+        let body = |n: usize| (0..n * n * 37).map(|at| (at * 31 + n) as u8).collect::<Vec<_>>();
+        let pieces: Vec<_> = (0..12).flat_map(|n| file(&FileHeader::plain("x".repeat(n + 1)), &body(n))).collect();
+        for cut in 0..=pieces.len() {
+            assert_eq!(end_of(&pieces[..cut]).combine(end_of(&pieces[cut..])), end_of(&pieces), "at {cut}");
+        }
+    }
+
+    #[test]
+    fn a_time_moves_neither_offset_nor_digest() {
+        let mut dated = FileHeader::plain("a");
+        dated.notes.time = Some(1 << 60);
+        assert_eq!(end_of(&file(&dated, b"body")), end_of(&file(&FileHeader::plain("a"), b"body")));
+    }
+
+    #[test]
+    fn where_a_file_ends_is_part_of_the_digest() {
+        let header = FileHeader::plain("a");
+        let boundary = [&[0], &header.to_piece().parts().1[..], &[0; FILE_WEIGHT as usize]].concat();
+        let early = end_of(&[file(&header, b"x"), file(&header, &[b"y", &boundary[..], b"z"].concat())].concat());
+        let late = end_of(&[file(&header, &[b"x", &boundary[..], b"y"].concat()), file(&header, b"z")].concat());
+        assert_eq!(early.offset, late.offset);
+        assert_ne!(early.digest, late.digest);
     }
 }

@@ -40,6 +40,8 @@ pub(crate) struct Plan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Wire {
     pub shape: Shape,
+    /// Which digests its files have.
+    pub file_form: offshoot_graph::FileForm,
     /// Whether anything reads it.
     pub read: bool,
     pub tainted: bool,

@@ -44,6 +44,7 @@ struct Planner<'a> {
     /// The program's graphs, and then wrappers.
     graphs: Vec<Graph>,
     first_wrapper: usize,
+    file_form: offshoot_graph::FileForm,
     inventory: Inventory<'a>,
     ids: BTreeMap<(GraphId, Context), PlanId>,
     wanted: Vec<(GraphId, Context)>,
@@ -52,9 +53,9 @@ struct Planner<'a> {
 /// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
 pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
-    let first_wrapper = program.graphs.len();
+    let (first_wrapper, file_form) = (program.graphs.len(), program.file_form);
     let mut planner =
-        Planner { graphs: program.graphs, first_wrapper, inventory, ids: BTreeMap::new(), wanted: vec![] };
+        Planner { graphs: program.graphs, first_wrapper, file_form, inventory, ids: BTreeMap::new(), wanted: vec![] };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
         planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
@@ -79,9 +80,10 @@ impl Planner<'_> {
         let draft = self.draft(id, context);
         let demands = self.demands(&draft, context);
         let Graph { values, wires, inputs, outputs, nodes } = draft.graph;
+        let file_form = self.file_form;
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
-            Wire { shape, read, direct, tainted: false, itemised: false, costly: false, retained: false }
+            Wire { shape, file_form, read, direct, tainted: false, itemised: false, costly: false, retained: false }
         };
         let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
         wires.iter_mut().zip(&context.tainted_inputs).for_each(|(wire, &tainted)| wire.tainted = tainted);

@@ -8,7 +8,7 @@ pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::OptionKind;
 pub use options::{CommandOption, CommandSpec, OptionRow};
 
-use crate::{EvalError, Expr, Value};
+use crate::{EvalError, Expr, FileForm, Value};
 use kinds::held::FromValue;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,6 +25,8 @@ pub struct Command {
     /// The names in `env` whose value is a `Secret`.
     pub secrets: Vec<String>,
     pub on_failure: OnFailure,
+    /// Of the files that it keeps.
+    pub kept_form: FileForm,
 }
 
 /// What becomes of a command that fails, after its retries.
@@ -66,7 +68,12 @@ impl Command {
         let argv = eval(&self.argv)?;
         let argvs = if self.steps.is_empty() { std::slice::from_ref(&argv) } else { argv.as_slice() };
         let later_steps = argvs[1..].iter().map(Vec::from_value).collect();
-        let mut spec = CommandSpec { argv: Vec::from_value(&argvs[0]), later_steps, ..CommandSpec::default() };
+        let mut spec = CommandSpec {
+            argv: Vec::from_value(&argvs[0]),
+            later_steps,
+            kept_form: self.kept_form,
+            ..CommandSpec::default()
+        };
         for &option in CommandOption::ALL {
             let OptionRow { name, kind, .. } = option.row();
             let Some(value) = self.options.get(&option).map(&eval).transpose()?.or(kind.default()) else { continue };
@@ -116,6 +123,7 @@ mod tests {
             options: options.iter().map(|(option, value)| (*option, Expr::Const(value.clone()))).collect(),
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,
+            kept_form: FileForm::default(),
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))
     }

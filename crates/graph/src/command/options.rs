@@ -55,6 +55,8 @@ macro_rules! options {
             pub read: [bool; 3],
             /// Whether what it printed and kept is wanted even if it is rejected or times out.
             pub salvage: bool,
+            /// Of the files that it keeps.
+            pub kept_form: crate::FileForm,
             $(#[doc = $doc] pub $field: held::$kind,)*
         }
 
@@ -77,6 +79,7 @@ macro_rules! options {
             /// All that decides its result apart from its inputs and its machine. `env` may hold secrets' values.
             pub fn keyed(&self) -> Self {
                 let mut key = Self { argv: self.argv.clone(), later_steps: self.later_steps.clone(), ..Self::default() };
+                key.kept_form = self.kept_form;
                 $(if $keyed {
                     key.$field.clone_from(&self.$field);
                 })*

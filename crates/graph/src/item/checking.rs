@@ -1,7 +1,7 @@
 //! Whether bytes are items of a type, so that nothing which reads them as such can panic.
 
 use super::{DURATION, FALSE, FLOAT, INT, LIST, RECORD, STRING, TRUE};
-use crate::Type;
+use crate::{FileHeader, Type};
 
 const NANOS_A_SECOND: u32 = 1_000_000_000;
 
@@ -37,9 +37,9 @@ fn skip_rarer<'a>(tag: u8, rest: &'a [u8], ty: &Type) -> Option<&'a [u8]> {
         }
         (LIST | RECORD, Type::List(item) | Type::Option(item)) => (0..word).try_fold(rest, |rest, _| skip(rest, item)),
         (LIST | RECORD, Type::Map(key, value)) => (0..word).try_fold(rest, |rest, _| skip_entry(rest, key, value)),
-        // A treatment over items sees a file as its header.
-        (LIST | RECORD, Type::File) if word == 4 => {
-            [Type::Bool, Type::String, Type::Int, Type::String].iter().try_fold(rest, skip)
+        // A treatment over items sees a file as its record.
+        (LIST | RECORD, Type::File) if word == FileHeader::record_fields().len() as u64 => {
+            FileHeader::record_fields().iter().try_fold(rest, |rest, (_, field)| skip(rest, field))
         }
         (STRING, Type::String | Type::Secret) => rest.get(word.try_into().ok()?..),
         (FLOAT, Type::Float) if f64::from_bits(word).is_finite() => Some(rest),

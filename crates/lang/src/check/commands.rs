@@ -31,8 +31,14 @@ impl Checker<'_> {
         };
         let written = CommandOption::ALL.iter().zip(arguments).filter_map(|(&option, own)| Some((option, own?)));
         let Options { values, secrets, inputs, blocks } = self.command_options(written.collect(), &steps)?;
-        let command =
-            Command { argv: argv?, steps: steps.clone(), options: values, secrets, on_failure: OnFailure::EndRun };
+        let command = Command {
+            argv: argv?,
+            steps: steps.clone(),
+            options: values,
+            secrets,
+            on_failure: OnFailure::EndRun,
+            kept_form: Default::default(),
+        };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());
         Some(name_statuses(self.emit_at(node, like, piped.place), &steps))

@@ -36,7 +36,8 @@ impl Checker<'_> {
         match ty {
             Ty::Stream(item) => self.new_stream((**item).clone()),
             Ty::File => {
-                Operand::File([self.new_parameter(&Ty::file_header(), lengths), self.new_stream(Ty::Byte)].into())
+                let whole = if self.edition < crate::Edition::Third { Ty::Byte } else { Ty::File };
+                Operand::File([self.new_parameter(&Ty::file_header(), lengths), self.new_stream(whole)].into())
             }
             Ty::Bundle(parts) => Operand::Bundle(
                 parts.iter().map(|(name, ty)| (name.clone(), self.new_parameter(ty, lengths))).collect(),

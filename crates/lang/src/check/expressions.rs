@@ -188,17 +188,25 @@ impl Checker<'_> {
     }
 
     fn field(&mut self, whole: Operand, name: &ast::Name) -> Option<Operand> {
-        if let Some(part) = part_named(whole.clone(), &name.text) {
-            let error = || {
-                let help = "only `each` can read a file's body, as in `each(f => f.data | sha256())`";
-                Diagnostic::at(name.span, "a file's `data` isn't there inside a lambda").help(help)
+        if let Some(file) = file_with_data(&whole, &name.text) {
+            return match *file {
+                Operand::Stream(Ty::File, whole) if self.context.pure.is_none() => {
+                    Some(self.helper(offshoot_treatment::Hidden::Content.name(), Vec::new(), vec![whole], Ty::Byte))
+                }
+                Operand::Stream(Ty::Byte, _) => Some(file.clone()),
+                _ => {
+                    let help = "only `each` can read a file's body, as in `each(f => f.data | sha256())`";
+                    self.fail(Diagnostic::at(name.span, "a file's `data` isn't there inside a lambda").help(help))
+                }
             };
-            return if matches!(part, Operand::Nothing) { self.fail(error()) } else { Some(part) };
+        }
+        if let Some(part) = part_named(whole.clone(), &name.text) {
+            return Some(part);
         }
         let ty = whole.ty();
         let names: Vec<&str> = match &ty {
             Ty::Record(fields) | Ty::Bundle(fields) => fields.iter().map(|(name, _)| &**name).collect(),
-            Ty::File => vec!["path", "data", "executable", "kind", "mode"],
+            Ty::File => vec!["path", "data", "executable", "kind", "mode", "target"],
             _ => Vec::new(),
         };
         let help = match ty {
@@ -246,6 +254,15 @@ impl Checker<'_> {
     }
 }
 
+/// The connection of the file whose `data` this field is, if it is that.
+fn file_with_data<'a>(whole: &'a Operand, name: &str) -> Option<&'a Operand> {
+    match whole {
+        Operand::Bundle(parts) if parts.iter().all(|(own, _)| &**own != name) => file_with_data(&parts[0].1, name),
+        Operand::File(parts) if name == "data" => Some(&parts[1]),
+        _ => None,
+    }
+}
+
 /// A field of a record or a file, or a part of a bundle or of its first part.
 pub fn part_named(whole: Operand, name: &str) -> Option<Operand> {
     match whole {
@@ -253,10 +270,7 @@ pub fn part_named(whole: Operand, name: &str) -> Option<Operand> {
             Some(place) => Some(parts.swap_remove(place).1),
             None => part_named(parts.swap_remove(0).1, name),
         },
-        Operand::File(parts) => {
-            let [header, body] = *parts;
-            if name == "data" { Some(body) } else { part_named(header, name) }
-        }
+        Operand::File(parts) => part_named(parts[0].clone(), name),
         Operand::Value(Ty::Record(fields), record) => {
             let place = fields.iter().position(|(own, _)| &**own == name)?;
             let value = match record {

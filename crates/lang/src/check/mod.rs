@@ -26,12 +26,12 @@ mod types;
 
 use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
-use crate::emit::{Builder, Draft, finish};
+use crate::emit::{Builder, Draft, file_forms, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
 use names::Names;
-use offshoot_graph::Program;
+use offshoot_graph::{FileForm, Program};
 use offshoot_treatment::Registry;
 use treatments::Instances;
 pub use types::Ty;
@@ -101,11 +101,11 @@ pub fn check(
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;
     let entries: Vec<_> = std::iter::once(main).chain(finally).collect();
-    checker.diagnostics.is_empty().then(|| Program {
-        graphs: finish(checker.builder.graphs, &entries, registry),
-        finally: finally.map(|_| 1),
-        main: 0,
-        parameters,
+    checker.diagnostics.is_empty().then(|| {
+        let mut graphs = finish(checker.builder.graphs, &entries, registry);
+        let file_form = if edition < Edition::Third { FileForm::First } else { FileForm::default() };
+        file_forms::choose(&mut graphs, file_form);
+        Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, file_form }
     })
 }
 

@@ -143,10 +143,10 @@ impl Checker<'_> {
             }
             (Operand::File(parts), _) if matches!(parts[1], Operand::Nothing) => return None,
             (file @ Operand::File(_), Ty::File) => file,
-            (file @ Operand::File(_), Ty::Stream(item)) if **item == Ty::File => {
-                let (header, body) = file.split();
-                self.helper(Hidden::Refile.name(), header, body, Ty::File)
-            }
+            (Operand::File(parts), Ty::Stream(item)) if **item == Ty::File => match *parts {
+                [_, whole @ Operand::Stream(Ty::File, _)] => whole,
+                [header, body] => self.helper(Hidden::Refile.name(), header.split().0, body.split().1, Ty::File),
+            },
             (Operand::Nothing, Ty::Nothing) => Operand::Nothing,
             _ => return None,
         })

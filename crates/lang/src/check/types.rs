@@ -49,10 +49,10 @@ impl Ty {
         Self::Record(fields.into())
     }
 
-    /// The record of [`offshoot_graph::FileHeader::to_value`].
+    /// What a program sees of a file's header.
     pub fn file_header() -> Self {
-        let fields = [("executable", Self::Bool), ("kind", Self::String), ("mode", Self::Int), ("path", Self::String)];
-        Self::Record(fields.map(|(name, ty)| (name.into(), ty)).into())
+        let fields = offshoot_graph::FileHeader::record_fields();
+        Self::Record(fields.map(|(name, ty)| (name.into(), Self::from(&ty))).into())
     }
 
     pub fn parts(&self) -> Vec<&Self> {

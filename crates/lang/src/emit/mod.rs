@@ -5,6 +5,7 @@
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
 mod fallible;
+pub mod file_forms;
 mod finish;
 mod guards;
 pub mod walk;

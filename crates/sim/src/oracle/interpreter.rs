@@ -291,18 +291,15 @@ fn items(stream: &Stream) -> Vec<Value> {
     data(stream).cloned().flat_map(batch).collect()
 }
 
-/// Each item, with its body if it is a file.
+/// Each item, with a stream of it alone if it is a file.
 fn entries(shape: &Shape, stream: &Stream) -> Vec<(Value, Option<Stream>)> {
     if *shape != Shape::Stream(Type::File) {
         return items(stream).into_iter().map(|item| (item, None)).collect();
     }
     let file = |pieces: &[Piece]| {
-        let (header, body) = match pieces {
-            [Piece::FileStart(header), body @ .., Piece::FileEnd] => (header, body.to_vec().into()),
-            [Piece::FileStart(header), body @ ..] => (header, Stream { pieces: body.into(), caught: stream.caught }),
-            _ => return None,
-        };
-        Some((FileHeader::decode(header).to_value(), Some(body)))
+        let [Piece::FileStart(header), ..] = pieces else { return None };
+        let caught = stream.caught.filter(|_| pieces.last() != Some(&Piece::FileEnd));
+        Some((FileHeader::decode(header).to_record(), Some(Stream { pieces: pieces.into(), caught })))
     };
     stream.pieces.split_inclusive(|piece| *piece == Piece::FileEnd).filter_map(file).collect()
 }

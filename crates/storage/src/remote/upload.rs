@@ -15,7 +15,7 @@ use crate::store::{Store, now_ns};
 use bytes::Bytes;
 use object_store::multipart::MultipartStore;
 use object_store::{Attribute, Attributes};
-use offshoot_graph::{FileHeader, FileKind, ObjectUrl, Piece, Value};
+use offshoot_graph::{FileForm, FileHeader, FileKind, ObjectUrl, Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -44,6 +44,7 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
         store: store.clone(),
         target,
         is_tree,
+        form: FileForm::of_arguments(start.args),
         buffer_bytes_max: start.value_bytes_max as u64,
         scratch: start.scratch.into(),
         state,
@@ -61,6 +62,7 @@ struct Uploader {
     store: Arc<Store>,
     target: Location,
     is_tree: bool,
+    form: FileForm,
     buffer_bytes_max: u64,
     scratch: PathBuf,
     state: SinkState,
@@ -196,7 +198,7 @@ impl Uploader {
                 }
             }
         }
-        self.state.count(&piece);
+        self.state.count(&piece, self.form);
         if let (Ok(root), Piece::Data(_)) = (self.store.root(), piece) {
             root.report_progress(&self.state);
         }

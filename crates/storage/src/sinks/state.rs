@@ -1,12 +1,16 @@
 //! A sink's saved state, which is also its request to be acknowledged.
 
 use crate::encoding::key_of;
-use crate::prefix::Prefix;
+use crate::prefix::{Prefix, checksum};
 use crate::remote::Batch;
 use bytes::Bytes;
-use offshoot_graph::Piece;
+use offshoot_graph::file::digested_part;
+use offshoot_graph::{FileForm, Piece};
 use offshoot_treatment::Want;
 use serde::{Deserialize, Serialize};
+
+/// What a file's end counts as. A body is unlikely to hold it.
+const FILE_END: [u8; 8] = 0x9E37_79B9_7F4A_7C15_u64.to_le_bytes();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
@@ -73,11 +77,15 @@ impl SinkState {
         }
     }
 
-    pub fn count(&mut self, piece: &Piece) {
-        let boundary: &[u8] = match piece {
-            Piece::Data(data) => return self.received = self.received.then(data),
-            Piece::FileStart(header) => header,
-            Piece::FileEnd => &self.received.len.to_le_bytes(),
+    /// Each boundary is 8 bytes to the CRC, and none depends on where it is, so the states of two streams can be
+    /// combined. In the first form they can't.
+    pub fn count(&mut self, piece: &Piece, form: FileForm) {
+        let boundary: &[u8] = match (piece, form) {
+            (Piece::Data(data), _) => return self.received = self.received.then(data),
+            (Piece::FileStart(header), FileForm::First) => digested_part(header),
+            (Piece::FileEnd, FileForm::First) => &self.received.len.to_le_bytes(),
+            (Piece::FileStart(header), _) => &checksum(digested_part(header)).to_le_bytes(),
+            (Piece::FileEnd, _) => &FILE_END,
         };
         self.received.crc = self.received.then(boundary).crc;
         self.boundaries += 1;

@@ -7,7 +7,7 @@ use crate::error::{Result, diverged};
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::{Piece, Value};
+use offshoot_graph::{FileForm, Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         sink,
         generation: start.generation,
         bid: None,
+        form: FileForm::of_arguments(start.args),
         state,
         behind: None,
         was_saved: Cell::new(true),
@@ -54,6 +55,7 @@ struct Writer {
     sink: Option<SharedSink>,
     generation: u64,
     bid: Option<Bid>,
+    form: FileForm,
     state: SinkState,
     /// An acknowledged state that is still ahead. Input is only compared until it gets there.
     behind: Option<SinkState>,
@@ -83,7 +85,7 @@ impl Writer {
             Piece::Data(data) if missing > 0 && data.len() as u64 > missing => Some(data.split_off(missing as usize)),
             _ => None,
         };
-        self.state.count(&piece);
+        self.state.count(&piece, self.form);
         self.catch_up()?;
         rest.map_or(Ok(None), |rest| self.skip_acknowledged(Piece::Data(rest)))
     }
@@ -94,7 +96,7 @@ impl Writer {
         let root = store.root()?;
         let piece = match (piece, &self.sink) {
             (Some(piece), None) => {
-                self.state.count(&piece);
+                self.state.count(&piece, self.form);
                 return Ok(());
             }
             (Some(piece), Some(_)) => match self.skip_acknowledged(piece)? {
@@ -114,7 +116,7 @@ impl Writer {
         let mut sink = shared.lock();
         sink.check_generation(self.generation)?;
         self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
-        sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
+        sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref(), self.form)?;
         drop(sink);
         if matches!(piece, Some(Piece::Data(_))) {
             root.report_progress(&self.state);

@@ -32,7 +32,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             pattern.exclude_literally(path_bytes(&pattern.base.join(folder.unwrap_or(below))));
         }
     }
-    let (key, glob) = (key_of(&start.args), pattern.to_glob()?);
+    let (key, glob) = (key_of(&&start.args[..2]), pattern.to_glob()?);
     root.claims.lock().read_glob(&base, key, glob.clone());
     files::start(&start, |position| {
         let walk = glob.walk(&base, position.after.as_deref());

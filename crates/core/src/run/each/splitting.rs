@@ -6,7 +6,7 @@ use crate::flow::{Next, PipeId, Producer};
 use crate::marks::{self, End, Pos};
 use crate::plan::Contents;
 use crate::run::{NodeId, Parent};
-use offshoot_graph::{Piece, Value, item};
+use offshoot_graph::{FileForm, Piece, Value, file, item};
 
 /// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
 const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
@@ -68,17 +68,17 @@ impl Engine {
                 let own = bytes::Bytes::copy_from_slice(&batch[..batch.len() - rest.len()]);
                 (item::take(&mut own.clone()), Piece::Data(own))
             }
-            Piece::FileStart(header) => (item::take(&mut header.clone()), Piece::FileStart(header)),
+            Piece::FileStart(header) => (file::record_of(&header), Piece::FileStart(header)),
             Piece::FileEnd => unreachable!("a file ends only after it starts"),
         };
-        self.advance(reader, start.after(&piece));
+        self.advance(reader, start.after_in(self.pipes[self.readers[reader].pipe].file_form, &piece));
         self.start_item(id, start, value, &piece);
         true
     }
 
     fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
-        let tainted = self.pipes[self.readers[self.items_reader(id)].pipe].tainted;
-        let key = tainted.then(|| marks::key(Pos::START.after(piece).digest));
+        let items = &self.pipes[self.readers[self.items_reader(id)].pipe];
+        let key = items.tainted.then(|| marks::key(Pos::START.after_in(items.file_form, piece).digest));
         // Reading a body again starts its item again, which a `once` command wouldn't survive.
         let contents = self.nodes[id].step().contents;
         let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
@@ -90,6 +90,7 @@ impl Engine {
         let body = matches!(piece, Piece::FileStart(_)).then(|| {
             let body = self.add_pipe(Producer::Item(id, number), &plan.wires[0]);
             self.pipes[body].retained = restarts;
+            self.produce_boundary(body, piece.clone());
             body
         });
         let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.readers[reader].pipe);
@@ -110,6 +111,13 @@ impl Engine {
         each.filling = body;
         if !waits {
             self.wake(id);
+        }
+    }
+
+    /// An item gets its file's start and end, except in the first form, where it gets only the bytes.
+    fn produce_boundary(&mut self, body: PipeId, piece: Piece) {
+        if self.pipes[body].file_form != FileForm::First {
+            self.produce(body, [piece]);
         }
     }
 
@@ -137,6 +145,7 @@ impl Engine {
         for (piece, pos) in pieces {
             self.advance(reader, pos);
             if piece == Piece::FileEnd {
+                self.produce_boundary(body, piece);
                 self.end_pipe(body, End::Full);
                 self.each(id).filling = None;
                 self.wake(id);

@@ -1,0 +1,89 @@
+//! Built-ins that change only the headers of files.
+
+use super::paths;
+use crate::Entry;
+use crate::support::{Stage, Started, drive};
+use bytes::Bytes;
+use offshoot_graph::{EachItem, FileHeader, Piece};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+
+pub const UNDER: Entry = Entry {
+    signature: "under(files: Stream<File>, folder: String) -> Stream<File>",
+    doc: "The same tree under `folder`, which is relative and has no `..`. Nothing else changes: links, empty folders,\n\
+          modes and times stay as they are.",
+    cost: Cost::Light,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
+    start: |start| {
+        let folder = paths::normalize(start.args[0].as_bytes())?;
+        let depth = folder.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
+        let below = move |path: &[u8]| match depth {
+            0 => Ok(Bytes::copy_from_slice(path)),
+            _ => paths::normalize(&[&folder[..], b"/", path].concat()).map(Bytes::from),
+        };
+        relabel(start, move |file| {
+            file.path = below(&file.path)?;
+            file.layout.same_as = file.layout.same_as.as_deref().map(&below).transpose()?;
+            add_unknown(&mut file.layout.folder_modes, depth);
+            add_unknown(&mut file.notes.folder_times, depth);
+            Ok(())
+        })
+    },
+};
+
+pub const ITEM: Entry = Entry {
+    signature: "_item(files: Stream<File>) -> Stream<File>",
+    doc: "Notes in each file the item of `each` that it is a step of.",
+    // Only these are told their path.
+    cost: Cost::Blocking,
+    fails: Fails::Never,
+    takes: Takes::Declared,
+    start: |start| {
+        let (each, number) = if let [each @ .., number, _] = start.path { (each, *number) } else { (&[][..], 0) };
+        let each = blake3::hash(&each.iter().flat_map(|part| part.to_le_bytes()).collect::<Vec<_>>());
+        let each = u64::from_le_bytes(*each.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        relabel(start, move |file| {
+            file.notes.items.push(EachItem { each, number });
+            Ok(())
+        })
+    },
+};
+
+/// Adds folders above those of which something is known.
+fn add_unknown<T>(known: &mut Vec<Option<T>>, count: usize) {
+    if !known.is_empty() {
+        known.splice(..0, (0..count).map(|_| None));
+    }
+}
+
+fn relabel(start: &Start<'_>, change: impl Fn(&mut FileHeader) -> Result<(), Fault> + Send + 'static) -> Started {
+    drive(start, Relabel(change))
+}
+
+struct Relabel<Change>(Change);
+
+impl<Change: Fn(&mut FileHeader) -> Result<(), Fault> + Send + 'static> Stage for Relabel<Change> {
+    type State = ();
+
+    const TAKES_BODIES: bool = true;
+
+    fn start_file(&mut self, mut header: FileHeader, out: &mut Output) -> Result<(), Fault> {
+        self.0(&mut header).map(|()| out.piece(header.to_piece()))
+    }
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        out.data(std::mem::take(data));
+        Ok(())
+    }
+
+    fn end_file(&mut self, out: &mut Output) -> Result<(), Fault> {
+        out.piece(Piece::FileEnd);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<()> {
+        Some(())
+    }
+
+    fn restore(&mut self, (): ()) {}
+}

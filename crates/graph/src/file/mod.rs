@@ -1,0 +1,177 @@
+//! A file in a stream: its header, and the smaller record that programs see of it.
+//!
+//! A header says all that is needed to filter, list or plan for a file, so its body can travel apart from it.
+
+mod encoding;
+mod form;
+
+pub(crate) use encoding::is_header;
+pub use encoding::{digested_part, record_of};
+pub use form::FileForm;
+
+use crate::{Type, Value};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The permission bits, with setuid, setgid and sticky.
+pub const MODE_BITS: u32 = 0o7777;
+/// The most holes that a header lists. Any others travel as zeros.
+pub const HOLES_MAX: usize = 1024;
+
+/// Nanoseconds since 1970.
+pub type FileTime = i64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FileKind {
+    #[default]
+    File,
+    Symlink,
+    Folder,
+}
+
+/// Everything about a `File` but its body.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileHeader {
+    /// Relative, with `/` between its parts. Not always UTF-8.
+    pub path: Bytes,
+    pub kind: FileKind,
+    /// Within [`MODE_BITS`].
+    pub mode: u32,
+    pub layout: FileLayout,
+    pub notes: FileNotes,
+}
+
+/// The rest of what a file is. Digests cover it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLayout {
+    /// A symbolic link's text. In [`FileForm::First`] it is the link's body instead.
+    pub target: Bytes,
+    /// The path of the earlier file that this is a hard link to.
+    pub same_as: Option<Bytes>,
+    /// Whether a link of either kind has, as its body, the content of the file that it leads to.
+    pub has_content: bool,
+    /// The runs of zeros that the body leaves out, in order.
+    pub holes: Vec<Hole>,
+    /// Of the folders in its path, outermost first, as far as they are known. A folder that holds something is no
+    /// item of its own, so each file carries these, and no filter can lose them.
+    pub folder_modes: Vec<Option<u32>>,
+}
+
+/// What travels with a file, but is no part of any digest or offset, and may differ between attempts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileNotes {
+    /// When it was last modified.
+    pub time: Option<FileTime>,
+    /// Like [`FileLayout::folder_modes`].
+    pub folder_times: Vec<Option<FileTime>>,
+    /// The length of the body, if that was known before it.
+    pub body_bytes: Option<u64>,
+    /// Whether a later file may be a hard link to it.
+    pub has_other_names: bool,
+    /// The same for the files of one source, or of one attempt at a command: those whose times can be compared.
+    pub origin: u64,
+    /// The items that gave it, innermost first.
+    pub items: Vec<EachItem>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hole {
+    /// Where it starts in the file's content.
+    pub offset: u64,
+    pub length: u64,
+}
+
+/// One item of one running `each`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EachItem {
+    pub each: u64,
+    pub number: u64,
+}
+
+impl FileKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::File => "file",
+            Self::Symlink => "symlink",
+            Self::Folder => "folder",
+        }
+    }
+}
+
+impl FileHeader {
+    pub fn new(path: impl Into<Bytes>, kind: FileKind, mode: u32) -> Self {
+        Self { path: path.into(), kind, mode, ..Self::default() }
+    }
+
+    /// An ordinary file that isn't executable.
+    pub fn plain(path: impl Into<Bytes>) -> Self {
+        Self::new(path, FileKind::File, 0o644)
+    }
+
+    /// A link's own mode means nothing, and differs between systems.
+    pub fn link(path: impl Into<Bytes>, target: impl Into<Bytes>) -> Self {
+        let layout = FileLayout { target: target.into(), ..FileLayout::default() };
+        Self { layout, ..Self::new(path, FileKind::Symlink, 0o777) }
+    }
+
+    /// Whether it is a link that came without the content of what it leads to.
+    pub fn lacks_content(&self) -> bool {
+        (self.kind == FileKind::Symlink || self.layout.same_as.is_some()) && !self.layout.has_content
+    }
+
+    /// Whether it is a link of [`FileForm::First`], whose body is its target.
+    pub fn has_target_as_body(&self) -> bool {
+        self.kind == FileKind::Symlink && self.layout.target.is_empty()
+    }
+
+    pub fn shown_path(&self) -> String {
+        format!("`{}`", String::from_utf8_lossy(&self.path))
+    }
+
+    /// The fields of [`Self::to_record`].
+    pub fn record_fields() -> [(&'static str, Type); 5] {
+        use Type::{Bool, Int, String};
+        [("executable", Bool), ("kind", String), ("mode", Int), ("path", String), ("target", String)]
+    }
+
+    /// What a program sees.
+    pub fn to_record(&self) -> Value {
+        let [executable, kind, mode, path] = self.basic_fields();
+        Value::Record([executable, kind, mode, path, Value::String(self.layout.target.clone())].into())
+    }
+
+    fn basic_fields(&self) -> [Value; 4] {
+        let executable = self.kind == FileKind::File && self.mode & 0o100 != 0;
+        let kind = Value::String(self.kind.name().into());
+        [Value::Bool(executable), kind, Value::Int(self.mode.into()), Value::String(self.path.clone())]
+    }
+}
+
+impl FileLayout {
+    /// Whether they are in order, apart, and within the largest file that a system can have.
+    pub fn has_sound_holes(&self) -> bool {
+        let end = self.holes.iter().try_fold(0, |end, hole| {
+            hole.offset.checked_add(hole.length).filter(|_| hole.offset >= end && hole.length > 0)
+        });
+        self.holes.len() <= HOLES_MAX && end.is_some_and(|end| i64::try_from(end).is_ok())
+    }
+
+    pub fn hole_bytes(&self) -> u64 {
+        self.holes.iter().map(|hole| hole.length).sum()
+    }
+
+    /// What comes at `offset` of the content: whether it is a hole, and for how long. Data after the last hole has no
+    /// known end.
+    pub fn run_at(&self, offset: u64) -> (bool, u64) {
+        match self.holes.get(self.holes.partition_point(|hole| hole.offset + hole.length <= offset)) {
+            Some(hole) if hole.offset <= offset => (true, hole.offset + hole.length - offset),
+            Some(hole) => (false, hole.offset - offset),
+            None => (false, u64::MAX),
+        }
+    }
+
+    /// Where the body's byte at `offset` is in the content.
+    pub fn content_offset(&self, offset: u64) -> u64 {
+        self.holes.iter().fold(offset, |offset, hole| if hole.offset <= offset { offset + hole.length } else { offset })
+    }
+}
