@@ -4,7 +4,7 @@ use crate::support::*;
 use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
 
 fn file(path: &[u8], kind: FileKind, mode: u32, body: &[u8]) -> Vec<Piece> {
-    let header = FileHeader { path: path.to_vec().into(), kind, mode };
+    let header = FileHeader::new(path.to_vec(), kind, mode);
     let body = if body.is_empty() { vec![] } else { data(body) };
     [vec![header.to_piece()], body, vec![Piece::FileEnd]].concat()
 }

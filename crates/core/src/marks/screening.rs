@@ -103,7 +103,12 @@ pub(crate) fn screen_ending(shape: &Shape, end: Pos, pieces: Option<&[Piece]>) -
     let is_one = pieces.len() <= 1 || matches!(shape, Shape::Stream(_));
     require(is_one && pieces.iter().all(|piece| piece.fits(shape)), "data that isn't of its connection's type")?;
     screen_files(shape, &mut Some(false), pieces, end.end)?;
-    require(pieces.iter().fold(Pos::START, Pos::after).with_end(end.end) == end, "data that doesn't match its digest")
+    let ends_there =
+        |form| pieces.iter().fold(Pos::START, |pos, piece| pos.after_in(form, piece)).with_end(end.end) == end;
+    require(
+        ends_there(Default::default()) || ends_there(offshoot_graph::FileForm::First),
+        "data that doesn't match its digest",
+    )
 }
 
 /// In a stream of files, data comes only between a file's start and its end. `in_file` is `None` while that is unknown.

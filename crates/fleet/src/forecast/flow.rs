@@ -71,16 +71,22 @@ impl Flow {
             "bytes" => Self::of_count(text.map(|text| text.len() as u64)),
             "read" => Self::of_count(text.and_then(|path| size_of(&path))),
             _ if Hidden::named(name) == Some(Hidden::Copy) => first,
+            _ if Hidden::named(name) == Some(Hidden::Content) => first.item(0).1,
             "xor" | "map" | "filter" | "enumerate" | "skip" | "sort_by" | "lines" => Self::of_count(first.count),
             "take" => Self { count: first.count.into_iter().chain(amount).min(), ..first },
             "zip" => Self::of_count(inputs.iter().filter_map(|input| input.count).min()),
             "concat" => Self::of_count(inputs.iter().try_fold(0u64, |sum, input| sum.checked_add(input.count?))),
-            "file" => first.chunks(Some(u64::MAX), Some(1)),
+            "file" => first.as_file(),
             "chunks" | "chunks_at" => first.chunks(amount.filter(|size| *size > 0), None),
             _ => Self::default(),
         };
         let from_command = inputs.iter().any(|input| input.from_command);
         Self { from_command, far_off: inputs.first().is_some_and(|input| input.far_off), ..known }
+    }
+
+    /// These bytes as a stream of one file.
+    pub fn as_file(&self) -> Self {
+        Self { from_command: self.from_command, ..self.chunks(Some(u64::MAX), Some(1)) }
     }
 
     fn chunks(&self, size: Option<u64>, count: Option<u64>) -> Self {

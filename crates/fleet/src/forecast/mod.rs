@@ -140,7 +140,7 @@ impl Walk<'_> {
         for index in 0..items.count.unwrap_or(width).min(width).min(ENGINES_MAX) {
             let (value, data) = items.item(index);
             let arguments = args.iter().cloned().chain([value]).collect();
-            let inputs = files.then(|| data.clone()).into_iter().chain(outer.iter().cloned()).collect();
+            let inputs = files.then(|| data.as_file()).into_iter().chain(outer.iter().cloned()).collect();
             let results = self.graph(body, arguments, inputs, demand)?;
             if index == 0 {
                 let join = |(result, wire): (&Flow, &u32)| {

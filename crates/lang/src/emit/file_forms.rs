@@ -4,7 +4,7 @@
 //! that the command can tell a clash between items from an overlay.
 
 use super::walk;
-use offshoot_graph::{CommandOption, Expr, FileForm, Graph, Node, Op, Shape, Type, WireId};
+use offshoot_graph::{CommandOption, Expr, FileForm, Graph, Node, Op, Shape, Type, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
@@ -13,7 +13,7 @@ const MAKERS: [&str; 2] = ["read_files", "untar"];
 /// In a run of the first form, these too must give what they gave then.
 const CHANGED: [&str; 2] = ["gzip", "write_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
-const KEEP_TOGETHER: [&str; 4] = ["tar", "write_files", "concat", "under"];
+const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
 const FORWARDERS: [Hidden; 4] = [Hidden::Copy, Hidden::Enter, Hidden::Recover, Hidden::Unless];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,10 +82,22 @@ fn own_need(node: &Node) -> Option<Need> {
             return Some(Need { form: FileForm::Tree, is_laid_out: true });
         }
         _ if is_one_of(node, &KEEP_TOGETHER) || is_one_of(node, &FORWARDERS.map(Hidden::name)) => FileForm::Tree,
+        _ if is_one_of(node, &["write_files"]) && is_local(&node.args[0]) => FileForm::Tree,
         _ if is_one_of(node, &[Hidden::Content.name()]) => FileForm::Readable,
         Op::Builtin { .. } => FileForm::Separable,
         _ => return None,
     }))
+}
+
+/// Whether a path is sure not to be an object store's, which has no hard links.
+fn is_local(path: &Expr) -> bool {
+    match path {
+        Expr::Const(Value::String(text)) => !text.contains(&b':'),
+        Expr::Interpolate(parts) => {
+            matches!(&parts[..], [start @ Expr::Const(Value::String(text)), ..] if is_local(start) && text.contains(&b'/'))
+        }
+        _ => false,
+    }
 }
 
 /// Passes needs upstream in one graph, and into and out of its bodies. Says whether any grew.

@@ -187,8 +187,11 @@ impl Painter<'_> {
 
 /// Whether it only passes a connection on, as part of a `try`.
 fn only_guards(node: &Node) -> bool {
-    use offshoot_treatment::Hidden::{self, Enter, Failures, Recover, Unless};
-    matches!((Hidden::of(&node.op), node.inputs.len()), (Some(Enter | Recover | Unless), _) | (Some(Failures), 1))
+    use offshoot_treatment::Hidden::{self, Content, Enter, Failures, Item, Recover, Unless};
+    matches!(
+        (Hidden::of(&node.op), node.inputs.len()),
+        (Some(Content | Enter | Item | Recover | Unless), _) | (Some(Failures), 1)
+    )
 }
 
 fn title(node: &Node) -> String {

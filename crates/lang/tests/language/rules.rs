@@ -51,7 +51,7 @@ fn assert_node(program: &Program, graph: &Graph, node: &Node) -> Vec<(u32, usize
         Op::If { then, otherwise, .. } => vec![*then, *otherwise],
         Op::Each { body, .. } => {
             match inputs.remove(0) {
-                "files" => inputs.insert(0, "bytes"),
+                "files" => inputs.insert(0, "files"),
                 items => assert_eq!(items, "items"),
             }
             let (own_inputs, results) = ports(*body);

@@ -153,7 +153,7 @@ pub fn count(bytes: i64) -> Vec<Piece> {
 }
 
 pub fn entry(path: &[u8], kind: FileKind, mode: u32, body: &[u8]) -> Vec<Piece> {
-    let header = FileHeader { path: Bytes::copy_from_slice(path), kind, mode };
+    let header = FileHeader::new(Bytes::copy_from_slice(path), kind, mode);
     [vec![header.to_piece()], data(body), vec![Piece::FileEnd]].concat()
 }
 
