@@ -10,7 +10,7 @@ from textwrap import indent
 
 from commands import ADD, COUNT, HEAD, PAUSE
 from dice import Dice
-from setting import BOOL, COMMAND, GENERIC, INT, PAIR, STREAM, Setting
+from setting import BOOL, COMMAND, GENERIC, INT, PAIR, STREAM, TRIPLE, Setting
 
 Form = Callable[[Dice, Setting], str]
 
@@ -111,7 +111,9 @@ def command(dice: Dice, at: Setting) -> str:
     number, options = f"{expression(INT, dice, at)} % 5", after(dice, at)
     if dice.rarely(0.4) and at.has("stdin"):
         script = HEAD if dice.rarely(0.4) and at.has("early_readers") else ADD
-        return f"({lazy(dice, at)} | to_json() | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
+        # Whether a lambda fails beyond what `head` reads is left open, so that `head` can end an endless stream.
+        stdin = lazy(dice, at, may_fail=script == ADD)
+        return f"({stdin} | to_json() | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
     if dice.rarely(0.25):
         options += dice.pick([", check: false", ", check: [0, 1]", ", repeatable: true"])
     return f"({shell(COUNT, number, dice, at, options)}{hand_off(dice, at)})"
@@ -170,12 +172,12 @@ def summary(dice: Dice, at: Setting) -> str:
     return f"({stream} | {dice.pick(['count()', 'fold(1, (a, x) => (a * 3 + x) % 7)', 'collect() | sum()'])})"
 
 
-def lazy(parent: Dice, at: Setting) -> str:
+def lazy(parent: Dice, at: Setting, may_fail: bool = True) -> str:
     stream, dice = expression(STREAM, parent, at), parent.child()
     if dice.pruned or dice.chance(0.6):
         return stream
     item = at.name("x")
-    body = unsafe(item, dice) if dice.rarely(3 * at.risk) and at.has("bad_lambdas") else f"{item} + 1"
+    body = unsafe(item, dice) if dice.rarely(3 * at.risk) and may_fail and at.has("bad_lambdas") else f"{item} + 1"
     width = dice.number(1, 3)
     if dice.rarely(0.35) and at.has("stop_early"):
         inside = in_item(f"{item}.index", f"{item}.item", dice, at)
@@ -224,13 +226,22 @@ def each_of(type: str, dice: Dice, at: Setting) -> str:
         first = f"let {ran} = {shell(COUNT, '2', dice, inside)}"
     inside = inside.knowing(f"{dice.place}c", *parts_of(ran, COMMAND))
     lines, inside = statements(dice.pick([0, 0, 1]), dice, inside)
-    body = braces([first, *lines, expression(type, dice, inside)])
-    keep_going = ", keep_going: true" if dice.rarely(0.4) and at.has("keep_going") else ""
-    return f"({source} | each({item} => {body}{hand_off(dice, inside)}, width: {dice.number(1, 3)}{keep_going}))"
+    body = braces([first, *lines, triple(dice, inside) if type == TRIPLE else expression(type, dice, inside)])
+    options = f"width: {dice.number(1, 3)}{keep_going(dice, at)}"
+    return f"({source} | each({item} => {body}{hand_off(dice, inside)}, {options}))"
+
+
+def keep_going(dice: Dice, at: Setting) -> str:
+    return ", keep_going: true" if dice.rarely(0.5) and at.has("keep_going") else ""
+
+
+def triple(dice: Dice, at: Setting) -> str:
+    return f"(a: {leaf(STREAM, dice.child(), at)}, b: {expression(STREAM, dice, at)}, c: items([7, 8]))"
 
 
 def each(dice: Dice, at: Setting) -> str:
-    stream, name = each_of(dice.pick([INT, INT, STREAM]), dice, at), at.name("e")
+    type, name = dice.pick([INT, STREAM, PAIR, TRIPLE, TRIPLE]), at.name("e")
+    stream = each_of(type, dice, at) + dice.pick({PAIR: [".s", ".n"], TRIPLE: [".a", ".b", ".c"]}.get(type, [""]))
     if at.has("unread_each"):
         return stream
     return f"({braces([f'let {name} = {stream}', save(name, STREAM, dice, at), name])})"
@@ -238,9 +249,10 @@ def each(dice: Dice, at: Setting) -> str:
 
 def each_pair(dice: Dice, at: Setting) -> str:
     name = at.name("e")
-    bound = f"let {name} = {each_of(PAIR, dice, at)}"
-    saved = [] if at.has("unread_each") else [save(f"{name}.s", STREAM, dice, at)]
-    return f"({braces([bound, *saved, f'(s: {name}.s, n: {name}.n | count())'])})"
+    type, kept, counted = dice.pick([(PAIR, "s", "n"), (TRIPLE, "b", "c"), (TRIPLE, "c", "a"), (TRIPLE, "a", "b")])
+    bound = f"let {name} = {each_of(type, dice, at)}"
+    saved = [] if at.has("unread_each") else [save(f"{name}.{kept}", STREAM, dice, at)]
+    return f"({braces([bound, *saved, f'(s: {name}.{kept}, n: {name}.{counted} | count())'])})"
 
 
 def pair(dice: Dice, at: Setting) -> str:
@@ -285,8 +297,11 @@ def calls(dice: Dice, at: Setting) -> list[str]:
         if not each_call.pruned:
             name = at.name("v")
             text = generic(each_call, only) if known.type == GENERIC else call(type, each_call, only)
-            lines.append(f"let {name} = {text}")
-            lines += [save(part, its, each_call, at) for part, its in parts_of(name, type) if its != PAIR]
+            saves = [save(part, its, each_call, at) for part, its in parts_of(name, type) if its != PAIR]
+            once = [f"let {name} = {text}", *saves]
+            if each_call.rarely(0.3):
+                once = [f"range(1) | each({at.name('i')} => {braces(once)}{keep_going(each_call, at)})"]
+            lines += once
     return lines
 
 

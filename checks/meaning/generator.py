@@ -5,7 +5,7 @@ from itertools import count
 
 from commands import COUNT
 from dice import Dice
-from expressions import braces, expression, hand_off, in_item, shell, statements
+from expressions import braces, expression, hand_off, in_item, keep_going, shell, statements
 from interpreter import MAIN
 from setting import BOOL, GENERIC, INT, PAIR, STREAM, Known, Setting
 
@@ -84,8 +84,7 @@ def treatment(known: Known, dice: Dice, at: Setting) -> str:
 
 def generic(name: str, dice: Dice, at: Setting) -> str:
     command = shell(COUNT, "n", dice, in_item("e.index", "e.index", dice, at))
-    keep_going = ", keep_going: true" if dice.rarely(0.5) and at.has("keep_going") else ""
-    each = f"s | enumerate() | each(e => {{ {command}; e.item }}, width: 2{keep_going})"
+    each = f"s | enumerate() | each(e => {{ {command}; e.item }}, width: 2{keep_going(dice, at)})"
     bodies = [
         "concat(s | skip(n), s)",
         each if at.has("unread_each") else f"{each} | collect() | items()",

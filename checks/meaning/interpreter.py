@@ -5,12 +5,12 @@ from dataclasses import replace
 
 from library import OPERATORS, Lambda, Library, show
 from parsing import parse
+from reading import has_effects, outer_values, parts_of_try, skipped, starts_nothing
 from scope import Run, Scope
 from syntax import PIPED, Node, Treatment
-from values import Bundle, Catcher, Expected, Failure, Stream, Value, first_failure, items_of, part, single
+from values import Bundle, Catcher, Expected, Failure, Stream, Value, first_failure, part, single
 
 MAIN = "main.flow"
-EFFECTS = {"sh", "write", "fail"}
 
 
 def interpret(sources: dict[str, str], arguments: dict[str, Value]) -> Expected:
@@ -33,9 +33,10 @@ def interpret(sources: dict[str, str], arguments: dict[str, Value]) -> Expected:
 
 def evaluate(node: Node, scope: Scope) -> Value:
     value = value_of(node, scope)
-    if isinstance(value, Failure):
-        scope.catcher.meet(value)
-    return value
+    if not isinstance(value, Failure):
+        return value
+    scope.catcher.meet(value)
+    return skipped(node, scope, value) if node.kind in ("call", "if") else value
 
 
 def value_of(node: Node, scope: Scope) -> Value:
@@ -85,6 +86,8 @@ def compound(node: Node, scope: Scope) -> Value:
 def operate(node: Node, scope: Scope) -> Value:
     left = evaluate(node.children[0], scope)
     if node.text in ("&&", "||", "??"):
+        if failure := first_failure([left]) or waited_for(node.children[1:], scope):
+            return failure
         needs_right = left is {"&&": True, "||": False, "??": None}[node.text]
         return evaluate(node.children[1], scope) if needs_right else left
     operands = [left, *(evaluate(child, scope) for child in node.children[1:])]
@@ -94,10 +97,16 @@ def operate(node: Node, scope: Scope) -> Value:
         return scope.fail()
 
 
+def waited_for(branches: tuple[Node, ...], scope: Scope) -> Failure | None:
+    """A choice that can start nothing is one expression, which waits for every block that it names."""
+    together = Node("block", children=branches)
+    return first_failure(outer_values(together, scope)) if starts_nothing(together, scope) else None
+
+
 def choose(node: Node, scope: Scope) -> Value:
     condition = evaluate(node.children[0], scope)
-    if isinstance(condition, Failure):
-        return condition
+    if failure := first_failure([condition]) or waited_for(node.children[1:], scope):
+        return failure
     chosen = node.children[1:2] if condition else node.children[2:]
     return evaluate(chosen[0], scope) if chosen else None
 
@@ -135,20 +144,17 @@ def attempt(body: Node, scope: Scope) -> Bundle:
             return Stream([item for item in inside.read(value) if not is_caught(item)])
         return None if is_caught(value) else value
 
-    result = evaluate(body, inside)
-    if not isinstance(result, Bundle):
-        result = Bundle({"value": result}, otherwise=result)
-    parts = {name: leaving(value) for name, value in result.parts.items()}
-    otherwise = leaving(result.otherwise)
-    return Bundle((parts or {"value": otherwise}) | {"ok": catcher.skipped_by or not catcher.failed}, otherwise)
+    if failure := first_failure(outer_values(body, scope)):
+        catcher.meet(failure)
+    parts = {name: leaving(value) for name, value in parts_of_try(evaluate(body, inside)).items()}
+    return Bundle(parts | {"ok": catcher.skipped_by or not catcher.failed})
 
 
 def function(node: Node, scope: Scope) -> Lambda | Failure:
     """A built-in waits for the outer blocks that its lambda names."""
     body = node.children[0]
-    outer = (scope.names[name] for name in sorted(body.names() - set(node.labels)))
     could_fail = any(inner.kind in ("operator", "call") for inner in body.walk())
-    return first_failure(outer) or Lambda(
+    return first_failure(outer_values(body, scope)) or Lambda(
         lambda *values: evaluate(body, scope.binding(dict(zip(node.labels, values, strict=True)))), could_fail
     )
 
@@ -157,12 +163,10 @@ def call(node: Node, scope: Scope) -> Value:
     if node.text == "each":
         return each(node, scope)
     arguments = labelled(node, scope)
+    if failure := first_failure(value for _, value in arguments):
+        return failure
     if treatment := scope.treatment(node.text):
         return call_treatment(treatment, arguments, scope)
-    # A stream that failed before its first item is read like any other.
-    streams = {"concat": len(arguments), "sum": 0, "items": 0}.get(node.text, node.labels.count(PIPED))
-    if failure := first_failure(value for _, value in arguments[streams:]):
-        return failure
     positional = [value for label, value in arguments if label in ("", PIPED)]
     named = {label: value for label, value in arguments if label not in ("", PIPED)}
     return getattr(Library(scope), node.text)(*positional, **named)
@@ -170,7 +174,7 @@ def call(node: Node, scope: Scope) -> Value:
 
 def call_treatment(treatment: Treatment, arguments: list[tuple[str, Value]], scope: Scope) -> Value:
     parameters = treatment.parameters
-    takes_pipe = next((one for one in parameters if one.type_name == "Stream"), parameters[0])
+    takes_pipe = next((one for one in parameters if one.type == "Stream"), parameters[0])
     names = {takes_pipe.name if label == PIPED else label: value for label, value in arguments if label}
     positional = [value for label, value in arguments if not label]
     names |= zip([parameter.name for parameter in parameters if parameter.name not in names], positional, strict=False)
@@ -178,11 +182,7 @@ def call_treatment(treatment: Treatment, arguments: list[tuple[str, Value]], sco
     for parameter in parameters:
         if parameter.name not in names and parameter.default:
             names[parameter.name] = evaluate(parameter.default, inside)
-        value = names[parameter.name] = single(names[parameter.name])
-        if parameter.type_name == "Stream":
-            names[parameter.name] = Stream(items_of(value))
-        elif isinstance(value, Failure):
-            return value
+        names[parameter.name] = single(names[parameter.name])
     return evaluate(treatment.body, inside)
 
 
@@ -195,7 +195,7 @@ def each(node: Node, scope: Scope) -> Value:
     if "stop_early" in node.labels:
         scope.run.stoppable.append(results)
         return Stream(joined(results, scope))
-    if not has_effects(body, scope, set()):
+    if not has_effects(body, scope):
         return scope.fallible(joined(results, scope))
     finished = list(results)
     bundles = [result for result in finished if isinstance(result, Bundle)]
@@ -206,15 +206,3 @@ def each(node: Node, scope: Scope) -> Value:
 
 def joined(results: Iterable[Value], scope: Scope) -> Iterator[Value]:
     return (item for result in results for item in scope.read(result))
-
-
-def has_effects(body: Node, scope: Scope, seen: set[int]) -> bool:
-    for node in body.walk():
-        treatment = scope.treatment(node.text) if node.kind == "call" else None
-        if treatment and id(treatment) not in seen:
-            seen.add(id(treatment))
-            if has_effects(treatment.body, replace(scope, file=treatment.file), seen):
-                return True
-        elif node.kind == "call" and node.text in EFFECTS:
-            return True
-    return False

@@ -57,9 +57,6 @@ class Library:
     def items(self, values: list[Value]) -> Stream:
         return Stream(values)
 
-    def bytes(self, text: str) -> Stream:
-        return Stream(text.splitlines(keepends=True))
-
     def concat(self, *streams: Value) -> Stream:
         return Stream(chain.from_iterable(self.scope.read(stream) for stream in streams))
 
@@ -119,7 +116,7 @@ class Library:
 
     def sh(self, *arguments: Value, env: Value, check: Value = True, **_: Value) -> Value:
         *stdin, script = arguments
-        return run_command(self.scope, script, stdin[0] if stdin else None, env, check)
+        return run_command(self.scope, script, stdin[0] if stdin else Stream([]), env, check)
 
     def fail(self, message: str, after: Iterable[Value] = ()) -> Failure:
         return self.scope.fail()
@@ -132,6 +129,3 @@ class Library:
 
     def at(self, values: list[Value], index: int) -> Value:
         return values[index] if index < len(values) else None
-
-    def to_int(self, text: str) -> Value:
-        return int(text) if text.isdigit() else self.scope.fail()

@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-from syntax import PIPED, File, Node, Parameter, Treatment
+from syntax import PIPED, File, Node, Parameter, Treatment, Type
 
 T = TypeVar("T")
 
@@ -48,26 +48,24 @@ class Parser:
             file.uses.append(self.take().strip('"'))
         while self.peek():
             self.expect("treatment")
-            name = self.type_name()
+            name = str(self.type())
             self.expect("(")
             parameters = list(self.until(")", self.parameter))
-            if self.accept("->"):
-                self.type_name()
-            file.treatments[name] = Treatment(path, parameters, self.block())
+            result = self.type() if self.accept("->") else "Block"
+            file.treatments[name] = Treatment(path, parameters, result, self.block())
         return file
 
     def parameter(self) -> Parameter:
         name = self.take()
         self.expect(":")
-        return Parameter(name, self.type_name(), self.expression() if self.accept("=") else None)
+        return Parameter(name, self.type(), self.expression() if self.accept("=") else None)
 
-    def type_name(self) -> str:
-        """Passes over a type, and gives its first token."""
+    def type(self) -> Type:
+        if self.accept("("):
+            return list(self.until(")", self.parameter))
         name = self.take()
-        if name == "(":
-            list(self.until(")", self.parameter))
-        elif self.accept("<"):
-            list(self.until(">", self.type_name))
+        if self.accept("<"):
+            list(self.until(">", self.type))
         return name
 
     def block(self) -> Node:
@@ -145,7 +143,7 @@ class Parser:
             return Node("lambda", children=(self.expression(),), labels=(name,))
         if self.peek() == "<" and self.peek(1)[:1].isupper():
             self.take()
-            list(self.until(">", self.type_name))
+            list(self.until(">", self.type))
         return self.labelled("call", name, ")") if self.accept_on_this_line("(") else Node("name", name)
 
     def labelled(self, kind: str, text: str, closer: str) -> Node:

@@ -28,7 +28,7 @@ FEATURES = {
 }
 
 INT, BOOL, STREAM, PAIR = "Block<Int>", "Block<Bool>", "Stream<Int>", "(s: Stream<Int>, n: Block<Int>)"
-COMMAND, GENERIC = "a command", "Stream<T>"
+COMMAND, GENERIC, TRIPLE = "a command", "Stream<T>", "three streams"
 
 
 @dataclass(frozen=True)

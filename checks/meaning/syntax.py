@@ -44,14 +44,19 @@ PIPED = "|"
 @dataclass(frozen=True)
 class Parameter:
     name: str
-    type_name: str
+    type: Type
     default: Node | None
+
+
+# A type's first word, or the parts of a bundle.
+Type = str | list[Parameter]
 
 
 @dataclass(frozen=True)
 class Treatment:
     file: str
     parameters: list[Parameter]
+    result: Type
     body: Node
 
 

@@ -27,7 +27,7 @@ class Catcher:
 
 @dataclass(eq=False)
 class Failure:
-    """Stands in for a result of any type that failed or was skipped, or for the rest of a stream."""
+    """Stands in for a block that failed or was skipped, or for the rest of a stream."""
 
     catcher: Catcher
 
@@ -61,29 +61,25 @@ class Stream:
 
 @dataclass
 class Bundle:
-    """A part that it lacks is `otherwise`: the shape of a result that was never made isn't known."""
-
     parts: dict[str, Value]
-    otherwise: Value = None
 
 
 def part(owner: Value, name: str) -> Value:
+    """An `each` that ran no item gives one stream, which stands for every part of its bundle."""
     if isinstance(owner, Bundle):
-        return owner.parts.get(name, owner.otherwise)
+        return owner.parts[name]
     return owner[name] if isinstance(owner, dict) else owner
 
 
 def single(value: Value) -> Value:
     """Where one connection is wanted, a bundle gives its first part."""
-    return next(iter(value.parts.values()), value.otherwise) if isinstance(value, Bundle) else value
+    return next(iter(value.parts.values())) if isinstance(value, Bundle) else value
 
 
 def items_of(value: Value) -> Iterable[Value]:
-    """The items of a stream, or a block as one item. What a `try` gave in place of a stream has none."""
+    """The items of a stream, or a block as one item."""
     value = single(value)
-    if isinstance(value, Stream):
-        return value
-    return [] if value is None else [value]
+    return value if isinstance(value, Stream) else [value]
 
 
 def first_failure(values: Iterable[Value]) -> Failure | None:
