@@ -113,7 +113,8 @@ def command(dice: Dice, at: Setting) -> str:
         script = HEAD if dice.rarely(0.4) and at.has("early_readers") else ADD
         # Whether a lambda fails beyond what `head` reads is left open, so that `head` can end an endless stream.
         stdin = lazy(dice, at, may_fail=script == ADD)
-        return f"({stdin} | to_json() | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
+        stdin = shell(COUNT, "3", dice, at) if dice.rarely(0.4) else f"{stdin} | to_json()"
+        return f"({stdin} | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
     if dice.rarely(0.25):
         options += dice.pick([", check: false", ", check: [0, 1]", ", repeatable: true"])
     return f"({shell(COUNT, number, dice, at, options)}{hand_off(dice, at)})"
