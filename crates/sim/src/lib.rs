@@ -12,6 +12,7 @@
 //! | `mangle` | Alters a message between two engines |
 //! | `oracle` | Says what the outputs should be, without using the core |
 //! | `check` | One checker for each promise |
+//! | `story` | Runs a written program, with faults that a script aims |
 
 mod check;
 mod dice;
@@ -21,14 +22,17 @@ mod oracle;
 mod scenario;
 mod script;
 mod storage;
+mod story;
 mod world;
 
 pub use check::{Check, Failure};
-pub use scenario::{Hazard, Options, Plant};
+pub use scenario::{Hazard, Options, Plant, Timing, Weather};
+pub use story::{Conditions, Story};
+pub use world::Scene;
 
 use dice::Dice;
 use mangle::Survey;
-use scenario::{Scenario, Weather};
+use scenario::Scenario;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use world::{Meddling, World};

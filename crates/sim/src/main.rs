@@ -3,7 +3,7 @@
 mod campaign;
 
 use clap::Parser;
-use offshoot_sim::generate::Feature;
+use offshoot_sim::generate::{Feature, Generated};
 use offshoot_sim::{Hazard, Options, Plant, program_of, simulate};
 use std::io::Write;
 use std::ops::Range;
@@ -36,6 +36,9 @@ struct Arguments {
     /// Leave these faults out
     #[arg(long, value_delimiter = ',', hide_possible_values = true)]
     no_faults: Vec<Hazard>,
+    /// Run this program with every seed, in place of random ones
+    #[arg(long, value_name = "FILE", value_parser = read_program)]
+    program: Option<Generated>,
     /// Roughly the most steps in a program
     #[arg(long, default_value_t = Options::default().recipe.steps_max, value_parser = clap::value_parser!(u64).range(1..))]
     size: u64,
@@ -61,6 +64,10 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
     range.filter(|range| !range.is_empty()).ok_or_else(|| "expected a range such as 0..1000".into())
 }
 
+fn read_program(path: &str) -> std::io::Result<Generated> {
+    std::fs::read_to_string(path).map(|text| Generated::written(&text))
+}
+
 impl Arguments {
     fn options(&self) -> Options {
         fn allowed<T: PartialEq>(item: &T, only: Option<&Vec<T>>, without: &[T]) -> bool {
@@ -68,7 +75,7 @@ impl Arguments {
         }
         let mut options =
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
-        options.recipe.steps_max = self.size;
+        (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));
         options
@@ -104,7 +111,7 @@ fn run_one(seed: u64, options: &Options, arguments: &Arguments) -> bool {
     let verdict = simulate(seed, options, arguments.trace.then_some(&print));
     print(format_args!("{:?}", verdict.tally));
     match &verdict.failure {
-        Some(failure) => print(format_args!("{:?}: {}\n{}", failure.check, failure.summary, failure.detail)),
+        Some(failure) => print(format_args!("{failure}")),
         None => print(format_args!("passed")),
     }
     verdict.failure.is_none()

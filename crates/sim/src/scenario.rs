@@ -33,6 +33,8 @@ pub enum Hazard {
     Vanish,
     Freeze,
     Partition,
+    /// A command is lost, as when its guard is killed, and its engine lives on
+    LostCommand,
     RootCrash,
     /// The root dies, and what wasn't synced is lost
     PowerLoss,
@@ -89,6 +91,8 @@ pub enum Plant {
 pub struct Options {
     /// The size of inputs follows from each seed's limits, and commands are always simulated.
     pub recipe: Recipe,
+    /// A program for every seed to run, in place of one from the recipe.
+    pub program: Option<Generated>,
     /// Each seed meets some of these.
     pub hazards: BTreeSet<Hazard>,
     pub plant: Option<Plant>,
@@ -102,6 +106,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             recipe: Recipe::default(),
+            program: None,
             hazards: Hazard::value_variants().iter().copied().collect(),
             plant: None,
             overtaking: false,
@@ -139,7 +144,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn new(seed: u64, options: &Options, tracer: Tracer<'_>) -> Result<Self, Failure> {
+    pub(crate) fn new(seed: u64, options: &Options, tracer: Tracer<'_>) -> Result<Self, Failure> {
         let (limits, Generated { text, inputs, lets, keep_going }) = draw_program(seed, options);
         let mut dice = Dice::new(seed, "settings");
         let policy = Policy {
@@ -184,7 +189,8 @@ pub fn compile(text: &str) -> Result<Program, Failure> {
 
 pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
     let mut dice = Dice::new(seed, "limits");
-    let chunk = dice.magnitude(4..=2048);
+    // A written program's streams are short, and must still take several chunks.
+    let chunk = dice.magnitude(4..=if options.program.is_some() { 256 } else { 2048 });
     let window_bytes_min = dice.magnitude(chunk / 4..=chunk * 2);
     let limits = Limits {
         buffer_bytes: dice.magnitude(chunk..=chunk * 128),
@@ -198,6 +204,9 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
         whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
         saved_items_max: u64::MAX,
     };
+    if let Some(program) = &options.program {
+        return (limits, program.clone());
+    }
     // The cost of a run follows the number of chunks, not of bytes.
     let input_bytes_max = (chunk.min(window_bytes_min * 2) * dice.magnitude(2..=100)).min(INPUT_BYTES_MAX);
     (limits, generate(seed, &Recipe { input_bytes_max, real_commands: false, ..options.recipe.clone() }))
@@ -248,7 +257,7 @@ impl Weather {
     }
 
     /// `steps` is how long the calm run took.
-    pub fn stormy(scenario: &Scenario, allowed: &BTreeSet<Hazard>, steps: u64) -> Self {
+    pub(crate) fn stormy(scenario: &Scenario, allowed: &BTreeSet<Hazard>, steps: u64) -> Self {
         let mut dice = Dice::new(scenario.seed, "weather");
         let hazards = dice.subset(allowed);
         let strikes = draw_strikes(&mut dice, &hazards, steps);
@@ -273,7 +282,9 @@ impl Weather {
 }
 
 fn draw_strikes(dice: &mut Dice, hazards: &BTreeSet<Hazard>, steps: u64) -> VecDeque<(u64, Hazard)> {
-    let weight = |hazard| if matches!(hazard, Hazard::Kill | Hazard::Partition | Hazard::HandOff) { 3 } else { 1 };
+    let weight = |hazard| {
+        if matches!(hazard, Hazard::Kill | Hazard::Partition | Hazard::LostCommand | Hazard::HandOff) { 3 } else { 1 }
+    };
     let striking = hazards.iter().copied().filter(|hazard| hazard.strikes());
     let weighted: Vec<Hazard> = striking.flat_map(|hazard| std::iter::repeat_n(hazard, weight(hazard))).collect();
     let (mut strikes, mut step) = (Vec::new(), 0);

@@ -17,6 +17,8 @@ pub struct Script {
     pub head: Option<u64>,
     /// Where its attempts start to differ, if they do. Their tails then differ too, in content and length.
     pub differs_from: Option<u64>,
+    /// Whether it prints no tail, so that only their content tells its attempts apart.
+    pub same_length: bool,
     /// How many attempts exit with a status that isn't accepted.
     pub failures: u64,
     pub unchecked: bool,
@@ -30,6 +32,7 @@ impl Script {
             ("prelude", Some(self.prelude)),
             ("head", self.head),
             ("differs_from", self.differs_from),
+            ("same_length", self.same_length.then_some(1)),
             ("failures", Some(self.failures).filter(|failures| *failures > 0 && !self.unchecked)),
             ("unchecked", self.unchecked.then_some(1)),
             ("once", self.once.then_some(1)),
@@ -47,6 +50,7 @@ impl Script {
             prelude: get("prelude").unwrap_or(0),
             head: get("head"),
             differs_from: get("differs_from"),
+            same_length: get("same_length").is_some(),
             failures: get("failures").unwrap_or(0),
             unchecked: get("unchecked").is_some(),
             once: get("once").is_some(),
@@ -110,7 +114,7 @@ impl Process {
 
     /// Prints the tail, and gives the files that it leaves and its status.
     pub fn exit(&mut self) -> (Vec<Piece>, i64) {
-        if self.script.differs_from.is_some() {
+        if self.script.differs_from.is_some() && !self.script.same_length {
             let length = self.noise(u64::MAX) % (TAIL_BYTES_MAX + 1);
             (0..length).for_each(|place| self.print(b'A' + (self.noise(place) % 26) as u8));
         }

@@ -34,27 +34,6 @@ fn every_promise_holds_while_faults_hit() {
     }
 }
 
-/// Each of these once failed, with programs of about five steps.
-#[test]
-fn rare_seeds_still_pass() {
-    let mut options = Options::default();
-    options.recipe.steps_max = 5;
-    let seeds = [
-        (279_538, "an idle engine of a pool holds the place that a moved step needs"),
-        (314_350, "a command retains its output faster than the disk takes it"),
-        (804_136, "the first two engines vanish on their way"),
-        (867_159, "the same after a resume"),
-        (3_123_912, "later items fill a pool, and data that can't be spooled fills the buffer"),
-        (5_511_552, "one engine vanishes before any has arrived, and another after"),
-        (5_725_128, "an engine is frozen past its lease just as it is to start a command"),
-        (8_005_733, "the spool fills for an `each` whose file waits for a pool's slot"),
-        (8_048_826, "a pool's engine goes on from an earlier item to the one that lacks a place"),
-    ];
-    for (seed, story) in seeds {
-        assert_eq!(simulate(seed, &options, None).failure, None, "{story}");
-    }
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
@@ -112,8 +91,7 @@ fn a_stretched_lease_breaks_promise_5() {
 fn a_mangled_message_crashes_nothing_and_one_that_is_refused_costs_only_time() {
     let (mut options, mut refused) = (Options { mangled_runs: 8, ..Options::default() }, 0);
     options.recipe.steps_max = 8;
-    // In the last two, a replay diverges in a sink that the root runs for another engine.
-    for seed in (0..MANGLED_SEEDS).chain([1470, 1526]) {
+    for seed in 0..MANGLED_SEEDS {
         let verdict = simulate(seed, &options, None);
         assert_eq!(verdict.failure, None, "replay with --seed {seed} --size 8 --mangle 8");
         refused += verdict.tally.get("lies refused").unwrap_or(&0);

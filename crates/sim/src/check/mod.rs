@@ -17,7 +17,8 @@ pub use mangled::Lie;
 use crate::oracle::{self, Ending, History, Reference, Saved};
 use crate::scenario::{Scenario, Weather};
 use crate::storage::Disk;
-use offshoot_core::{Limits, Outcome, Status};
+use offshoot_core::{Event, Limits, Outcome, Status};
+use offshoot_graph::{CommandOption, GraphId, Op, Program};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -60,6 +61,12 @@ pub struct Failure {
     /// The same for failures of one kind.
     pub summary: String,
     pub detail: String,
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:?}: {}\n{}", self.check, self.summary, self.detail)
+    }
 }
 
 impl Failure {
@@ -111,19 +118,38 @@ pub fn memory(limits: &Limits, reference: &Reference, peak_bytes: u64) -> Result
 /// What has befallen a run so far.
 #[derive(Debug, Default)]
 pub struct Record {
+    /// Whether there has been any fault.
+    pub disturbed: bool,
     pub cancelled: bool,
     /// Whether anything has happened that can destroy a running command.
     pub destruction: bool,
     pub engines_lost: u32,
     /// Whether the disk has refused or lost a page.
     pub disk_failed: bool,
+    pub disk_was_full: bool,
+    /// The most that any engine has had in memory, and in its spool.
+    pub peak_buffered_bytes: u64,
+    pub peak_spooled_bytes: u64,
     /// Whether a command has failed in a program that keeps going. What it skips may be a `once` command under way.
     pub kept_going: bool,
     pub lie: Option<Lie>,
+    /// A status with which a story's run may end for good.
+    pub foretold: Option<Status>,
+    pub events: Vec<Event>,
+    /// Of each root that has ended by itself.
+    pub outcomes: Vec<Outcome>,
 }
 
 /// Checks that the faults explain how a root ended, after running for `age`.
-pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Duration) -> Result<(), Failure> {
+pub fn ending(
+    outcome: &Outcome,
+    scenario: &Scenario,
+    weather: &Weather,
+    record: &Record,
+    disk: &Disk,
+    age: Duration,
+) -> Result<(), Failure> {
+    let has_lost_too_many = weather.attempts.is_some_and(|attempts| record.engines_lost >= attempts);
     let explained = match outcome.status {
         Status::Succeeded => true,
         Status::Cancelled => record.cancelled,
@@ -136,16 +162,23 @@ pub fn ending(outcome: &Outcome, weather: &Weather, record: &Record, age: Durati
                 outcome,
             );
         }
-        Status::OverLimit => weather.spool_bytes.is_some() || record.disk_failed,
+        Status::OverLimit => {
+            let held = record.peak_buffered_bytes + record.peak_spooled_bytes;
+            let filled = weather.spool_bytes.is_some_and(|quota| held > quota);
+            (filled || record.disk_was_full) && outcome.message.contains("spool")
+        }
         Status::Failed if is_refusal(outcome) => true,
         Status::Failed if outcome.message.contains("makes no sense") => record.lie.is_some(),
-        Status::Failed if lost_once_command(outcome) => record.destruction || record.disk_failed || record.kept_going,
+        Status::Failed if blames_once_command(outcome, scenario) && !has_lost_too_many => {
+            let was_stored = outcome.subgraph.as_ref().is_some_and(|name| disk.has_stored(name));
+            !was_stored && (record.destruction || record.disk_failed || record.kept_going)
+        }
         Status::Failed
             if record.kept_going && (outcome.exit_code == Some(1) || outcome.message.contains("skipped")) =>
         {
             true
         }
-        Status::Failed => weather.attempts.is_some_and(|attempts| record.engines_lost >= attempts),
+        Status::Failed => has_lost_too_many,
         Status::Invalid | Status::Diverged => false,
     };
     let reason =
@@ -159,8 +192,26 @@ pub fn is_refusal(outcome: &Outcome) -> bool {
 }
 
 /// Such a run fails again if it is resumed.
-pub fn lost_once_command(outcome: &Outcome) -> bool {
-    outcome.status == Status::Failed && outcome.message.contains("once")
+pub fn blames_once_command(outcome: &Outcome, scenario: &Scenario) -> bool {
+    let names_one = |name: &String| {
+        let labels: Vec<&str> = name.split('/').filter_map(|part| part.split('[').next()).collect();
+        leads_to_once_command(&scenario.program, scenario.program.main, &labels)
+    };
+    outcome.status == Status::Failed && outcome.exit_code.is_none() && outcome.subgraph.as_ref().is_some_and(names_one)
+}
+
+fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str]) -> bool {
+    program.graphs[graph as usize].nodes.iter().any(|node| {
+        let own: Vec<&str> = node.label.split('/').filter(|label| !label.is_empty()).collect();
+        let Some(rest) = labels.strip_prefix(&own[..]) else { return false };
+        let leads = |body: &GraphId| leads_to_once_command(program, *body, rest);
+        match &node.op {
+            Op::Command(command) => rest.is_empty() && command.has(CommandOption::Once),
+            Op::Scope { body, .. } | Op::Each { body, .. } => leads(body),
+            Op::If { then, otherwise, .. } => leads(then) || leads(otherwise),
+            Op::Value | Op::Builtin { .. } => false,
+        }
+    })
 }
 
 /// For a run without faults. A rejected attempt restarts its readers, so then only engines are counted.

@@ -85,6 +85,7 @@ impl Generator {
             prelude,
             head: stops.then_some(head),
             differs_from: unrepeatable.then(|| self.dice.one_of([0, anywhere, size])),
+            same_length: unrepeatable && self.dice.percent(40),
             failures: if !once && self.sometimes(Feature::Retries, 30) { self.dice.range(1..=2) } else { 0 },
             unchecked: self.sometimes(Feature::Unchecked, 25),
             once,

@@ -90,6 +90,14 @@ pub struct Generated {
     pub keep_going: bool,
 }
 
+impl Generated {
+    /// A program that someone wrote. It has no input files.
+    pub fn written(text: &str) -> Self {
+        let lets = text.split("let ").skip(1).filter_map(|rest| Some(rest.split_once(' ')?.0.to_string()));
+        Self { text: text.into(), inputs: Vec::new(), lets: lets.collect(), keep_going: false }
+    }
+}
+
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut dice = Dice::new(seed, "program");
     let mut features = dice.subset(&recipe.features);

@@ -39,6 +39,8 @@ impl SinkState {
 
 #[derive(Debug, Default)]
 pub struct Staging {
+    /// The command whose output it stores, if any.
+    command: Option<String>,
     pub bytes: Vec<u8>,
     /// Where each piece ends in `bytes`, and which kind it is.
     pieces: Vec<(usize, Piece)>,
@@ -100,6 +102,11 @@ impl Disk {
     /// The program's own sinks, by path.
     pub fn outputs(&self) -> impl Iterator<Item = (&String, &Staging)> {
         self.sinks.iter().filter(|(path, _)| !path.starts_with(STORED))
+    }
+
+    /// Whether the outputs of the command with this name are stored for good.
+    pub fn has_stored(&self, command: &str) -> bool {
+        self.sinks.values().any(|staging| staging.command.as_deref() == Some(command) && staging.is_sealed())
     }
 
     fn violation(&mut self, summary: &str, state: &SinkState) -> Failure {

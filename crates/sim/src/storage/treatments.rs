@@ -64,7 +64,9 @@ fn write(storage: &Storage, start: Start<'_>) -> Started {
 }
 
 fn store(storage: &Storage, start: Start<'_>) -> Started {
-    Sink::start(storage, format!("{STORED}{}", start.args[0].to_text()), start)
+    let path = format!("{STORED}{}", start.args[0].to_text());
+    storage.lock().sinks.entry(path.clone()).or_default().command = Some(start.name.into());
+    Sink::start(storage, path, start)
 }
 
 struct Source {

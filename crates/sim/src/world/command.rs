@@ -25,6 +25,8 @@ pub struct Command {
     pub attempt: usize,
     /// Whether a step is scheduled.
     pub busy: bool,
+    /// Whether a story keeps it from exiting.
+    pub lingers: bool,
     /// When its latest event reaches the engine.
     pub events_at: Time,
     inputs: Vec<Pipe>,
@@ -50,6 +52,7 @@ impl Command {
             process,
             attempt,
             busy: false,
+            lingers: false,
             events_at: Time::ZERO,
             inputs: unread.iter().map(|_| Pipe::default()).collect(),
             unread,
@@ -107,7 +110,7 @@ impl Command {
     }
 
     fn compute(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {
-        if fails && !self.salvage && dice.percent(10) {
+        if fails && !self.salvage && !self.lingers && dice.percent(10) {
             self.exit(true, events);
             return true;
         }
@@ -115,8 +118,10 @@ impl Command {
             return false;
         }
         let Some(&input) = self.unread.front().filter(|_| self.process.wants_input()) else {
-            self.exit(fails, events);
-            return true;
+            if !self.lingers {
+                self.exit(fails, events);
+            }
+            return !self.lingers;
         };
         let Some(pieces) = self.inputs[input].fed.take() else {
             return self.unread.pop_front_if(|input| self.inputs[*input].ended).is_some();

@@ -16,10 +16,7 @@ impl World<'_> {
         match (order, commands.get_mut(&id)) {
             (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
             (CommandOrder::Kill, _) => drop(commands.remove(&id)),
-            (CommandOrder::Stop, Some(_)) => {
-                let mut command = commands.remove(&id).expect("it is running");
-                self.report(engine, id, &mut command, CommandEvent::Finished(CommandOutcome::Lost));
-            }
+            (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
@@ -43,7 +40,7 @@ impl World<'_> {
         Ok(())
     }
 
-    fn stir(&mut self, engine: EngineId, id: u64) {
+    pub(super) fn stir(&mut self, engine: EngineId, id: u64) {
         let command = self.machine(engine).commands.get_mut(&id);
         if command.is_some_and(|command| !std::mem::replace(&mut command.busy, true)) {
             self.later(self.scenario.timing.command, engine, Task::Command(id));
@@ -57,6 +54,7 @@ impl World<'_> {
             attempts.iter().filter(|ending| matches!(ending, Ending::Rejected | Ending::Salvaged { .. })).count()
                 as u64;
         let mut events = Vec::new();
+        command.lingers = self.lingering.contains(&command.process.script.name);
         let moved = command.advance(rejected < command.process.script.failures, &mut self.dice, &mut events);
         if command.is_rejected() && command.salvage {
             attempts[command.attempt] = Ending::Salvaged { input_digest: command.process.input_digest };
@@ -90,9 +88,13 @@ impl World<'_> {
     pub(super) fn guard_commands(&mut self, engine: EngineId) {
         let (now, machine) = (self.now, self.machine(engine));
         if machine.guarded_until.is_some_and(|until| until < now) {
-            for (id, mut command) in std::mem::take(&mut machine.commands) {
-                self.report(engine, id, &mut command, CommandEvent::Finished(CommandOutcome::Lost));
-            }
+            let commands: Vec<u64> = machine.commands.keys().copied().collect();
+            commands.into_iter().for_each(|id| self.lose_command(engine, id));
         }
+    }
+
+    pub(super) fn lose_command(&mut self, engine: EngineId, id: u64) {
+        let mut command = self.machine(engine).commands.remove(&id).expect("it is running");
+        self.report(engine, id, &mut command, CommandEvent::Finished(CommandOutcome::Lost));
     }
 }

@@ -145,11 +145,15 @@ impl World<'_> {
     fn close(&mut self, outcome: &Outcome, age: Time) -> Checked {
         self.record.kept_going = self.scenario.program.graphs.iter().flat_map(|graph| &graph.nodes).any(keeps_going)
             && self.history.values().flatten().any(|ending| *ending == Ending::Rejected);
-        check::ending(outcome, &self.weather, &self.record, age)?;
+        let is_foretold = self.record.foretold == Some(outcome.status);
+        if !is_foretold {
+            check::ending(outcome, self.scenario, &self.weather, &self.record, &self.storage.lock(), age)?;
+        }
+        self.record.outcomes.push(outcome.clone());
         let succeeded = outcome.status == Status::Succeeded || check::is_refusal(outcome);
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
         self.progress();
-        if !succeeded && !check::lost_once_command(outcome) {
+        if !succeeded && !is_foretold && !check::blames_once_command(outcome, self.scenario) {
             let is_hopeless = self.record.lie.is_some() && self.incarnation > INCARNATIONS_AFTER_A_LIE_MAX;
             Failure::unless(!is_hopeless, Check::Status, "every resume fails", outcome)?;
             // The user mends what ended the run, and resumes it. Strikes that are still to come stay.
@@ -160,9 +164,9 @@ impl World<'_> {
         if succeeded {
             let agrees = reference.refused == check::is_refusal(outcome);
             Failure::unless(agrees, Check::Status, "a `fail` was missed or made up", outcome)?;
-            check::memory(&self.scenario.settings.limits, &reference, self.peak_buffered_bytes)?;
+            check::memory(&self.scenario.settings.limits, &reference, self.record.peak_buffered_bytes)?;
         }
-        if self.calm {
+        if !self.record.disturbed {
             check::thrift(outcome, &self.history, &self.record)?;
         }
         self.weather.strikes.clear();

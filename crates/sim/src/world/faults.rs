@@ -16,19 +16,28 @@ impl World<'_> {
                 Hazard::Freeze if self.dice.percent(15) => root,
                 Hazard::Kill | Hazard::Wave | Hazard::Vanish | Hazard::Freeze | Hazard::Partition => child,
                 Hazard::Drain | Hazard::Leave => child,
+                Hazard::LostCommand => {
+                    let busy = self.machines.iter().filter(|(_, machine)| !machine.commands.is_empty());
+                    self.dice.pick(&busy.map(|(id, _)| *id).collect::<Vec<_>>())
+                }
                 _ => root,
             };
             let Some(victim) = victim else { continue };
-            self.trace(format_args!("!! {hazard:?} #{victim}"));
-            self.count(&format!("struck by {hazard:?}"));
-            self.record.destruction |= hazard.destroys();
-            self.progress();
             self.inflict(hazard, victim)?;
         }
         Ok(())
     }
 
-    fn inflict(&mut self, hazard: Hazard, victim: EngineId) -> Checked {
+    pub(super) fn note_strike(&mut self, hazard: Hazard, victim: EngineId) {
+        self.trace(format_args!("!! {hazard:?} #{victim}"));
+        self.count(&format!("struck by {hazard:?}"));
+        self.record.destruction |= hazard.destroys();
+        self.record.disturbed |= hazard != Hazard::Status;
+        self.progress();
+    }
+
+    pub(super) fn inflict(&mut self, hazard: Hazard, victim: EngineId) -> Checked {
+        self.note_strike(hazard, victim);
         match hazard {
             Hazard::Kill | Hazard::Wave => self.kill(victim, true),
             Hazard::Vanish => self.kill(victim, false),
@@ -39,7 +48,12 @@ impl World<'_> {
             }
             Hazard::Partition => {
                 let (partition, until) = (self.draw_partition(victim), self.outage());
-                self.partition(partition, until);
+                let id = self.partition(partition);
+                self.at(until, Due::Heal(id));
+            }
+            Hazard::LostCommand => {
+                let commands: Vec<u64> = self.machine(victim).commands.keys().copied().collect();
+                self.dice.pick(&commands).into_iter().for_each(|command| self.lose_command(victim, command));
             }
             Hazard::RootCrash | Hazard::PowerLoss => self.crash_root(hazard == Hazard::PowerLoss),
             Hazard::HandOff => {

@@ -207,7 +207,7 @@ impl World<'_> {
         let (timeout, skew, buffered_bytes) =
             (machine.core.poll_timeout(), machine.skew, machine.core.buffered_bytes());
         if std::mem::replace(&mut machine.buffered_bytes, buffered_bytes) != buffered_bytes {
-            self.peak_buffered_bytes = self.peak_buffered_bytes.max(buffered_bytes);
+            self.record.peak_buffered_bytes = self.record.peak_buffered_bytes.max(buffered_bytes);
             self.progress();
         }
         if timeout != Time::MAX {
@@ -242,12 +242,7 @@ impl World<'_> {
         match action {
             Action::Order(order) => self.send_order(order),
             Action::Journal(order) => self.order_journal(order),
-            Action::Event(Event::EngineStarted { engine, parent, .. }) => self.leases.assigned(engine, parent),
-            Action::Event(Event::EngineLost { .. }) => {
-                self.record.engines_lost += 1;
-                self.count("engines lost");
-            }
-            Action::Event(_) => {}
+            Action::Event(event) => self.take_event(event),
             Action::Log { id, .. } => {
                 self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id }))
             }
@@ -258,6 +253,18 @@ impl World<'_> {
             action => return Err(Failure::new(Check::Interface, "the root acted as a child", format!("{action:?}"))),
         }
         Ok(())
+    }
+
+    fn take_event(&mut self, event: Event) {
+        match event {
+            Event::EngineStarted { engine, parent, .. } => self.leases.assigned(engine, parent),
+            Event::EngineLost { .. } => {
+                self.record.engines_lost += 1;
+                self.count("engines lost");
+            }
+            _ => {}
+        }
+        self.record.events.push(event);
     }
 
     /// Ends a process. If that is `noticed`, the orchestrator reports it.

@@ -8,6 +8,7 @@ mod journal;
 mod machine;
 mod network;
 mod orchestrator;
+mod scene;
 mod spool;
 
 use crate::check::{Failure, Leases, Record};
@@ -24,8 +25,9 @@ use network::{Letter, Network};
 use offshoot_core::{EngineId, Time};
 use offshoot_fleet::Order;
 use orchestrator::Orchestrator;
+pub use scene::Scene;
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 type Checked = Result<(), Failure>;
 
@@ -72,11 +74,12 @@ pub struct World<'a> {
     incarnation: u64,
     phase: Phase,
 
-    calm: bool,
+    /// The commands that a story keeps from exiting.
+    lingering: BTreeSet<String>,
+
     record: Record,
     history: History,
     leases: Leases,
-    peak_buffered_bytes: u64,
     /// When data last moved or a fault last healed, which may be yet to come.
     progress_at: Time,
     /// The step at which the first root ended.
@@ -87,7 +90,7 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, weather: Weather, tracer: Tracer<'a>, tally: &'a mut Tally) -> Self {
         Self {
             scenario,
-            calm: weather.is_calm(),
+            record: Record { disturbed: !weather.is_calm(), ..Record::default() },
             weather,
             tracer,
             tally,
@@ -107,25 +110,25 @@ impl<'a> World<'a> {
             root: 0,
             incarnation: 0,
             phase: Phase::Down,
-            record: Record::default(),
+            lingering: BTreeSet::new(),
             history: History::new(),
             leases: Leases::new(scenario.settings.lease),
-            peak_buffered_bytes: 0,
             progress_at: Time::ZERO,
             length: None,
         }
     }
 
-    pub fn with(self, meddling: Meddling<'a>) -> Self {
-        Self { calm: self.calm && !matches!(meddling, Meddling::Mangle(_)), meddling, ..self }
+    pub fn with(mut self, meddling: Meddling<'a>) -> Self {
+        self.record.disturbed |= matches!(meddling, Meddling::Mangle(_));
+        Self { meddling, ..self }
     }
 
     /// Gives the number of steps until the first root ended.
     pub fn run(mut self) -> Result<u64, Failure> {
         let name = match self.meddling {
             Meddling::Mangle(_) => "mangled",
-            _ if self.calm => "calm",
-            _ => "stormy",
+            _ if self.record.disturbed => "stormy",
+            _ => "calm",
         };
         self.trace(format_args!("==== {name} run: {:?}", self.weather));
         self.count(&format!("{name} runs"));
@@ -154,13 +157,15 @@ impl<'a> World<'a> {
 
     fn run_to_end(&mut self) -> Checked {
         self.start_root()?;
-        loop {
-            self.strike()?;
-            let stepped = self.step()?;
-            if self.is_over(stepped)? {
-                return Ok(());
-            }
-        }
+        while self.go_on()? {}
+        Ok(())
+    }
+
+    /// Takes a step, and says whether there is more to come.
+    fn go_on(&mut self) -> Result<bool, Failure> {
+        self.strike()?;
+        let stepped = self.step()?;
+        Ok(!self.is_over(stepped)?)
     }
 
     /// Does the next thing that is due, if there is one.

@@ -147,11 +147,12 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn partition(&mut self, partition: Partition, until: Time) {
-        self.trace(format_args!("!! {partition:?} until {until:.6?}"));
-        let id = self.scheduled;
-        self.network.partitions.insert(id, partition);
-        self.at(until, Due::Heal(id));
+    /// Gives the number by which it is healed.
+    pub(super) fn partition(&mut self, partition: Partition) -> u64 {
+        self.trace(format_args!("!! {partition:?}"));
+        self.scheduled += 1;
+        self.network.partitions.insert(self.scheduled, partition);
+        self.scheduled
     }
 
     pub(super) fn heal(&mut self, id: u64) -> Checked {

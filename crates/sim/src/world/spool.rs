@@ -52,8 +52,10 @@ impl World<'_> {
         let earlier = spool.pages.insert(id, Page { pieces: None, saved: false, bytes, under_way: 1 });
         Failure::unless(earlier.is_none(), Check::Interface, "a page was written twice", (engine, id))?;
         spool.bytes += bytes;
-        let detail = format_args!("#{engine} has {} of {}", spool.bytes, spool.quota_bytes);
-        Failure::unless(spool.bytes <= spool.quota_bytes, Check::Memory, "a spool passed its quota", detail)?;
+        let (bytes, quota) = (spool.bytes, spool.quota_bytes);
+        let detail = format_args!("#{engine} has {bytes} of {quota}");
+        Failure::unless(bytes <= quota, Check::Memory, "a spool passed its quota", detail)?;
+        self.record.peak_spooled_bytes = self.record.peak_spooled_bytes.max(bytes);
         self.later(self.scenario.timing.disk, engine, Task::WritePage(id, pieces));
         Ok(())
     }
@@ -61,6 +63,7 @@ impl World<'_> {
     pub(super) fn finish_write(&mut self, engine: EngineId, id: u64, pieces: Vec<Piece>) -> Checked {
         let saved = self.weather.disk_full_percent == 0 || !self.dice.percent(self.weather.disk_full_percent);
         self.record.disk_failed |= !saved;
+        self.record.disk_was_full |= !saved;
         self.count(if saved { "pages written" } else { "pages refused" });
         let spool = &mut self.machine(engine).spool;
         let page = spool.settle(id);

@@ -1,0 +1,145 @@
+//! A written program, and a script that aims faults at it. Every checker is on, as for a random one.
+//!
+//! The program is `main(dir: String, out: String)`, and its commands are simulated: see [`crate::script`] for what
+//! their arguments mean. `OFFSHOOT_TRACE=SEED` prints all that happens with that seed.
+
+use crate::generate::Generated;
+use crate::scenario::{Hazard, Options, Scenario, Timing, Weather};
+use crate::world::{Scene, World};
+use crate::{Tally, Tracer};
+use offshoot_core::{Limits, Settings};
+use offshoot_fleet::Policy;
+use std::time::Duration;
+
+/// A script is told this often, with other delays each time, so that it can't depend on one lucky order.
+const TELLINGS: u64 = 12;
+
+/// What a story may set, besides its program.
+pub struct Conditions<'a> {
+    pub settings: &'a mut Settings,
+    pub timing: &'a mut Timing,
+    /// The faults that last for the whole run.
+    pub weather: &'a mut Weather,
+}
+
+pub struct Story {
+    options: Options,
+    adjust: Box<dyn Fn(Conditions<'_>)>,
+}
+
+impl Story {
+    pub fn new(program: &str) -> Self {
+        let options = Options { program: Some(Generated::written(program)), ..Options::default() };
+        Self { options, adjust: Box::new(|_| {}) }
+    }
+
+    pub fn with(self, adjust: impl Fn(Conditions<'_>) + 'static) -> Self {
+        Self { adjust: Box::new(adjust), ..self }
+    }
+
+    /// Starts a run on a quick network with small windows, and hands it to the script. What the script leaves
+    /// unfinished is healed and run to its end.
+    ///
+    /// # Panics
+    /// If a promise is broken, or the run ends before the script does.
+    pub fn tell(&self, script: impl Fn(&mut Scene<'_>)) {
+        (0..TELLINGS).for_each(|seed| self.tell_with(seed, &script));
+    }
+
+    /// Tells the script once after each step of the run, so that its fault falls at every moment.
+    ///
+    /// # Panics
+    /// As [`Self::tell`].
+    pub fn at_every_step(&self, script: impl Fn(&mut Scene<'_>)) {
+        let mut is_running = true;
+        for steps in 0.. {
+            self.tell_with(steps, |scene| {
+                is_running = scene.take_steps(steps);
+                if is_running {
+                    script(scene);
+                }
+            });
+            if !is_running {
+                return;
+            }
+        }
+    }
+
+    /// Runs it with the limits, timing and random faults of each seed, unless [`Self::with`] sets them.
+    ///
+    /// # Panics
+    /// If a promise is broken.
+    pub fn weathers(&self, hazards: &[Hazard], seeds: u64) {
+        for seed in 0..seeds {
+            self.prepare(seed, false, |scenario, mut lasting, tracer| {
+                let run = |weather| World::new(scenario, weather, tracer, &mut Tally::new()).run();
+                let steps = run(Weather::calm()).unwrap_or_else(|failure| panic!("{failure}"));
+                let mut storm = Weather::stormy(scenario, &hazards.iter().copied().collect(), steps);
+                if !lasting.is_calm() {
+                    lasting.strikes = std::mem::take(&mut storm.strikes);
+                    storm = lasting;
+                }
+                run(storm).unwrap_or_else(|failure| panic!("{failure}"));
+            });
+        }
+    }
+
+    fn tell_with(&self, seed: u64, script: impl FnOnce(&mut Scene<'_>)) {
+        self.prepare(seed, true, |scenario, weather, tracer| {
+            let mut tally = Tally::new();
+            let mut scene = Scene::new(World::new(scenario, weather, tracer, &mut tally));
+            script(&mut scene);
+            scene.finish();
+        });
+    }
+
+    fn prepare(&self, seed: u64, is_plain: bool, run: impl FnOnce(&Scenario, Weather, Tracer<'_>)) {
+        let _named_on_panic = Telling(seed);
+        let mut scenario = Scenario::new(seed, &self.options, None).unwrap_or_else(|failure| panic!("{failure}"));
+        let Scenario { settings, timing, .. } = &mut scenario;
+        if is_plain {
+            make_plain(settings, timing);
+        }
+        let mut weather = Weather::calm();
+        (self.adjust)(Conditions { settings, timing, weather: &mut weather });
+        let is_traced = std::env::var("OFFSHOOT_TRACE").is_ok_and(|traced| traced == seed.to_string());
+        run(&scenario, weather, is_traced.then_some(&|line| eprintln!("{line}")));
+    }
+}
+
+fn make_plain(settings: &mut Settings, timing: &mut Timing) {
+    (settings.single, settings.direct, settings.lease) = (false, true, Duration::from_secs(10));
+    settings.policy = Policy { ask_ahead: false, extra: 0.0, spares: 0, ..Policy::default() };
+    settings.limits = Limits {
+        buffer_bytes: 16 << 10,
+        window_bytes_max: 64,
+        window_bytes_min: 32,
+        chunk_bytes_max: 32,
+        page_bytes: 64,
+        mark_every_bytes: 64,
+        whole_bytes_max: 16,
+        ..settings.limits.clone()
+    };
+    let (control, quick) = (Duration::from_millis(1), Duration::from_micros(100));
+    *timing = Timing {
+        control,
+        bulk: control,
+        job: quick,
+        disk: control,
+        command: quick,
+        boot: control * 10,
+        batch_percent: 0,
+        overtaking: false,
+        release_kills: false,
+    };
+}
+
+struct Telling(u64);
+
+impl Drop for Telling {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("trace it with OFFSHOOT_TRACE={}", self.0);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! A run as a story's script sees it and acts on it: from outside the engines, by the names in the program.
+
+use super::ending::Phase;
+use super::network::Partition;
+use super::{Checked, World};
+use crate::oracle::Ending;
+use crate::scenario::Hazard;
+use offshoot_core::{EngineId, Event, Outcome, Request, Status, Time};
+
+/// Its methods panic if a promise is broken, or if what they name doesn't exist.
+pub struct Scene<'a> {
+    world: World<'a>,
+    /// Senders and receivers whose messages are held, each with the number that heals it.
+    held_links: Vec<((EngineId, EngineId), u64)>,
+    is_over: bool,
+}
+
+#[track_caller]
+fn must(result: Checked) {
+    if let Err(failure) = result {
+        panic!("{failure}");
+    }
+}
+
+impl<'a> Scene<'a> {
+    pub(crate) fn new(mut world: World<'a>) -> Self {
+        must(world.start_root());
+        Self { world, held_links: Vec::new(), is_over: false }
+    }
+
+    // Letting time pass.
+
+    #[track_caller]
+    pub fn until(&mut self, condition: impl Fn(&Self) -> bool) {
+        while !condition(self) {
+            assert!(!self.is_over, "the run ended first, with {:?}", self.world.record.outcomes);
+            self.step();
+        }
+    }
+
+    /// At least this long, or until the run is over.
+    #[track_caller]
+    pub fn wait_ms(&mut self, milliseconds: u64) {
+        let end = self.world.now + Time::from_millis(milliseconds);
+        while !self.is_over && self.world.agenda.first_key_value().is_some_and(|((due, _), _)| *due <= end) {
+            self.step();
+        }
+        self.world.now = self.world.now.max(end);
+    }
+
+    /// Says whether the first root is still running.
+    pub(crate) fn take_steps(&mut self, steps: u64) -> bool {
+        self.until(|scene| scene.world.steps >= steps || scene.world.length.is_some());
+        self.world.length.is_none()
+    }
+
+    /// Lets go of all that is held, and runs to the end. A root that fails for a good reason is resumed.
+    #[track_caller]
+    pub fn finish(&mut self) {
+        self.world.lingering.clone().iter().for_each(|command| self.let_exit(command));
+        self.held_links.clone().into_iter().for_each(|((from, to), _)| self.release_messages(from, to));
+        self.engines().into_iter().chain([self.root()]).for_each(|engine| self.thaw(engine));
+        self.until(|scene| scene.is_over);
+    }
+
+    /// Runs on until the run has ended for good, which must be with this status.
+    #[track_caller]
+    pub fn await_ending(&mut self, status: Status) -> Outcome {
+        self.world.record.foretold = Some(status);
+        self.until(|scene| scene.is_over);
+        let outcome = self.outcomes().last().expect("a root has ended").clone();
+        assert_eq!(outcome.status, status, "{outcome:?}");
+        outcome
+    }
+
+    #[track_caller]
+    fn step(&mut self) {
+        must(self.world.go_on().map(|more| self.is_over = !more));
+    }
+
+    // Looking.
+
+    pub fn now(&self) -> Time {
+        self.world.now
+    }
+
+    pub fn root(&self) -> EngineId {
+        self.world.root
+    }
+
+    /// Those that are alive, but the root.
+    pub fn engines(&self) -> Vec<EngineId> {
+        self.world.machines.keys().copied().filter(|engine| *engine != self.root()).collect()
+    }
+
+    /// Each engine that has taken a subgraph of this name, in order.
+    pub fn hosts(&self, name: &str) -> Vec<EngineId> {
+        let host = |event: &Event| match event {
+            Event::EngineStarted { engine, subgraph, .. } if subgraph == name => Some(*engine),
+            _ => None,
+        };
+        self.events().iter().filter_map(host).collect()
+    }
+
+    /// The latest of them, once there is one.
+    #[track_caller]
+    pub fn host(&mut self, name: &str) -> EngineId {
+        self.until(|scene| !scene.hosts(name).is_empty());
+        self.hosts(name).pop().expect("it has one")
+    }
+
+    pub fn events(&self) -> &[Event] {
+        &self.world.record.events
+    }
+
+    /// Of each root that has ended by itself.
+    pub fn outcomes(&self) -> &[Outcome] {
+        &self.world.record.outcomes
+    }
+
+    pub fn starts(&self, command: &str) -> usize {
+        self.world.history.get(command).map_or(0, Vec::len)
+    }
+
+    pub fn successes(&self, command: &str) -> usize {
+        let attempts = self.world.history.get(command).into_iter().flatten();
+        attempts.filter(|ending| matches!(ending, Ending::Accepted { .. })).count()
+    }
+
+    /// How many bytes the sink at this path holds.
+    pub fn staged(&self, path: &str) -> usize {
+        let disk = self.world.storage.lock();
+        disk.outputs().find(|(other, _)| *other == path).map_or(0, |(_, staging)| staging.bytes.len())
+    }
+
+    pub fn acknowledged(&self, path: &str) -> usize {
+        let disk = self.world.storage.lock();
+        let staging = disk.outputs().find(|(other, _)| *other == path);
+        staging.and_then(|(_, staging)| staging.acknowledged.as_ref()).map_or(0, |state| state.length)
+    }
+
+    // Holding things up, which is no fault while it is brief.
+
+    /// The command prints what it can, and then stays. So do its later attempts.
+    pub fn keep_running(&mut self, command: &str) {
+        self.world.lingering.insert(command.into());
+    }
+
+    pub fn let_exit(&mut self, command: &str) {
+        self.world.lingering.remove(command);
+        self.attempts_at(command).into_iter().for_each(|(engine, id)| self.world.stir(engine, id));
+    }
+
+    pub fn hold_messages(&mut self, from: EngineId, to: EngineId) {
+        self.world.note_strike(Hazard::Partition, from);
+        self.held_links.push(((from, to), self.world.partition(Partition::OneWay(from, to))));
+    }
+
+    #[track_caller]
+    pub fn release_messages(&mut self, from: EngineId, to: EngineId) {
+        let at = self.held_links.iter().position(|(link, _)| *link == (from, to)).expect("they are held");
+        must(self.world.heal(self.held_links.remove(at).1));
+    }
+
+    pub fn freeze(&mut self, engine: EngineId) {
+        self.world.note_strike(Hazard::Freeze, engine);
+        self.world.machine(engine).held.get_or_insert_default();
+    }
+
+    #[track_caller]
+    pub fn thaw(&mut self, engine: EngineId) {
+        must(self.world.wake(engine));
+    }
+
+    // Faults.
+
+    /// For the root, that is followed by a `resume`.
+    #[track_caller]
+    pub fn kill(&mut self, engine: EngineId) {
+        self.strike(if engine == self.root() { Hazard::RootCrash } else { Hazard::Kill }, engine);
+    }
+
+    #[track_caller]
+    pub fn strike(&mut self, hazard: Hazard, engine: EngineId) {
+        assert!(self.world.machines.contains_key(&engine), "#{engine} isn't alive");
+        must(self.world.inflict(hazard, engine));
+    }
+
+    /// As when its guard is killed.
+    #[track_caller]
+    pub fn lose(&mut self, command: &str) {
+        let (engine, id) = self.attempts_at(command).pop().expect("the command is running");
+        self.world.note_strike(Hazard::LostCommand, engine);
+        self.world.lose_command(engine, id);
+    }
+
+    #[track_caller]
+    pub fn hand_off(&mut self, name: &str) {
+        self.world.note_strike(Hazard::HandOff, self.root());
+        must(self.world.ask(Request::HandOff(name.into())));
+    }
+
+    /// Waits until a new root has taken the place of one that was killed.
+    #[track_caller]
+    pub fn await_resume(&mut self) {
+        self.until(|scene| !matches!(scene.world.phase, Phase::Down));
+    }
+
+    fn attempts_at(&self, name: &str) -> Vec<(EngineId, u64)> {
+        let machines = self.world.machines.iter();
+        let all = machines.flat_map(|(engine, machine)| machine.commands.iter().map(move |command| (*engine, command)));
+        all.filter(|(_, (_, command))| command.process.script.name == name)
+            .map(|(engine, (id, _))| (engine, *id))
+            .collect()
+    }
+}

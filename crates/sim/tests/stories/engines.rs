@@ -1,0 +1,77 @@
+//! Getting engines when they are few, or go missing.
+
+use crate::story;
+use offshoot_sim::Hazard;
+use std::time::Duration;
+
+const RELAY: &str = r#"random_bytes(200) | xor(1) on engine() | write("data")"#;
+
+/// Makes the next engine vanish before it has reached the root.
+fn lose_one_on_its_way(run: &mut offshoot_sim::Scene<'_>) {
+    run.until(|run| !run.engines().is_empty());
+    let newcomer = run.engines()[0];
+    run.hold_messages(newcomer, run.root());
+    run.strike(Hazard::Vanish, newcomer);
+}
+
+#[test]
+fn the_first_two_engines_may_vanish_on_their_way() {
+    story(RELAY).tell(|run| (0..2).for_each(|_| lose_one_on_its_way(run)));
+}
+
+#[test]
+fn so_may_the_first_two_after_a_resume() {
+    story(RELAY).tell(|run| {
+        run.kill(run.root());
+        (0..2).for_each(|_| lose_one_on_its_way(run));
+    });
+}
+
+#[test]
+fn one_may_vanish_before_any_has_arrived_and_another_after() {
+    story(RELAY).tell(|run| {
+        lose_one_on_its_way(run);
+        let worker = run.host("xor");
+        run.kill(worker);
+        lose_one_on_its_way(run);
+    });
+}
+
+#[test]
+fn an_engine_that_is_frozen_past_its_lease_starts_no_command_when_it_wakes() {
+    story(r#"random_bytes(100) | exec(["deploy", "differs_from=0"], once: true) on engine() | write("receipt")"#)
+        .at_every_step(|run| {
+            run.engines().into_iter().for_each(|engine| run.freeze(engine));
+            run.wait_ms(15_000);
+        });
+}
+
+#[test]
+fn an_idle_engine_of_a_pool_gives_up_the_place_that_a_moved_step_needs() {
+    story(
+        r#"
+        let pieces = random_bytes(900) | chunks(300) | each(piece => {
+            let inner = { piece.data | xor(1) on pool(size: 1, tags: ["a"]) } on engine()
+            inner
+        } on pool(size: 1)) on engine()
+        pieces | append("data")
+        "#,
+    )
+    .with(|it| (it.weather.capacity, it.weather.deadline) = (Some(4), Some(Duration::from_secs(60))))
+    .weathers(&[Hazard::HandOff, Hazard::Drain], 150);
+}
+
+#[test]
+fn a_pools_engine_that_goes_on_to_a_later_item_does_not_block_the_one_that_lacks_a_place() {
+    story(
+        r#"
+        let data = random_bytes(21) on engine()
+        range(2) | each(n => {
+            let lines = data | xor(0) on engine() | lines() on pool(size: 3)
+            lines | take(2) | each(line => lines | take(2) | unlines()) on pool(size: 2, slots: 2, cpus: 1)
+        }, width: 3) on engine(tags: ["a"]) | write("data")
+        "#,
+    )
+    .with(|it| (it.weather.capacity, it.weather.deadline) = (Some(3), Some(Duration::from_secs(50))))
+    .weathers(&[Hazard::Kill, Hazard::RootCrash, Hazard::Partition], 150);
+}

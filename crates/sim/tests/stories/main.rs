@@ -1,0 +1,15 @@
+//! Scripted runs of the production core on the virtual clock. Each aims a fault at one rule of recovery.
+
+mod acknowledging;
+mod changed_values;
+mod engines;
+mod repeating;
+mod room;
+
+use offshoot_sim::Story;
+
+/// A story whose program is `main` with this body, after any treatments that precede a line of `---`.
+fn story(program: &str) -> Story {
+    let (treatments, body) = program.split_once("---").unwrap_or(("", program));
+    Story::new(&format!("{treatments}\ntreatment main(dir: String, out: String) {{{body}}}"))
+}

@@ -1,0 +1,60 @@
+//! Runs with very little memory or spool.
+
+use crate::story;
+use offshoot_core::Limits;
+use offshoot_sim::Hazard;
+use std::time::Duration;
+
+#[test]
+fn a_command_whose_output_is_retained_waits_for_a_slow_disk() {
+    story(
+        r#"
+        let data = random_bytes(7000) on engine()
+        let output = data | exec(["copy", "differs_from=0", "once=1"], pipes: (p: data, q: data), once: true) on engine()
+        output | append("data") on engine()
+        "#,
+    )
+    .with(|it| (it.settings.limits.buffer_bytes, it.timing.disk) = (2000, Duration::from_millis(60)))
+    .tell(|_| {});
+}
+
+#[test]
+fn later_items_may_fill_a_pool_while_data_too_small_to_spool_fills_the_buffer() {
+    story(
+        r#"
+        let data = random_bytes(1030) on engine()
+        let all = range(4) | each(n => {
+            data | chunks(516) | each(piece => { random_bytes(255) on engine() } on pool(size: 3))
+        }, width: 5) on engine()
+        all | append("data")
+        "#,
+    )
+    .with(|it| {
+        let limits = it.settings.limits.clone();
+        it.settings.limits = Limits {
+            buffer_bytes: 60,
+            window_bytes_max: 46,
+            window_bytes_min: 41,
+            chunk_bytes_max: 60,
+            page_bytes: 30,
+            whole_bytes_max: 96,
+            ..limits
+        };
+    })
+    .weathers(&[Hazard::HandOff], 60);
+}
+
+#[test]
+fn the_spool_may_fill_for_a_file_that_waits_for_a_pools_slot() {
+    story(
+        r#"
+        let data = random_bytes(373)
+        let built = data | exec(["build", "differs_from=156"]) on engine()
+        range(4) | each(n => {
+            built | chunks(388) | each(piece => { concat(piece.data, data, data) | sha256() } on pool(size: 1)) | unlines()
+        }, width: 2) on engine() | write("sums")
+        "#,
+    )
+    .with(|it| (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (12, Some(340)))
+    .weathers(&[Hazard::Drain, Hazard::Partition, Hazard::Wave], 40);
+}
