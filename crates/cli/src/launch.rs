@@ -24,7 +24,7 @@ pub struct Served {
 
 impl Served {
     pub fn briefing(&self) -> Result<Option<Briefing>> {
-        Ok(self.briefing.as_deref().map(Briefing::read).transpose()?)
+        Ok(self.briefing.as_deref().map(Briefing::take).transpose()?)
     }
 
     /// Tells the service why its root never began. No other root uses a folder that a service keeps.
@@ -48,7 +48,9 @@ pub struct Prepared {
 impl Prepared {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>, resumed: bool) -> Result<Outcome> {
-        let Self { record, mut program, arguments, options, briefing } = self;
+        let Self { record, mut program, arguments, mut options, briefing } = self;
+        let (is_served, briefing) = (briefing.is_some(), briefing.unwrap_or_default());
+        briefing.cap(&mut options);
         if options.keep_going {
             program.keep_going();
         }
@@ -60,11 +62,11 @@ impl Prepared {
         let (orchestrator, events) = (orchestrator(&options)?, copy.map(open).transpose()?);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
-            secrets: offshoot_run::secrets::read(&program, &arguments, &record.working_directory)?,
+            secrets: offshoot_run::secrets::read(&program, &arguments, &record.working_directory, &briefing.secrets)?,
             orchestrator,
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
-            is_served: briefing.is_some(),
+            is_served,
             name: record.sources.main,
             program,
             arguments,

@@ -6,15 +6,15 @@
 /// Only a process that leads its group moves, since it keeps the group's id. Any other is left to whoever started it.
 pub fn lead_own_session() {
     #[cfg(target_os = "linux")]
-    {
-        use rustix::process::{getpgid, getpgrp, getpid, getppid, setpgid, setsid};
+    // SAFETY: none of these calls touches memory. A group outside this PID namespace shows as 0.
+    unsafe {
         // A group's leader may not start a session, so it joins its parent's group for a moment.
-        if getpgrp() == getpid()
-            && let Ok(parents) = getpgid(getppid())
-            && setpgid(None, Some(parents)).is_ok()
-            && setsid().is_err()
+        if libc::getpgrp() == libc::getpid()
+            && let parents @ 1.. = libc::getpgid(libc::getppid())
+            && libc::setpgid(0, parents) == 0
+            && libc::setsid() < 0
         {
-            let _ = setpgid(None, None);
+            libc::setpgid(0, 0);
         }
     }
 }

@@ -1,15 +1,20 @@
 //! What a service tells a root that it starts. It is a private file, since any user can read a command line.
 
 use crate::error::{Error, Result};
+use crate::{Options, secrets};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::{fs, io};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Briefing {
     /// The parameters of a new run, each as `NAME=VALUE`.
     pub arguments: Vec<String>,
+    pub secrets: secrets::Sent,
+    /// The most that the operator allows, whatever the run's own options say.
+    pub memory_max: Option<u64>,
+    pub spool_max: Option<u64>,
 }
 
 impl Briefing {
@@ -19,8 +24,18 @@ impl Briefing {
         io::Write::write_all(&mut file, &serde_json::to_vec(self)?)
     }
 
-    pub fn read(path: &Path) -> Result<Self> {
-        let read = || -> io::Result<Self> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
+    /// Removes the file, since it may hold secrets.
+    pub fn take(path: &Path) -> Result<Self> {
+        let read = || -> io::Result<Self> {
+            let content = fs::read(path)?;
+            fs::remove_file(path)?;
+            Ok(serde_json::from_slice(&content)?)
+        };
         read().map_err(|error| Error::invalid(format!("cannot read `{}`: {error}", path.display())))
+    }
+
+    pub fn cap(&self, options: &mut Options) {
+        options.memory = options.memory.min(self.memory_max.unwrap_or(u64::MAX));
+        options.spool = options.spool.min(self.spool_max.unwrap_or(u64::MAX));
     }
 }

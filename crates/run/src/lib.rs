@@ -12,7 +12,7 @@ mod sources;
 
 pub use briefing::Briefing;
 pub use error::Error;
-pub use options::{GivenOptions, Options, parse_log_limit};
+pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
 pub use outcome::Ending;
 pub use record::Record;
 pub use sources::Sources;

@@ -134,7 +134,7 @@ impl Options {
     }
 }
 
-fn parse_memory(text: &str) -> std::result::Result<u64, String> {
+pub fn parse_memory(text: &str) -> std::result::Result<u64, String> {
     match parse_size(text)? {
         bytes if bytes < Limits::MEMORY_MIN => Err(format!("an engine needs at least {}MiB", Limits::MEMORY_MIN >> 20)),
         bytes => Ok(bytes),

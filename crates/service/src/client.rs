@@ -1,8 +1,10 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
-use crate::model::{Problem, Run, Submission, TakeOver};
-use crate::{Error, Result, random_hex};
+use crate::archive::{self, Packing};
+use crate::model::{About, Problem, Run, Submission, TakeOver, UploadedPart};
+use crate::{Error, Result, blocking, random_hex};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
 use std::io::Write;
 use std::net::IpAddr;
 use std::path::Path;
@@ -18,6 +20,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
 const OUTAGE_MAX: Duration = Duration::from_secs(600);
 const KEY_BYTES: usize = 16;
+/// Counts the finished outputs that a download leaves out.
+pub(crate) const ELSEWHERE_HEADER: &str = "offshoot-outputs-elsewhere";
 
 /// A file that a run's roots write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +66,15 @@ impl std::str::FromStr for Destination {
     }
 }
 
+pub(crate) fn builder_for(url: &Url) -> reqwest::ClientBuilder {
+    let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIME_MAX);
+    if Destination(url.clone()).is_this_machine() {
+        builder = builder.no_proxy();
+    }
+    // The system's certificates are slow to load, and a small container has none.
+    if url.scheme() == "http" { builder.tls_certs_only([]) } else { builder }
+}
+
 pub struct Client {
     http: reqwest::Client,
     url: Url,
@@ -71,17 +84,11 @@ pub struct Client {
 impl Client {
     /// With `authority`, a PEM file, only the certificates that it has signed are trusted.
     pub fn new(destination: Destination, token: String, authority: Option<&Path>) -> Result<Self> {
-        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIME_MAX).read_timeout(SILENCE_MAX);
-        if destination.is_this_machine() {
-            builder = builder.no_proxy();
-        }
+        let mut builder = builder_for(&destination.0).read_timeout(SILENCE_MAX);
         if let Some(path) = authority {
             let action = format!("read certificates from `{}`", path.display());
             let pem = std::fs::read(path).map_err(Error::cannot(&action))?;
             builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::cannot(&action))?);
-        } else if destination.0.scheme() == "http" {
-            // The system's certificates are slow to load, and a small container has none.
-            builder = builder.tls_certs_only([]);
         }
         Ok(Self { http: builder.build().map_err(explain)?, url: destination.0, token })
     }
@@ -91,20 +98,48 @@ impl Client {
         self.create("runs", submission, key).await
     }
 
+    /// Gives the ids of the parts, for a submission.
+    pub async fn upload(&self, packing: Packing) -> Result<Vec<String>> {
+        let about = self.json_from(|| self.request(Method::GET, &["about"]), FIRST_OUTAGE_MAX).await;
+        let About { upload_bytes_max, .. } = about?;
+        if packing.bytes > upload_bytes_max {
+            return Err(Error::upload_over(packing.bytes, upload_bytes_max));
+        }
+        let (mut parts, mut ids) = (packing.into_parts(()).map_err(Error::cannot("start a thread"))?, Vec::new());
+        while let Some(part) = parts.recv().await {
+            let part = part.map_err(Error::cannot("upload"))?;
+            let request = || self.request(Method::POST, &["uploads"]).body(part.clone());
+            let outage_max = if ids.is_empty() { FIRST_OUTAGE_MAX } else { OUTAGE_MAX };
+            ids.push(self.json_from::<UploadedPart>(request, outage_max).await?.id);
+        }
+        Ok(ids)
+    }
+
+    /// Fetches the finished outputs that are in the run's own folder, and says how many others there are.
+    pub async fn download(&self, id: &str, folder: &Path) -> Result<u64> {
+        let mut response = self.send(|| self.request(Method::GET, &["runs", id, "outputs"]), OUTAGE_MAX).await?;
+        let elsewhere = response.headers().get(ELSEWHERE_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
+        let (runtime, folder) = (tokio::runtime::Handle::current(), folder.to_owned());
+        let next = move || runtime.block_on(response.chunk()).map_err(std::io::Error::other).transpose();
+        let unpack =
+            move || archive::unpack(std::iter::from_fn(next), &folder).map_err(Error::cannot("download the outputs"));
+        blocking(unpack).await.map(|()| elsewhere.unwrap_or_default())
+    }
+
     pub async fn take_over(&self, state: String, key: Option<String>) -> Result<Run> {
         self.create("take-overs", &TakeOver { state }, key).await
     }
 
     pub async fn resume(&self, id: &str) -> Result<Run> {
-        self.run_from(|| self.request(Method::POST, &["runs", id, "resume"]), FIRST_OUTAGE_MAX).await
+        self.json_from(|| self.request(Method::POST, &["runs", id, "resume"]), FIRST_OUTAGE_MAX).await
     }
 
     pub async fn cancel(&self, id: &str) -> Result<Run> {
-        self.run_from(|| self.request(Method::POST, &["runs", id, "cancel"]), FIRST_OUTAGE_MAX).await
+        self.json_from(|| self.request(Method::POST, &["runs", id, "cancel"]), FIRST_OUTAGE_MAX).await
     }
 
     pub async fn run(&self, id: &str) -> Result<Run> {
-        self.run_from(|| self.request(Method::GET, &["runs", id]), OUTAGE_MAX).await
+        self.json_from(|| self.request(Method::GET, &["runs", id]), OUTAGE_MAX).await
     }
 
     /// Copies the file from its start until the run ends. A reader that stops early is no error.
@@ -129,7 +164,7 @@ impl Client {
     async fn create(&self, path: &str, body: &impl serde::Serialize, key: Option<String>) -> Result<Run> {
         let key = key.map_or_else(|| random_hex(KEY_BYTES), Ok)?;
         let request = || self.request(Method::POST, &[path]).header("idempotency-key", &key).json(body);
-        self.run_from(request, FIRST_OUTAGE_MAX).await
+        self.json_from(request, FIRST_OUTAGE_MAX).await
     }
 
     fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
@@ -143,7 +178,11 @@ impl Client {
         self.http.request(method, url).bearer_auth(&self.token)
     }
 
-    async fn run_from(&self, request: impl Fn() -> RequestBuilder, outage_max: Duration) -> Result<Run> {
+    async fn json_from<T: DeserializeOwned>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+        outage_max: Duration,
+    ) -> Result<T> {
         self.send(request, outage_max).await?.json().await.map_err(explain)
     }
 
@@ -176,9 +215,13 @@ async fn refusal(response: Response) -> Error {
     }
 }
 
-/// The library's own message leaves out the cause.
 fn explain(error: reqwest::Error) -> Error {
     let place = error.url().map(|url| format!(" at {}", url.origin().ascii_serialization())).unwrap_or_default();
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    Error::Failed(format!("cannot reach the service{place}: {}", causes.last().unwrap_or(&error)))
+    Error::Failed(format!("cannot reach the service{place}: {}", cause(&error)))
+}
+
+/// The library's own message leaves it out.
+pub(crate) fn cause(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    causes.last().unwrap_or(error).to_string()
 }

@@ -22,6 +22,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn upload_over(bytes: u64, bytes_max: u64) -> Self {
+        Self::Invalid(format!("the upload has {bytes} bytes, and the service's --upload-max is {bytes_max}"))
+    }
+
     pub(crate) fn cannot<E: Display>(action: impl Display) -> impl Fn(E) -> Self {
         move |error| Self::Failed(format!("cannot {action}: {error}"))
     }

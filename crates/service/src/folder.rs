@@ -4,10 +4,10 @@
 //! |---|---|
 //! | `program/` | The submitted files. |
 //! | `state/` | The state folder, or the local part of one in object storage. |
-//! | `work/` | The working directory, if the submission names none. |
+//! | `work/` | The working directory, if the submission names none. It starts with the upload. |
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote. |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
-//! | `briefing.json` | What the last root was told. |
+//! | `briefing.json` | What a new root is told, until it has read it. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. |
 
@@ -44,6 +44,10 @@ impl RunFolder {
 
     pub fn commands_log(&self) -> PathBuf {
         self.local_state.join(folder::LOG)
+    }
+
+    pub fn work(&self) -> PathBuf {
+        self.path.join("work")
     }
 
     pub fn briefing(&self) -> PathBuf {

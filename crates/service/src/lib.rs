@@ -7,6 +7,7 @@
 #[macro_use(log)]
 extern crate offshoot_orchestrator;
 
+mod archive;
 mod changes;
 mod client;
 mod engines;
@@ -21,6 +22,7 @@ mod runs;
 mod start;
 mod tokens;
 
+pub use archive::Packing;
 pub use client::{Client, Destination, RunFile};
 pub use error::{Error, Result};
 pub use options::{LOCAL_URL, ServeOptions};

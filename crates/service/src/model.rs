@@ -9,7 +9,7 @@ use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 /// A program to run.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Submission {
     /// The name of the file that holds `main`.
@@ -27,6 +27,19 @@ pub struct Submission {
     pub directory: Option<String>,
     /// What the run is called in lists. By default, `program`.
     pub name: Option<String>,
+    /// The ids of uploaded parts, which in this order make a tar archive. It is unpacked in the run's own folder.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upload: Vec<String>,
+    /// Secrets by the places that the parameters name, such as `{"env:API_TOKEN": "..."}`. Any other is read on the
+    /// service's machine. They are kept until the run succeeds or expires.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub secrets: BTreeMap<String, String>,
+}
+
+/// A part of an upload.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct UploadedPart {
+    pub id: String,
 }
 
 impl Submission {
@@ -83,6 +96,11 @@ impl ToSchema for RunStatus {}
 pub struct Run {
     pub id: String,
     pub name: String,
+    /// The name of the token that submitted it, and that token's team. Both are empty if they weren't recorded.
+    #[serde(default)]
+    pub owner: String,
+    #[serde(default)]
+    pub team: String,
     pub status: RunStatus,
     /// Why it ended.
     pub message: Option<String>,
@@ -124,6 +142,11 @@ pub struct About {
     pub has_queue: bool,
     /// Whether this token may submit, cancel and resume.
     pub may_write: bool,
+    /// This token's name and team.
+    pub name: String,
+    pub team: String,
+    /// The most that may be uploaded with a run.
+    pub upload_bytes_max: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -1,14 +1,16 @@
 //! The options of `offshoot serve`.
 
-use offshoot_lang::parse_duration;
+use offshoot_lang::{parse_duration, parse_size};
 use offshoot_orchestrator::LocalOptions;
-use offshoot_run::parse_log_limit;
+use offshoot_run::{parse_log_limit, parse_memory};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
 /// Where a service listens unless it is told otherwise.
 pub const LOCAL_URL: &str = "http://127.0.0.1:7410";
+/// Runs don't inherit it.
+pub const WEBHOOK_VARIABLE: &str = "OFFSHOOT_WEBHOOK";
 /// A service shows that it lives every 2 s.
 const TAKE_OVER_AFTER_MIN: Duration = Duration::from_secs(10);
 
@@ -23,6 +25,12 @@ pub struct ServeOptions {
     /// Resume the runs of any other service with the same --state that has been silent for this long
     #[arg(long, value_name = "TIME", requires = "state", value_parser = parse_patience)]
     pub take_over_after: Option<Duration>,
+    /// Where each run that ends is sent, in a POST
+    #[arg(long, value_name = "URL", env = WEBHOOK_VARIABLE, hide_env_values = true, value_parser = parse_webhook)]
+    pub webhook: Option<reqwest::Url>,
+    /// A file that holds a bearer token for the webhook
+    #[arg(long, value_name = "FILE", requires = "webhook")]
+    pub webhook_token_file: Option<PathBuf>,
 
     /// Where the API and the page are served. Any address but loopback needs --tls-cert
     #[arg(long, value_name = "IP:PORT", default_value = &LOCAL_URL["http://".len()..], help_heading = "Access")]
@@ -33,7 +41,7 @@ pub struct ServeOptions {
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_cert", help_heading = "Access")]
     pub tls_key: Option<PathBuf>,
-    /// Tokens that may do everything, one a line [default: `token` in the data folder, made on the first start]
+    /// Tokens that may do everything, each as a line `TOKEN [NAME [TEAM]]`. Changes count at once [default: `token` in the data folder, made on the first start]
     #[arg(long, value_name = "FILE", help_heading = "Access")]
     pub token_file: Option<PathBuf>,
     /// Tokens that may look at every run and its logs, one a line
@@ -46,13 +54,25 @@ pub struct ServeOptions {
     /// The most runs at once
     #[arg(long, value_name = "N", default_value_t = 64, help_heading = "Limits")]
     pub concurrency: u32,
-    /// The most runs that may wait. More are refused
+    /// The most runs at once for one team, or without a name for each of the others. It can be given many times
+    #[arg(long, value_name = "[TEAM=]N", value_parser = parse_team_limit, help_heading = "Limits")]
+    pub team_concurrency: Vec<(Option<String>, u32)>,
+    /// Once this many runs wait, more are refused, unless their team has less than an equal share of it
     #[arg(long, value_name = "N", default_value_t = 10_000, help_heading = "Limits")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub queue: u32,
     /// How many times a run is resumed after its root dies, before it fails
     #[arg(long, value_name = "N", default_value_t = 5, help_heading = "Limits")]
     pub resumes: u32,
+    /// The most that a run may have for `--memory`
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory, help_heading = "Limits")]
+    pub memory_max: Option<u64>,
+    /// The most that a run may have for `--spool`
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "Limits")]
+    pub spool_max: Option<u64>,
+    /// The most that may be uploaded with a run
+    #[arg(long, value_name = "SIZE", default_value = "10GiB", value_parser = parse_size, help_heading = "Limits")]
+    pub upload_max: u64,
     /// The most that each run keeps of what its commands print. Its `stderr` takes as much again
     #[arg(long, value_name = "SIZE", default_value = "64MiB", value_parser = parse_log_limit, help_heading = "Limits")]
     pub log_limit: u64,
@@ -74,6 +94,23 @@ pub struct ServeOptions {
     pub root_address: IpAddr,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
+}
+
+impl ServeOptions {
+    pub(crate) fn concurrency_of(&self, team: &str) -> u32 {
+        let given = |name| self.team_concurrency.iter().rfind(|(team, _)| team.as_deref() == name);
+        given(Some(team)).or(given(None)).map_or(self.concurrency, |&(_, limit)| limit)
+    }
+}
+
+fn parse_team_limit(text: &str) -> Result<(Option<String>, u32), &'static str> {
+    let (team, limit) = text.rsplit_once('=').map_or((None, text), |(team, limit)| (Some(team.into()), limit));
+    Ok((team, limit.parse().map_err(|_| "expected a number, or TEAM=NUMBER")?))
+}
+
+fn parse_webhook(text: &str) -> Result<reqwest::Url, &'static str> {
+    let url = text.parse().ok().filter(|url: &reqwest::Url| ["http", "https"].contains(&url.scheme()));
+    url.ok_or("expected an http:// or https:// URL")
 }
 
 fn parse_patience(text: &str) -> Result<Duration, String> {

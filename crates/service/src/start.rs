@@ -5,7 +5,7 @@ use crate::folder::RunFolder;
 use crate::http::{App, Listener};
 use crate::queue::Queue;
 use crate::runs::Runs;
-use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token, read_tokens};
+use crate::tokens::{Right, TOKEN_FILE, Tokens, ensure_token_file, new_token};
 use crate::{Error, Result, ServeOptions};
 use offshoot_run::GivenOptions;
 use offshoot_treatment::Registry;
@@ -39,7 +39,7 @@ pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str
     until_stopped(async {
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, port).into(), None)?;
         let (mut tokens, token) = (Tokens::default(), new_token()?);
-        tokens.grant(Right::Read, std::slice::from_ref(&token));
+        tokens.grant(Right::Read, &token);
         let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
         let app = App::new(Runs::One { state: state.into(), folder }, tokens, registry, watcher()?, executable()?);
         ready(&format!("{}/#token={token}", listener.url()));
@@ -91,9 +91,9 @@ fn load_tokens(options: &ServeOptions) -> Result<Tokens> {
         log!("the token is in {}", own.display());
     }
     let mut tokens = Tokens::default();
-    tokens.grant(Right::Write, &read_tokens(options.token_file.as_ref().unwrap_or(&own))?);
+    tokens.grant_file(Right::Write, options.token_file.as_ref().unwrap_or(&own))?;
     for (right, file) in [(Right::Read, &options.read_token_file), (Right::Metrics, &options.metrics_token_file)] {
-        tokens.grant(right, &file.as_deref().map(read_tokens).transpose()?.unwrap_or_default());
+        file.iter().try_for_each(|file| tokens.grant_file(right, file))?;
     }
     Ok(tokens)
 }

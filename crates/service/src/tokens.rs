@@ -2,7 +2,10 @@
 
 use crate::folder::save_private;
 use crate::{Error, Result};
-use std::path::Path;
+use offshoot_os::FileIdentity;
+use parking_lot::Mutex;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
 
 /// In the data folder.
 pub const TOKEN_FILE: &str = "token";
@@ -19,19 +22,95 @@ pub enum Right {
     Write,
 }
 
+/// Whom a token was given to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub right: Right,
+    pub name: String,
+    pub team: String,
+}
+
+/// One line of a file of tokens.
+struct Line<'a> {
+    token: &'a str,
+    name: Option<&'a str>,
+    team: Option<&'a str>,
+}
+
 /// Kept as hashes, which compare in constant time.
+type Known = Vec<(blake3::Hash, Holder)>;
+
 #[derive(Default)]
-pub struct Tokens(Vec<(blake3::Hash, Right)>);
+pub struct Tokens {
+    fixed: Known,
+    files: Vec<Mutex<TokenFile>>,
+}
+
+struct TokenFile {
+    path: PathBuf,
+    right: Right,
+    /// As it was before it was read.
+    identity: Option<FileIdentity>,
+    known: Known,
+}
 
 impl Tokens {
-    pub fn grant(&mut self, right: Right, tokens: &[String]) {
-        self.0.extend(tokens.iter().map(|token| (blake3::hash(token.as_bytes()), right)));
+    pub fn grant(&mut self, right: Right, token: &str) {
+        self.fixed.push(Line { token, name: None, team: None }.known(right));
     }
 
-    pub fn right_of(&self, token: &str) -> Option<Right> {
-        let given = blake3::hash(token.as_bytes());
-        self.0.iter().filter(|(known, _)| *known == given).map(|(_, right)| *right).max()
+    /// The file must be sound now. It is read again whenever it has changed.
+    pub fn grant_file(&mut self, right: Right, path: &Path) -> Result {
+        read_tokens(path)?;
+        self.files.push(Mutex::new(TokenFile { path: path.into(), right, identity: None, known: Known::new() }));
+        Ok(())
     }
+
+    pub fn holder_of(&self, token: &str) -> Option<Holder> {
+        let given = blake3::hash(token.as_bytes());
+        let find = |known: &Known| known.iter().find(|(hash, _)| *hash == given).map(|(_, holder)| holder.clone());
+        let listed = self.files.iter().filter_map(|file| find(file.lock().current()));
+        listed.chain(find(&self.fixed)).max_by_key(|holder| holder.right)
+    }
+}
+
+impl TokenFile {
+    /// A mistake in one line neither locks the others out, nor keeps a token that was removed.
+    fn current(&mut self) -> &Known {
+        let identity = self.path.metadata().ok().map(|file| offshoot_os::file_identity(&file));
+        if identity != self.identity {
+            let complain = |why: &dyn Display| log!("cannot use all the tokens in `{}`: {why}", self.path.display());
+            let text = std::fs::read_to_string(&self.path).inspect_err(|error| complain(error));
+            self.identity = identity.filter(|_| text.is_ok());
+            let text = text.unwrap_or_default();
+            let sound = lines(&text).filter_map(|line| line.inspect_err(|why| complain(why)).ok());
+            self.known = sound.map(|line| line.known(self.right)).collect();
+        }
+        &self.known
+    }
+}
+
+impl Line<'_> {
+    fn known(&self, right: Right) -> (blake3::Hash, Holder) {
+        let hash = blake3::hash(self.token.as_bytes());
+        let name = self.name.map_or_else(|| format!("token-{}", &hash.to_hex()[..8]), String::from);
+        (hash, Holder { right, team: self.team.unwrap_or(&name).into(), name })
+    }
+}
+
+/// Each line is `TOKEN [NAME [TEAM]]`. A word that starts with `#` begins a comment.
+fn lines(text: &str) -> impl Iterator<Item = Result<Line<'_>, String>> {
+    text.trim_start_matches('\u{feff}').lines().zip(1..).filter_map(|(line, number)| {
+        let mut words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
+        let (token, name, team) = (words.next()?, words.next(), words.next());
+        Some(if token.len() < TOKEN_BYTES_MIN || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            Err(format!("line {number} must start with a token of at least {TOKEN_BYTES_MIN} ASCII characters"))
+        } else if words.next().is_some() {
+            Err(format!("line {number} has more than a token, a name and a team"))
+        } else {
+            Ok(Line { token, name, team })
+        })
+    })
 }
 
 pub fn new_token() -> Result<String> {
@@ -43,15 +122,11 @@ pub fn ensure_token_file(path: &Path) -> Result {
     if path.exists() { Ok(()) } else { save_private(path, &(new_token()? + "\n")) }
 }
 
-/// Gives at least one. Blank lines and those that start with `#` are skipped.
+/// Gives at least one.
 pub fn read_tokens(path: &Path) -> Result<Vec<String>> {
     let wrong = |why: String| Error::Invalid(format!("cannot use the tokens in `{}`: {why}", path.display()));
     let text = std::fs::read_to_string(path).map_err(|error| wrong(error.to_string()))?;
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    let tokens: Vec<String> = lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(From::from).collect();
-    let is_sound = |token: &String| token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|byte| byte.is_ascii_graphic());
-    if tokens.is_empty() || !tokens.iter().all(is_sound) {
-        return Err(wrong(format!("each line needs at least {TOKEN_BYTES_MIN} ASCII characters, and no spaces")));
-    }
-    Ok(tokens)
+    let tokens: Vec<String> =
+        lines(&text).map(|line| Ok(line?.token.into())).collect::<Result<_, _>>().map_err(wrong)?;
+    if tokens.is_empty() { Err(wrong("it has none".into())) } else { Ok(tokens) }
 }

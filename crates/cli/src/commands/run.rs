@@ -48,10 +48,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 }
 
 fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {
+    let briefing = args.served.briefing()?;
     let (sources, program) = Sources::read(&args.program, &treatments.detached())?;
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
-    let briefing = args.served.briefing()?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
     let record = Record { id, sources, arguments, options: args.options.clone(), working_directory };
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing })

@@ -7,9 +7,9 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use offshoot_core::Status;
 use offshoot_os::Patient;
-use offshoot_run::{Options, Sources, folder};
-use offshoot_service::model::{Run, Submission};
-use offshoot_service::{Client, Destination, LOCAL_URL, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
+use offshoot_run::{Options, Sources, folder, secrets};
+use offshoot_service::model::{Run, RunStatus, Submission};
+use offshoot_service::{Client, Destination, LOCAL_URL, Packing, RunFile, TOKEN_FILE, TOKEN_VARIABLE, read_tokens};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,6 +19,7 @@ run's exit code.
 
 Examples:
   offshoot submit build.flow source=src out=dist --wait
+  offshoot submit build.flow source=src out=dist key=env:SIGNING_KEY --upload src --download .
   offshoot submit nightly.flow --service https://runs.example:7410 --token-file token --key nightly-2027-01-05
   offshoot submit --resume 3f9c2a7be01d4c55 --wait";
 
@@ -51,6 +52,12 @@ pub struct Args {
     /// empty folder]
     #[arg(long, value_name = "DIR")]
     directory: Option<String>,
+    /// Send this file or folder, and start the run in a folder of its own that holds it. It can be given many times
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["directory", "resume", "cancel"])]
+    upload: Vec<PathBuf>,
+    /// Wait, and then fetch the finished outputs from the run's own folder into this one
+    #[arg(long, value_name = "DIR", conflicts_with = "directory")]
+    download: Option<PathBuf>,
 
     /// The service's URL
     #[arg(long, value_name = "URL", env = "OFFSHOOT_SERVICE", default_value = LOCAL_URL)]
@@ -68,22 +75,36 @@ pub struct Args {
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let submission = args.program.as_deref().map(|program| submission(program, &args, treatments)).transpose()?;
+    let mut packing = Packing::default();
+    let packed = args.upload.iter().try_for_each(|path| packing.add_given(path));
+    packed.map_err(|error| Error::invalid(format!("cannot upload {error}")))?;
+    let made = args.download.iter().try_for_each(std::fs::create_dir_all);
+    made.map_err(|error| Error::invalid(format!("cannot make the folder for --download: {error}")))?;
     let client = Client::new(args.service.clone(), token(&args)?, args.ca_file.as_deref())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(Error::failed_to("start"))?.block_on(async {
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
-            (Some(submission), ..) => client.submit(&submission, args.key).await,
+            (Some(mut submission), ..) => {
+                if !args.upload.is_empty() {
+                    submission.upload = client.upload(packing).await?;
+                }
+                client.submit(&submission, args.key).await
+            }
             (_, Some(url), _) if offshoot_graph::Location::is_object(url.as_bytes()) => {
                 client.take_over(url, args.key).await
             }
             (_, Some(id), _) => client.resume(&id).await,
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
-        if args.wait { wait(&client, &id).await } else { crate::print(id + "\n") }
+        if args.wait || args.download.is_some() {
+            wait(&client, &id, args.download.as_deref()).await
+        } else {
+            crate::print(id + "\n")
+        }
     })
 }
 
-async fn wait(client: &Client, id: &str) -> Result {
+async fn wait(client: &Client, id: &str, download: Option<&Path>) -> Result {
     say!("following run {id}");
     let (stdout, stderr) = (RunFile::Stdout, RunFile::Stderr);
     tokio::try_join!(
@@ -91,8 +112,19 @@ async fn wait(client: &Client, id: &str) -> Result {
         client.follow(id, stderr, Patient(io::stderr()))
     )?;
     let Run { status, message, .. } = client.run(id).await?;
+    let downloaded = match download {
+        Some(folder) => client.download(id, folder).await,
+        None => Ok(0),
+    };
+    match &downloaded {
+        Ok(elsewhere @ 1..) => {
+            say!("outputs that weren't fetched, as they aren't in the run's own folder: {elsewhere}")
+        }
+        Err(error) if status != RunStatus::Ended(Status::Succeeded) => say!("{error}"),
+        _ => {}
+    }
     match serde_json::from_value(serde_json::json!(status)) {
-        Ok(Status::Succeeded) => Ok(()),
+        Ok(Status::Succeeded) => downloaded.map(drop).map_err(Error::failed),
         Ok(status) => {
             let (name, message) = (status.name(), message.unwrap_or_default());
             let text =
@@ -115,12 +147,15 @@ fn token(args: &Args) -> Result<String> {
 
 fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Submission> {
     let (sources, program) = Sources::read(path, &treatments.detached())?;
-    offshoot_lang::bind_arguments(&program, &args.arguments).map_err(Error::invalid)?;
+    let arguments = offshoot_lang::bind_arguments(&program, &args.arguments).map_err(Error::invalid)?;
     let here = std::env::current_dir().map_err(Error::failed_to("find the working directory"))?;
     let directory = match (&args.directory, args.service.is_this_machine()) {
+        _ if !args.upload.is_empty() || args.download.is_some() => None,
         (given, true) => Some(here.join(given.as_deref().unwrap_or_default()).to_string_lossy().into()),
         (given, false) => given.clone(),
     };
+    let (secrets, absent) = secrets::gather(&program, &arguments, args.directory.is_none().then_some(&here))?;
+    absent.iter().for_each(|place| say!("the secret `{place}` isn't sent from here, so the service will read its own"));
     let rename = relative_names(&here, sources.files.keys());
     let parameters = args.arguments.iter().filter_map(|argument| argument.split_once('='));
     Ok(Submission {
@@ -130,6 +165,8 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         options: args.options.0.clone(),
         directory,
         name: args.name.clone(),
+        upload: Vec::new(),
+        secrets,
     })
 }
 

@@ -12,5 +12,8 @@ mod released;
 mod submit;
 mod succession;
 mod support;
+mod teams;
+mod transfer;
+mod webhook;
 
 use object_storage::in_own_process;

@@ -45,6 +45,8 @@ fn a_run_in_the_first_formats_is_carried_on() {
 
     let run = service.expect(ID, "succeeded");
     assert_eq!((run["name"].as_str(), run["submitted_at"].as_f64()), (Some("stored.flow"), Some(1799170672.067539)));
+    assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some(""), Some("")));
+    service.expect_output(&service.submit(&service.submission("new")), "new");
     let stdout = service.text(&format!("/v1/runs/{ID}/stdout"));
     let last_item = stdout.strip_prefix(PRINTED).and_then(|rest| rest.strip_suffix(SUMS)).expect(&stdout);
     assert_eq!(last_item.len(), PRINTED.len() / 3, "{stdout}");

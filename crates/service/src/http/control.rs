@@ -2,11 +2,12 @@
 
 use super::{App, Shared};
 use crate::model::{Problem, Run, Submission, TakeOver};
-use crate::queue::Request;
+use crate::queue::{Owner, Request};
+use crate::tokens::Holder;
 use crate::{Error, Result};
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 
 const KEY_BYTES_MAX: usize = 255;
 
@@ -24,8 +25,13 @@ type Accepted = Result<(StatusCode, Json<Run>)>;
         (status = 413, description = "The request is over 4 MiB", body = Problem),
         (status = 422, description = "The program, a parameter or an option is wrong", body = Problem),
         (status = 429, description = "The queue is full", body = Problem)))]
-pub async fn submit(State(app): Shared, headers: HeaderMap, Json(submission): Json<Submission>) -> Accepted {
-    accept(&app, &headers, Request::Submit(submission, app.registry.clone())).await
+pub async fn submit(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    headers: HeaderMap,
+    Json(submission): Json<Submission>,
+) -> Accepted {
+    accept(&app, holder, &headers, Request::Submit(submission, app.registry.clone())).await
 }
 
 /// Take over a run whose state is in object storage
@@ -39,17 +45,22 @@ pub async fn submit(State(app): Shared, headers: HeaderMap, Json(submission): Js
         (status = 409, description = "The key or the state is in use", body = Problem),
         (status = 422, description = "The URL holds no run", body = Problem),
         (status = 429, description = "The queue is full", body = Problem)))]
-pub async fn take_over(State(app): Shared, headers: HeaderMap, Json(take_over): Json<TakeOver>) -> Accepted {
-    accept(&app, &headers, Request::TakeOver(take_over)).await
+pub async fn take_over(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    headers: HeaderMap,
+    Json(take_over): Json<TakeOver>,
+) -> Accepted {
+    accept(&app, holder, &headers, Request::TakeOver(take_over)).await
 }
 
-async fn accept(app: &App, headers: &HeaderMap, request: Request) -> Accepted {
+async fn accept(app: &App, Holder { name, team, .. }: Holder, headers: &HeaderMap, request: Request) -> Accepted {
     let key = match headers.get("idempotency-key").map(|key| key.to_str()) {
         None => None,
         Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(key.to_owned()),
         Some(_) => return Err(Error::Invalid(format!("an idempotency key has 1 to {KEY_BYTES_MAX} ASCII characters"))),
     };
-    let (run, is_new) = app.runs.queue()?.accept(request, key).await?;
+    let (run, is_new) = app.runs.queue()?.accept(request, Owner { name, team }, key).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(run)))
 }
 

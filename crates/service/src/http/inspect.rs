@@ -3,7 +3,7 @@
 use super::Shared;
 use crate::model::{About, Graph, Problem, Run, RunPage, RunStatus};
 use crate::runs::Runs;
-use crate::tokens::Right;
+use crate::tokens::{Holder, Right};
 use crate::{Error, Result, blocking, queue};
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
@@ -29,9 +29,11 @@ pub struct Paging {
 
 /// Describe the service and this token
 #[utoipa::path(get, path = "/v1/about", responses((status = 200, description = "The description", body = About)))]
-pub async fn about(State(app): Shared, Extension(right): Extension<Right>) -> Json<About> {
+pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> Json<About> {
     let version = env!("CARGO_PKG_VERSION").into();
-    Json(About { version, has_queue: app.runs.queue().is_ok(), may_write: right == Right::Write })
+    let (Holder { right, name, team }, queue) = (holder, app.runs.queue().ok());
+    let upload_bytes_max = queue.map_or(0, |queue| queue.options.upload_max);
+    Json(About { version, has_queue: queue.is_some(), may_write: right == Right::Write, name, team, upload_bytes_max })
 }
 
 /// List runs

@@ -7,6 +7,7 @@ mod listener;
 mod logs;
 mod openapi;
 mod page;
+mod transfer;
 
 pub use listener::Listener;
 
@@ -35,6 +36,8 @@ const WRITES_AT_ONCE_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 /// Requests that take a process or a thread for a while, so that these never hold up the start of a run.
 const INSPECTIONS_AT_ONCE_MAX: usize = 16;
+/// Each has a thread and a few parts in memory.
+const DOWNLOADS_AT_ONCE_MAX: usize = 16;
 const METRICS_PATH: &str = "/metrics";
 const REJECTION_BYTES_MAX: usize = 4 << 10;
 
@@ -50,6 +53,7 @@ pub struct App {
     executable: PathBuf,
     writes: Semaphore,
     inspections: Semaphore,
+    downloads: Arc<Semaphore>,
 }
 
 type Shared = State<Arc<App>>;
@@ -57,7 +61,16 @@ type Shared = State<Arc<App>>;
 impl App {
     pub fn new(runs: Runs, tokens: Tokens, registry: Registry, watcher: FileWatcher, executable: PathBuf) -> Self {
         let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
-        Self { runs, tokens, registry: registry.into(), watcher, executable, writes, inspections }
+        Self {
+            runs,
+            tokens,
+            registry: registry.into(),
+            watcher,
+            executable,
+            writes,
+            inspections,
+            downloads: Semaphore::new(DOWNLOADS_AT_ONCE_MAX).into(),
+        }
     }
 }
 
@@ -76,6 +89,8 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/stdout", get(follow::stdout))
         .route("/v1/runs/{id}/stderr", get(follow::stderr))
         .route("/v1/runs/{id}/logs", get(logs::logs))
+        .route("/v1/runs/{id}/outputs", get(transfer::outputs))
+        .route("/v1/uploads", post(transfer::upload))
         .route("/v1/openapi.json", get(openapi::document))
         .route(METRICS_PATH, get(inspect::metrics))
         .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
@@ -89,21 +104,21 @@ fn router(app: App) -> Router {
 async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response {
     let token = header_text(&request, header::AUTHORIZATION).and_then(|value| value.split_once(' '));
     let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let Some(right) = token.and_then(|(_, token)| app.tokens.right_of(token.trim())) else {
+    let Some(holder) = token.and_then(|(_, token)| app.tokens.holder_of(token.trim())) else {
         let refusal = problem(StatusCode::UNAUTHORIZED, "the service's token is missing or wrong".into());
         return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
     };
     let is_write = ![Method::GET, Method::HEAD].contains(request.method());
-    if right == Right::Metrics && request.uri().path() != METRICS_PATH {
+    if holder.right == Right::Metrics && request.uri().path() != METRICS_PATH {
         return problem(StatusCode::FORBIDDEN, format!("this token may only get {METRICS_PATH}"));
     }
-    if is_write && right < Right::Write {
+    if is_write && holder.right < Right::Write {
         return problem(StatusCode::FORBIDDEN, "this token may only read".into());
     }
     if header_text(&request, header::CONTENT_LENGTH).and_then(|length| length.parse().ok()) > Some(REQUEST_BYTES_MAX) {
         return problem(StatusCode::PAYLOAD_TOO_LARGE, format!("a request may hold {} MiB", REQUEST_BYTES_MAX >> 20));
     }
-    request.extensions_mut().insert(right);
+    request.extensions_mut().insert(holder);
     let answer = async {
         let _turn = app.writes.acquire_many(is_write.into()).await;
         next.run(request).await

@@ -1,6 +1,6 @@
 //! The API's description, made from its handlers and types.
 
-use super::{control, follow, inspect, logs};
+use super::{control, follow, inspect, logs, transfer};
 use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -13,7 +13,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
     paths(
         control::submit, control::take_over, control::cancel, control::resume,
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::graph, inspect::metrics,
-        follow::events, follow::stdout, follow::stderr, logs::logs,
+        follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::outputs,
     )
 )]
 struct Api;

@@ -1,7 +1,8 @@
 //! Checks a submission before it is accepted, so that a mistake is told to its author at once.
 
+use super::Queue;
 use crate::model::Submission;
-use crate::{Error, Result};
+use crate::{Error, Result, ServeOptions};
 use offshoot_graph::Program;
 use offshoot_treatment::Registry;
 use std::io;
@@ -13,14 +14,16 @@ const FILE_NAME_BYTES_MAX: usize = 255;
 /// Parameters end up in commands' arguments and variables, for each of which Linux allows 128 KiB.
 const WORDS_BYTES_MAX: usize = 100 << 10;
 
-pub fn check(submission: &Submission, registry: &Registry) -> Result {
+pub fn check(submission: &Submission, registry: &Registry, queue: &Queue) -> Result {
     check_names(submission).map_err(Error::Invalid)?;
-    check_words(submission)?;
+    check_words(submission, &queue.options)?;
+    queue.uploads.check(&submission.upload, queue.options.upload_max)?;
     let program = compile(submission, registry)?;
-    offshoot_lang::bind_arguments(&program, &submission.arguments()).map(drop).map_err(Error::Invalid)
+    let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
+    Ok(offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?)
 }
 
-fn check_names(Submission { program, files, directory, name, .. }: &Submission) -> Result<(), String> {
+fn check_names(Submission { program, files, directory, name, upload, .. }: &Submission) -> Result<(), String> {
     if files.len() > offshoot_lang::limits::FILES_MAX {
         return Err(format!("a program may have at most {} files", offshoot_lang::limits::FILES_MAX));
     }
@@ -37,6 +40,9 @@ fn check_names(Submission { program, files, directory, name, .. }: &Submission) 
         return Err(format!("a run's name may have at most {NAME_BYTES_MAX} bytes"));
     }
     match directory.as_deref().map(Path::new) {
+        Some(_) if !upload.is_empty() => {
+            Err("an upload goes in the run's own folder, so it can't have a directory".into())
+        }
         Some(path) if !path.is_absolute() || !path.is_dir() => {
             Err(format!("`{}` is not the absolute path of a folder on the service's machine", path.display()))
         }
@@ -44,7 +50,7 @@ fn check_names(Submission { program, files, directory, name, .. }: &Submission) 
     }
 }
 
-fn check_words(submission: &Submission) -> Result {
+fn check_words(submission: &Submission, service: &ServeOptions) -> Result {
     let options = submission.given_options()?;
     let words: Vec<_> = options.words().chain(submission.arguments()).collect();
     if words.iter().map(String::len).sum::<usize>() > WORDS_BYTES_MAX {
@@ -56,7 +62,16 @@ fn check_words(submission: &Submission) -> Result {
     if words.iter().any(|word| word.contains('\0')) {
         return Err(Error::Invalid("a parameter or an option has a zero byte".into()));
     }
-    Ok(options.parse().map(drop)?)
+    let options = options.parse()?;
+    // A default that is over a cap is lowered instead.
+    for (name, bytes, cap) in
+        [("memory", options.memory, service.memory_max), ("spool", options.spool, service.spool_max)]
+    {
+        if let Some(cap) = cap.filter(|&cap| bytes > cap && submission.options.contains_key(name)) {
+            return Err(Error::Invalid(format!("--{name} is over the service's --{name}-max, which is {cap} bytes")));
+        }
+    }
+    Ok(())
 }
 
 /// Never reads the service's own disk.

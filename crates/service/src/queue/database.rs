@@ -6,14 +6,14 @@ use std::path::Path;
 use tokio::sync::{mpsc, oneshot};
 
 /// Each takes the schema to the next version.
-const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
+const MIGRATIONS: [&str; 2] = [include_str!("schema/1.sql"), include_str!("schema/2.sql")];
 /// Callers wait beyond this. It also bounds a transaction.
 const JOBS_QUEUED_MAX: usize = 512;
 const STATEMENTS_CACHED_MAX: usize = 32;
 
 /// Does its work, and gives what tells its caller once the commit's result is known.
 type Job = Box<dyn FnOnce(&mut Connection) -> Answer + Send>;
-type Answer = Box<dyn FnOnce(Result)>;
+type Answer = Box<dyn FnOnce(&Connection, Result)>;
 
 pub struct Database(mpsc::Sender<Job>);
 
@@ -22,12 +22,21 @@ impl Database {
         make_private(path).map_err(Error::cannot(format!("make `{}` private", path.display())))?;
         let mut connection = Connection::open(path)?;
         connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON")?;
+        // Secrets that are removed must not stay in free pages.
+        connection.execute_batch("PRAGMA secure_delete = ON")?;
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED_MAX);
         migrate(&mut connection)?;
         let (sender, jobs) = mpsc::channel(JOBS_QUEUED_MAX);
         let thread = std::thread::Builder::new().name("database".into());
         thread.spawn(move || work(connection, jobs)).map_err(Error::cannot("start a thread"))?;
         Ok(Self(sender))
+    }
+
+    /// Removes from the write-ahead log what has been deleted, such as a secret.
+    pub async fn purge(&self) {
+        let purge: Job =
+            Box::new(|_| Box::new(|connection, _| _ = connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")));
+        _ = self.0.send(purge).await;
     }
 
     /// Returns once the job's changes are on disk. A job that fails changes nothing.
@@ -38,7 +47,7 @@ impl Database {
         let (sender, reply) = oneshot::channel();
         let job: Job = Box::new(move |connection| {
             let result = in_savepoint(connection, job);
-            Box::new(move |committed| _ = sender.send(committed.and(result)))
+            Box::new(move |_, committed| _ = sender.send(committed.and(result)))
         });
         _ = self.0.send(job).await;
         reply.await.map_err(Error::cannot("reach the queue's database"))?
@@ -72,7 +81,7 @@ fn work(mut connection: Connection, mut jobs: mpsc::Receiver<Job>) {
         if !connection.is_autocommit() {
             _ = connection.execute_batch("ROLLBACK");
         }
-        answers.into_iter().for_each(|answer| answer(committed.clone()));
+        answers.into_iter().for_each(|answer| answer(&connection, committed.clone()));
     }
 }
 
@@ -91,6 +100,34 @@ fn migrate(connection: &mut Connection) -> Result {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::queue::{rows, shares};
+
+    #[tokio::test]
+    async fn the_runs_of_version_1_keep_their_order_keys_and_submissions() {
+        const SUBMISSION: &str = r#"{"program":"p.flow","files":{"p.flow":"é"},"parameters":{"a":"b"},"options":{},"directory":null,"name":null}"#;
+        let folder = tempfile::tempdir().unwrap();
+        let old = Connection::open(folder.path().join("queue.db")).unwrap();
+        old.execute_batch(MIGRATIONS[0]).unwrap();
+        old.execute_batch(&format!(
+            "PRAGMA user_version = 1;
+            INSERT INTO runs (id, idempotency_key, digest, name, status, submitted_at, queued_at) VALUES
+                ('z', NULL, '', 'ended', 'failed', 1, 1), ('y', 'key', '{}', 'first', 'queued', 2, 2),
+                ('x', NULL, '', 'second', 'queued', 3, 3);
+            INSERT INTO submissions VALUES ('y', '{SUBMISSION}')",
+            blake3::hash(SUBMISSION.as_bytes())
+        ))
+        .unwrap();
+        drop(old);
+        let check = |db: &Connection| {
+            let again = serde_json::to_string(&rows::submission(db, "y")?.unwrap()).unwrap();
+            let repeated = rows::repeat(db, Some("key"), &blake3::hash(again.as_bytes()).to_string())?;
+            assert_eq!(repeated.unwrap().run.name, "first");
+            rows::resume(db, "z", 10)?;
+            Ok(Vec::from_iter(shares::claim(db, 10, |_| 10)?.into_iter().map(|row| row.run.name)))
+        };
+        let claimed = Database::open(&folder.path().join("queue.db")).unwrap().run(check).await.unwrap();
+        assert_eq!(claimed, ["ended", "first", "second"]);
+    }
 
     #[tokio::test]
     async fn a_failed_job_undoes_only_itself_and_a_newer_schema_is_refused() {
@@ -110,7 +147,7 @@ mod tests {
         let kept =
             other.query_row("SELECT count(*), sum(CAST(id AS INTEGER) % 2) FROM expired", [], |row| row.try_into());
         assert_eq!(kept, Ok((50, 0)));
-        other.pragma_update(None, "user_version", 2).unwrap();
-        assert!(Database::open(&path).err().unwrap().to_string().contains("version 2"));
+        other.pragma_update(None, "user_version", 99).unwrap();
+        assert!(Database::open(&path).err().unwrap().to_string().contains("version 99"));
     }
 }

@@ -6,10 +6,14 @@ mod retention;
 mod room;
 mod root;
 mod rows;
+mod shares;
 mod succession;
 mod supervisor;
+mod uploads;
+mod webhook;
 
 pub use admission::compile;
+pub use rows::Owner;
 
 use crate::changes::{FileWatcher, Signals};
 use crate::engines::Engines;
@@ -27,6 +31,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, RwLock, Semaphore};
+use uploads::Uploads;
+use webhook::Webhook;
 
 const ID_BYTES: usize = 8;
 /// Each takes a thread for a moment, and holds its program in memory.
@@ -38,7 +44,9 @@ pub struct Queue {
     pub metrics: Metrics,
     /// Raised with a run's id when its row has changed.
     pub changes: Signals<String>,
-    options: ServeOptions,
+    pub options: ServeOptions,
+    pub uploads: Uploads,
+    webhook: Option<Webhook>,
     database: Database,
     engines: Engines,
     room: Room,
@@ -67,6 +75,8 @@ impl Queue {
             changes: Signals::default(),
             database: Database::open(&options.data.join("queue.db"))?,
             engines: Engines::start(&options).await?,
+            uploads: Uploads::open(&options.data)?,
+            webhook: Webhook::of(&options)?,
             room: Room::new(&options.data),
             options,
             watcher,
@@ -83,6 +93,8 @@ impl Queue {
         }
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(retention::keep_expiring(queue.clone()));
+        tokio::spawn(uploads::keep_sweeping(queue.clone()));
+        tokio::spawn(webhook::keep_telling(queue.clone()));
         Ok(queue)
     }
 
@@ -92,12 +104,14 @@ impl Queue {
     }
 
     async fn keep_dispatching(self: Arc<Self>) {
-        let running_max = self.options.concurrency;
+        let claim = || {
+            let queue = self.clone();
+            self.database
+                .run(move |db| shares::claim(db, queue.options.concurrency, |team| queue.options.concurrency_of(team)))
+        };
         loop {
             self.room.wait().await;
-            let mut claimed = persist(|| self.database.run(move |db| rows::claim(db, running_max))).await;
-            claimed.sort_by_key(|row| row.number);
-            for row in claimed {
+            for row in persist(claim).await {
                 self.metrics.wait_seconds.observe(now() - row.run.queued_at);
                 tokio::spawn(supervisor::supervise(self.clone(), row, None));
             }
@@ -107,14 +121,15 @@ impl Queue {
     }
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
-    pub async fn accept(self: &Arc<Self>, request: Request, key: Option<String>) -> Result<(Run, bool)> {
-        let new = self.describe(&request, key)?;
+    pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<String>) -> Result<(Run, bool)> {
+        let new = self.describe(&request, owner, key)?;
         let (key, digest) = (new.key.clone(), new.digest.clone());
         if let Some(row) = self.database.run(move |db| rows::repeat(db, key.as_deref(), &digest)).await? {
             return Ok((self.located(row).run, false));
         }
+        let queue = self.clone();
         blocking(move || match request {
-            Request::Submit(submission, registry) => admission::check(&submission, &registry),
+            Request::Submit(submission, registry) => admission::check(&submission, &registry, &queue),
             Request::TakeOver(TakeOver { state }) => check_holds_run(&state),
         })
         .await?;
@@ -124,22 +139,34 @@ impl Queue {
         Ok((self.located(row).run, is_new))
     }
 
-    fn describe(&self, request: &Request, key: Option<String>) -> Result<NewRun> {
+    fn describe(&self, request: &Request, owner: Owner, key: Option<String>) -> Result<NewRun> {
         let id = random_hex(ID_BYTES)?;
+        let (secrets, parts) = match request {
+            Request::Submit(submission, _) => (submission.secrets.clone(), submission.upload.clone()),
+            Request::TakeOver(_) => Default::default(),
+        };
         let (name, state_url, submission) = match request {
             Request::Submit(submission, _) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
                 self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
-                Some(serde_json::to_string(submission).expect("a submission is plain data")),
+                Some(
+                    serde_json::to_string(&Submission { secrets: Default::default(), ..submission.clone() })
+                        .expect("a submission is plain data"),
+                ),
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
         let digest = blake3::hash(submission.as_ref().unwrap_or(&name).as_bytes()).to_string();
-        Ok(NewRun { id, key, digest, name, state_url, submission })
+        Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts })
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
-        let (row, has_ended) = self.change(id, rows::cancel).await?;
+        let queue = self.clone();
+        let cancel = move |db: &Connection, id: &str| match rows::cancel(db, id)? {
+            (row, true) => queue.note_ending(db, &row).map(|()| (row, true)),
+            unended => Ok(unended),
+        };
+        let (row, has_ended) = self.change(id, cancel).await?;
         if has_ended {
             self.count_finished(Status::Cancelled);
         } else if row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled) {
@@ -211,6 +238,14 @@ impl Queue {
             Ok(value)
         });
         task.await.map_err(Error::cannot("change the run"))?
+    }
+
+    /// It belongs in the transaction that ends the run.
+    fn note_ending(&self, db: &Connection, row: &Row) -> Result {
+        let Some(webhook) = &self.webhook else { return Ok(()) };
+        // Its look at the database can't be answered before this transaction has ended.
+        webhook.news.notify_one();
+        webhook::note(db, &self.located(row.clone()).run)
     }
 
     fn count_finished(&self, status: Status) {

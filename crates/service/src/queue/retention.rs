@@ -33,6 +33,7 @@ async fn expire_some(queue: &Queue) -> Result<usize> {
     }
     if !ids.is_empty() {
         queue.database.run(rows::clear_expired).await?;
+        queue.database.purge().await;
         queue.metrics.expired.inc_by(ids.len() as u64);
     }
     Ok(ids.len())

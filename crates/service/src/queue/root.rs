@@ -5,7 +5,8 @@ use super::rows::Row;
 use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
-use crate::{Error, Result, RunFile, TOKEN_VARIABLE};
+use crate::options::WEBHOOK_VARIABLE;
+use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
 use offshoot_run::Briefing;
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -50,12 +51,17 @@ impl Root {
         lock.try_lock().map_err(Error::cannot("lock the run's folder"))?;
 
         let mut command = Command::new(&queue.executable);
-        let mut briefing = Briefing::default();
+        let secrets = submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default();
+        let ServeOptions { memory_max, spool_max, .. } = queue.options;
+        let mut briefing = Briefing { secrets, memory_max, spool_max, ..Briefing::default() };
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         match submission {
             Some(submission) if is_first || (!row.has_run && is_saved()?.is_none()) => {
                 // A root that died at once may have left names that a new run refuses.
                 offshoot_run::folder::remove_run(&folder.local_state);
+                if !submission.upload.is_empty() && !folder.work().exists() {
+                    queue.uploads.unpack(&submission.upload, &folder.work())?;
+                }
                 let (program, directory) = lay_out(&folder, &submission).map_err(Error::cannot("save the program"))?;
                 command
                     .current_dir(directory)
@@ -117,7 +123,7 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         fs::write(path, text)?;
     }
-    let own = || fs::create_dir_all(folder.path.join("work")).map(|()| folder.path.join("work"));
+    let own = || fs::create_dir_all(folder.work()).map(|()| folder.work());
     Ok((programs.join(&submission.program), submission.directory.clone().map_or_else(own, |given| Ok(given.into()))?))
 }
 
@@ -134,7 +140,8 @@ fn spawn(mut command: Command, folder: &RunFolder, lock: File) -> io::Result<tok
     command.stdin(lock).stdout(output(RunFile::Stdout)?).stderr(output(RunFile::Stderr)?);
     offshoot_os::sync_dir(&folder.path)?;
     command.env(offshoot_storage::OWN_STDOUT_VARIABLE, folder.file(RunFile::Stdout));
-    command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, &folder.local_state).env_remove(TOKEN_VARIABLE);
+    command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, &folder.local_state);
+    command.env_remove(TOKEN_VARIABLE).env_remove(WEBHOOK_VARIABLE);
     offshoot_os::own_process_group(&mut command);
     // Emptied first, so that it never names an earlier root.
     let mut pid_file = File::create(folder.root_pid())?;

@@ -3,10 +3,14 @@
 //! `queued` leads to `running` or `cancelled`, and `running` to any ending. Any ending but `succeeded` may lead back
 //! to `queued`.
 
+use super::shares;
 use crate::model::{Run, RunStatus, Submission};
 use crate::{Error, Result, now};
 use offshoot_core::Status;
+use offshoot_run::secrets::Sent;
 use rusqlite::{Connection, OptionalExtension, Params, params};
+use serde_json::json;
+use std::collections::HashSet;
 
 #[derive(Clone, Debug)]
 pub struct Row {
@@ -24,9 +28,18 @@ pub struct NewRun {
     pub key: Option<String>,
     pub digest: String,
     pub name: String,
+    pub owner: Owner,
     pub state_url: Option<String>,
     /// In JSON.
     pub submission: Option<String>,
+    pub secrets: Sent,
+    pub parts: Vec<String>,
+}
+
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct Owner {
+    pub name: String,
+    pub team: String,
 }
 
 fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
@@ -34,6 +47,8 @@ fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
     let run = Run {
         id: row.get("id")?,
         name: row.get("name")?,
+        owner: row.get("owner")?,
+        team: row.get("team")?,
         status: status.map_err(|error| rusqlite::types::FromSqlError::Other(error.into()))?,
         message: row.get("message")?,
         cancelling: row.get("cancelling")?,
@@ -66,10 +81,26 @@ pub fn get(db: &Connection, id: &str) -> Result<Row> {
     one(db, "SELECT * FROM runs WHERE id = ?", [id])
 }
 
+/// With its secrets, unless the run has succeeded.
 pub fn submission(db: &Connection, id: &str) -> Result<Option<Submission>> {
-    let mut statement = db.prepare_cached("SELECT json FROM submissions WHERE id = ?")?;
+    let mut statement = db.prepare_cached(
+        "SELECT json_set(json, '$.secrets', json(coalesce(secrets, '{}')))
+        FROM submissions LEFT JOIN belongings USING (id) WHERE id = ?",
+    )?;
     let json: Option<String> = statement.query_row([id], |row| row.get(0)).optional()?;
     json.map(|json| serde_json::from_str(&json)).transpose().map_err(Error::cannot("read the run's submission"))
+}
+
+/// Says whether there were secrets among them.
+pub fn forget_belongings(db: &Connection, id: &str) -> Result<bool> {
+    let mut statement = db.prepare_cached("DELETE FROM belongings WHERE id = ? RETURNING secrets != '{}'")?;
+    Ok(statement.query_row([id], |row| row.get(0)).optional()?.unwrap_or(false))
+}
+
+/// The parts of uploads that a run may still need.
+pub fn used_parts(db: &Connection) -> Result<HashSet<String>> {
+    let mut statement = db.prepare_cached("SELECT part.value FROM belongings, json_each(parts) AS part")?;
+    Ok(statement.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
 }
 
 /// Newest first.
@@ -99,28 +130,25 @@ pub fn repeat(db: &Connection, key: Option<&str>, digest: &str) -> Result<Option
 
 /// Also says whether the run is new.
 pub fn insert(db: &Connection, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
-    let NewRun { id, key, digest, name, state_url, submission } = new;
+    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts } = new;
     if let Some(earlier) = repeat(db, key.as_deref(), &digest)? {
         return Ok((earlier, false));
     }
-    check_room(db, queued_max)?;
+    shares::check_room(db, &owner.team, queued_max)?;
     if let (Some(url), None) = (&state_url, &submission) {
         check_unused(db, url)?;
     }
-    let sql = "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at)
-        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6) RETURNING *";
-    let row = one(db, sql, params![id, key, digest, name, state_url, now()])?;
+    let sql = "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8) RETURNING *";
+    let row = one(db, sql, params![id, key, digest, name, state_url, now(), owner.name, owner.team])?;
+    if !secrets.is_empty() || !parts.is_empty() {
+        let values = params![id, json!(secrets).to_string(), json!(parts).to_string()];
+        db.prepare_cached("INSERT INTO belongings VALUES (?, ?, ?)")?.execute(values)?;
+    }
     if let Some(json) = submission {
         db.prepare_cached("INSERT INTO submissions VALUES (?, ?)")?.execute([id, json])?;
     }
     Ok((row, true))
-}
-
-fn check_room(db: &Connection, queued_max: u32) -> Result {
-    match count(db, RunStatus::Queued)? {
-        queued if queued >= queued_max => Err(Error::Busy(format!("the queue is full: {queued} runs are waiting"))),
-        _ => Ok(()),
-    }
 }
 
 /// Two roots of one run would fence each other.
@@ -132,11 +160,11 @@ fn check_unused(db: &Connection, state_url: &str) -> Result {
     }
 }
 
-/// Gives free places to the oldest runs that wait.
-pub fn claim(db: &Connection, running_max: u32) -> Result<Vec<Row>> {
+/// Gives a place to the oldest of a team's runs that wait.
+pub fn claim(db: &Connection, team: &str) -> Result<Row> {
     let sql = "UPDATE runs SET status = 'running', started_at = ?, turns = turns + 1
-        WHERE number IN (SELECT number FROM runs WHERE status = 'queued' ORDER BY number LIMIT ?) RETURNING *";
-    all(db, sql, params![now(), running_max.saturating_sub(count(db, RunStatus::Running)?)])
+        WHERE number = (SELECT min(number) FROM runs WHERE status = 'queued' AND team = ?) RETURNING *";
+    one(db, sql, params![now(), team])
 }
 
 pub fn count_death(db: &Connection, id: &str, ending: Option<f64>) -> Result<Row> {
@@ -168,7 +196,7 @@ pub fn resume(db: &Connection, id: &str, queued_max: u32) -> Result<Row> {
         RunStatus::Ended(Status::Succeeded) => return Err(Error::Conflict("the run has already succeeded".into())),
         _ if row.run.cancelling => return Err(Error::Conflict("the run is still being cancelled".into())),
         status if !status.is_over() => return Ok(row),
-        _ => check_room(db, queued_max).and_then(|()| check_unused(db, &row.run.state))?,
+        _ => shares::check_room(db, &row.run.team, queued_max).and_then(|()| check_unused(db, &row.run.state))?,
     }
     let sql = "UPDATE runs SET status = 'queued', queued_at = ?, message = NULL, started_at = NULL, finished_at = NULL,
         deaths = 0 WHERE id = ? RETURNING *";

@@ -4,7 +4,7 @@
 //! enough, by its own clock, names itself each run's *heir* with a write that only one can make, and resumes the run.
 //! A wrong guess costs only time, since the run's state fences the earlier root.
 
-use super::rows::{self, Row};
+use super::rows::{self, Owner, Row};
 use super::{Queue, Request, check_holds_run};
 use crate::model::{RunStatus, TakeOver};
 use crate::tokens::{ensure_token_file, read_tokens};
@@ -43,12 +43,15 @@ struct Roll {
 struct Turn {
     state: String,
     name: String,
+    #[serde(default)]
+    owner: Owner,
 }
 
 impl Turn {
     fn of(row: &Row) -> Option<Self> {
         let (state, name) = (row.run.state.clone(), format!("{}-{}", row.run.id, row.turns));
-        offshoot_graph::Location::is_object(state.as_bytes()).then_some(Self { state, name })
+        let owner = Owner { name: row.run.owner.clone(), team: row.run.team.clone() };
+        offshoot_graph::Location::is_object(state.as_bytes()).then_some(Self { state, name, owner })
     }
 
     fn heir_url(&self) -> String {
@@ -173,7 +176,7 @@ impl Succession {
             return Ok(heir == NO_HEIR);
         }
         let request = Request::TakeOver(TakeOver { state: turn.state.clone() });
-        match self.queue.accept(request, Some(turn.heir_url())).await {
+        match self.queue.accept(request, turn.owner.clone(), Some(turn.heir_url())).await {
             Ok((run, true)) => log!("run {} takes over `{}`, whose service is gone", run.id, turn.state),
             // An earlier try, or somebody by hand, has already brought it here.
             Ok((_, false)) | Err(Error::Conflict(_)) => {}

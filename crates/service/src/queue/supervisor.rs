@@ -48,6 +48,11 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
             None => this.start().await,
         };
         this.refresh().await;
+        if let Err(Error::Invalid(why)) = &how
+            && !this.lacked_room(None).await
+        {
+            return this.finish(Status::Invalid, why.clone(), None).await;
+        }
         let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
         let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.outcome.engine_seconds)).unzip();
         this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
@@ -204,10 +209,15 @@ impl Supervisor {
             _ => message,
         };
         let save = || {
-            let message = message.clone();
-            self.queue.change(&self.row.run.id, move |db, id| rows::finish(db, id, status, &message, ending))
+            let (queue, message) = (self.queue.clone(), message.clone());
+            self.queue.change(&self.row.run.id, move |db, id| {
+                queue.note_ending(db, &rows::finish(db, id, status, &message, ending)?)?;
+                Ok(status == Status::Succeeded && rows::forget_belongings(db, id)?)
+            })
         };
-        persist(save).await;
+        if persist(save).await {
+            self.queue.database.purge().await;
+        }
         self.queue.count_finished(status);
         self.queue.metrics.run_seconds.observe(now() - self.row.run.started_at.unwrap_or_else(now));
     }

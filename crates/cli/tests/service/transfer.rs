@@ -1,0 +1,88 @@
+//! A run's inputs and outputs travel between the submitter and the service.
+
+use crate::support::{Service, answer, assert_contains};
+use reqwest::Method;
+use serde_json::json;
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+
+const BUILD: &str = r#"treatment main(fails: Bool = false, absolute: String = "sum") {
+    let built = sh('''./sré/make.sh''', files: read_files("sr*/**"), keep: ["out/**"])
+    let saved = built.files | write_files("dist")
+    read("big.bin") | gzip() | gunzip() | write("copy/big.bin")
+    "x" | bytes() | write(absolute)
+    "printed" | bytes() | stdout()
+    if fails { sh('''sleep 1; false''', after: [saved]) }
+}"#;
+
+fn project(service: &Service) -> Vec<u8> {
+    service.write("build.flow", BUILD);
+    service
+        .write("sré/make.sh", "#!/bin/sh\nmkdir -p out/empty; ls -A > out/seen; ln -s seen out/link; cp $0 out/tool");
+    offshoot_os::set_file_mode(&service.path("sré/make.sh"), 0o755).unwrap();
+    let mut big = vec![0; 9 << 20];
+    fastrand::Rng::with_seed(1).fill(&mut big);
+    fs::write(service.path("elsewhere.bin"), &big).unwrap();
+    fs::create_dir(service.path("far")).unwrap();
+    std::os::unix::fs::symlink("../elsewhere.bin", service.path("far/big.bin")).unwrap();
+    big
+}
+
+#[test]
+fn inputs_go_up_and_outputs_come_back_whole() {
+    let service = Service::new(&[]);
+    let big = project(&service);
+    let (far, absolute) = (service.path("far/big.bin"), format!("absolute={}", service.path("sum").display()));
+    let words = ["submit", "build.flow", &absolute, "--upload", "sré", "--upload", far.to_str().unwrap()];
+    let (printed, said) = service.command(&[&words[..], &["--download", "got here"]].concat(), 0);
+    assert_eq!(printed, "printed");
+    assert_contains(said, "aren't in the run's own folder: 1");
+    assert!(fs::read(service.path("got here/copy/big.bin")).unwrap() == big);
+    assert_eq!(service.read("got here/dist/out/seen"), "out\nsré\n");
+    assert_eq!(fs::read_link(service.path("got here/dist/out/link")).unwrap().to_str(), Some("seen"));
+    assert_eq!(offshoot_os::file_mode(&service.path("got here/dist/out/tool").metadata().unwrap()) & 0o100, 0o100);
+    assert!(service.path("got here/dist/out/empty").is_dir());
+    assert!(!service.path("dist").exists() && !service.path("got here/sré").exists());
+}
+
+#[test]
+fn a_whole_folder_goes_up_without_the_services_own_and_a_failed_run_gives_what_it_finished() {
+    let service = Service::new(&[]);
+    project(&service);
+    service.write("big.bin", "small");
+    let old = UNIX_EPOCH + Duration::from_secs(1_000_000_000);
+    fs::File::options().write(true).open(service.path("big.bin")).unwrap().set_modified(old).unwrap();
+    service.command(&["submit", "build.flow", "fails=true", "--upload", ".", "--download", "got"], 1);
+    assert_eq!(service.read("got/copy/big.bin"), "small");
+    let id = service.get("/v1/runs")["runs"][0]["id"].as_str().unwrap().to_owned();
+    assert_eq!(service.run_path(&id, "work/big.bin").metadata().unwrap().modified().unwrap(), old);
+    assert!(!service.run_path(&id, "work/.offshoot/service").exists());
+}
+
+#[test]
+fn an_upload_that_is_too_big_or_unsound_is_refused_and_writes_nothing_outside_its_folder() {
+    let service = Service::new(&["--upload-max", "1MiB"]);
+    project(&service);
+    assert_contains(service.command(&["submit", "build.flow", "--upload", "elsewhere.bin"], 2).1, "--upload-max");
+    assert_contains(service.command(&["submit", "build.flow", "--upload", "none"], 2).1, "`none`");
+    assert_eq!(fs::read_dir(service.path(".offshoot/service/uploads")).unwrap().count(), 0);
+
+    let submit = |parts: serde_json::Value, code| {
+        let submission = json!({ "program": "p.flow", "files": { "p.flow": "treatment main() {}" }, "upload": parts });
+        answer(service.request(Method::POST, "/v1/runs").json(&submission), code)
+    };
+    let send = |part: Vec<u8>| answer(service.request(Method::POST, "/v1/uploads").body(part), 200)["id"].clone();
+    assert_contains(submit(json!(["../token"]), 422), "unknown");
+    assert_contains(submit(json!([send(vec![1; 2 << 20])]), 422), "--upload-max");
+
+    // A link to a folder of this test, and then a file below that link.
+    let script = r#"ln -s "$PWD/far" way; tar cf a.tar way; rm way; mkdir way; touch way/in; tar rf a.tar way/in"#;
+    assert!(
+        std::process::Command::new("sh").args(["-ec", script]).current_dir(&service.folder).status().unwrap().success()
+    );
+    for part in [fs::read(service.path("a.tar")).unwrap(), vec![b'x'; 1000]] {
+        let run = submit(json!([send(part)]), 201);
+        assert_contains(&service.expect(run["id"].as_str().unwrap(), "invalid")["message"], "cannot unpack");
+    }
+    assert!(!service.path("far/in").exists());
+}

@@ -1,0 +1,149 @@
+//! The tar archives in which a run's inputs and outputs travel. They keep modes, times, links and empty folders.
+
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, Read, Write};
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+/// Well within what one request may hold.
+const PART_BYTES: usize = 2 << 20;
+/// Packing holds a thread, so it ends if its parts aren't taken. A client waits this long for a service to restart.
+const STALL_TIME_MAX: Duration = Duration::from_secs(600);
+/// Beyond this many paths, a whole disk is synced. That also waits for other programs' writes.
+const SYNCS_MAX: usize = 256;
+
+/// The files of an archive, by their names in it.
+#[derive(Default)]
+pub struct Packing {
+    files: BTreeMap<PathBuf, PathBuf>,
+    pub bytes: u64,
+}
+
+impl Packing {
+    /// Adds a file or a folder under the path that is given or, if that leaves the working directory, its last name.
+    pub fn add_given(&mut self, path: &Path) -> io::Result<()> {
+        let source = path.canonicalize().map_err(about(path))?;
+        let parts = path.components().filter(|part| *part != Component::CurDir);
+        let name = match parts.clone().all(|part| matches!(part, Component::Normal(_))) {
+            true => parts.collect(),
+            false => path.file_name().or(source.file_name()).unwrap_or_default().into(),
+        };
+        self.add(&source, name)
+    }
+
+    /// Links are not followed, and Offshoot's own folders are left out.
+    pub(crate) fn add(&mut self, source: &Path, name: PathBuf) -> io::Result<()> {
+        let file = source.symlink_metadata().map_err(about(source))?;
+        if !(file.is_file() || file.is_dir() || file.is_symlink()) {
+            return Err(about(source)(io::Error::other("it is a socket, a pipe or a device")));
+        }
+        match self.files.insert(name.clone(), source.into()) {
+            Some(other) if other != source => {
+                let (name, other) = (name.display(), other.display());
+                return Err(about(source)(io::Error::other(format!("`{other}` would be `{name}` too"))));
+            }
+            Some(_) => return Ok(()),
+            None => self.bytes += if file.is_file() { file.len() } else { 0 },
+        }
+        for entry in file.is_dir().then(|| source.read_dir()).transpose().map_err(about(source))?.into_iter().flatten()
+        {
+            let entry = entry.map_err(about(source))?;
+            if !is_own(&entry.path()) {
+                self.add(&entry.path(), name.join(entry.file_name()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Packs on a thread of its own, which keeps `turn` until it ends. An archive that isn't whole ends in an error.
+    pub(crate) fn into_parts(self, turn: impl Send + 'static) -> io::Result<mpsc::Receiver<io::Result<Bytes>>> {
+        let ((sender, parts), runtime) = (mpsc::channel(1), Handle::current());
+        let last = sender.clone();
+        thread::Builder::new().name("packing".into()).spawn(move || {
+            let packed = self.write(BufWriter::with_capacity(PART_BYTES, Parts { sender, runtime }));
+            drop(turn);
+            _ = packed.map_err(|error| last.blocking_send(Err(error)));
+        })?;
+        Ok(parts)
+    }
+
+    fn write(self, out: impl Write) -> io::Result<()> {
+        let mut archive = tar::Builder::new(out);
+        archive.follow_symlinks(false);
+        for (name, source) in self.files.iter().filter(|(name, _)| !name.as_os_str().is_empty()) {
+            archive.append_path_with_name(source, name).map_err(about(source))?;
+        }
+        archive.into_inner()?.flush()
+    }
+}
+
+fn is_own(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(".offshoot"))
+}
+
+struct Parts {
+    sender: mpsc::Sender<io::Result<Bytes>>,
+    runtime: Handle,
+}
+
+impl Write for Parts {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let part = Bytes::copy_from_slice(&data[..data.len().min(PART_BYTES)]);
+        let length = part.len();
+        let sent = self.runtime.block_on(async { self.sender.send_timeout(Ok(part), STALL_TIME_MAX).await });
+        sent.map(|()| length).map_err(|_| io::Error::other("nobody takes the archive"))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Reads the parts of an archive as one.
+pub(crate) struct Joined<I> {
+    parts: I,
+    current: Bytes,
+}
+
+impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        while self.current.is_empty() {
+            let Some(part) = self.parts.next() else { return Ok(0) };
+            self.current = part?;
+        }
+        (&self.current.split_to(out.len().min(self.current.len()))[..]).read(out)
+    }
+}
+
+/// Nothing is written outside the folder, or through a link that leaves it.
+pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<()> {
+    let mut archive = tar::Archive::new(Joined { parts, current: Bytes::new() });
+    archive.unpack(folder).map_err(|error| {
+        // The library's own message leaves out the cause.
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        io::Error::new(error.kind(), causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    })?;
+    // An error may follow what looks like the end.
+    io::copy(&mut archive.into_inner(), &mut io::sink()).map(drop)
+}
+
+/// Makes all that is in a folder durable.
+pub(crate) fn sync_tree(folder: &Path) -> io::Result<()> {
+    let mut tree = Packing::default();
+    tree.add(folder, PathBuf::new())?;
+    if tree.files.len() > SYNCS_MAX && offshoot_os::can_sync_disk_of(folder) {
+        return offshoot_os::sync_disk_of(folder);
+    }
+    tree.files.values().filter(|path| !path.is_symlink()).try_for_each(|path| match path.is_dir() {
+        true => offshoot_os::sync_dir(path),
+        false => fs::File::options().write(cfg!(windows)).read(true).open(path)?.sync_all(),
+    })
+}
+
+fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("`{}`: {error}", path.display()))
+}
