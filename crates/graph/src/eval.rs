@@ -6,6 +6,7 @@
 
 mod call;
 mod collections;
+mod folding;
 mod format;
 mod lambda;
 mod numbers;
@@ -17,6 +18,7 @@ mod text;
 mod view;
 
 use crate::{Expr, Value};
+pub use folding::{Folded, Folding};
 pub use lambda::Lambda;
 pub use view::{Items, View};
 

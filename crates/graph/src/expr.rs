@@ -38,3 +38,28 @@ pub enum BinaryOp {
     And,
     Or,
 }
+
+/// Written once for both kinds of reference.
+macro_rules! children {
+    ($expr:expr, $iter:ident, $borrow:ident) => {
+        match $expr {
+            Expr::Const(_) | Expr::Var(_) => Vec::new(),
+            Expr::List(parts) | Expr::Record(parts) | Expr::Interpolate(parts) | Expr::Call(_, parts) => {
+                parts.$iter().collect()
+            }
+            Expr::Field(a, _) | Expr::Not(a) | Expr::Negate(a) => vec![a.$borrow()],
+            Expr::Index(a, b) | Expr::Binary(_, a, b) => vec![a.$borrow(), b.$borrow()],
+            Expr::If(a, b, c) => vec![a.$borrow(), b.$borrow(), c.$borrow()],
+        }
+    };
+}
+
+impl Expr {
+    pub fn children(&self) -> Vec<&Self> {
+        children!(self, iter, as_ref)
+    }
+
+    pub fn children_mut(&mut self) -> Vec<&mut Self> {
+        children!(self, iter_mut, as_mut)
+    }
+}

@@ -110,7 +110,7 @@ functions! {
     Pad Never ["pad(number: Int, width: Int) -> String", "pad(text: String, width: Int) -> String"]
         "At least `width` characters: a number gets zeros before it, and text gets spaces after it."
     Matches OnSecond ["matches(text: String, pattern: String) -> Bool"]
-        "Whether the regular expression matches anywhere. The syntax is that of Rust's `regex`."
+        "Whether the regular expression matches anywhere. The syntax is that of Rust's `regex`, best written in `'''raw text'''`. A byte that isn't UTF-8 counts as one character."
     Captures OnSecond ["captures(text: String, pattern: String) -> List<String>"]
         "The first match and then its groups, or an empty list. A group that took no part is empty."
     ReplaceMatches OnSecond ["replace_matches(text: String, pattern: String, to: String) -> String"]

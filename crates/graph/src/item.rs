@@ -73,7 +73,9 @@ pub fn put_view(view: View<'_>, out: &mut Vec<u8>) {
             put_word(DURATION, value.as_secs(), out);
             out.put_u32_le(value.subsec_nanos());
         }
-        View::List(_) | View::Record(_) | View::Held(_) => put_items(view.is_record(), view.items(), out),
+        View::List(_) | View::Record(_) | View::Held(_) | View::Growing(_) => {
+            put_items(view.is_record(), view.items(), out)
+        }
     }
 }
 

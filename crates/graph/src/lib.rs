@@ -20,7 +20,7 @@ mod value;
 pub use command::{
     Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, OnFailure, OptionKind, OptionRow,
 };
-pub use eval::{Arena, EvalError, Items, Lambda, View, eval};
+pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;
 pub use file::{EachItem, FileForm, FileHeader, FileKind, FileLayout, FileNotes, FileTime, Hole};

@@ -2,7 +2,7 @@
 
 use super::key;
 use super::sorter::{Sorted, Sorter};
-use crate::support::{Encoding, Started, emit, lambda, over_headers, room, scratch_fault};
+use crate::support::{Encoding, Started, emit, emit_and_fail, lambda, over_headers, room, scratch_fault};
 use offshoot_graph::{Arena, Lambda, Piece, Value, View, item};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 
@@ -119,8 +119,12 @@ impl<C: Consumer> ByKey<C> {
             }
             if let Some(partial) = partial {
                 self.consumer.resume(partial.field(1));
-            } else if !self.consumer.item(input, encoded, &arena, &mut batch)? {
-                continue;
+            } else {
+                match self.consumer.item(input, encoded, &arena, &mut batch) {
+                    Ok(true) => {}
+                    Ok(false) => continue,
+                    Err(fault) => return emit_and_fail(batch, out, fault),
+                }
             }
             sorted.advance().map_err(scratch_fault)?;
         }

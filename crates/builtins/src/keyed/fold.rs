@@ -1,7 +1,7 @@
 //! `fold_by`. Most streams have few keys, or a few frequent ones, so it folds the first in a table and sorts the rest.
 
 use super::by_key::{Consumer, Partial};
-use offshoot_graph::{Arena, Lambda, Value, View, item};
+use offshoot_graph::{Arena, EvalError, Folded, Folding, Value, View, item};
 use offshoot_treatment::Fault;
 use smallvec::SmallVec;
 use std::collections::HashMap;
@@ -10,22 +10,29 @@ use std::collections::HashMap;
 const ENTRY_BYTES: usize = 256;
 
 pub struct Fold {
-    f: Lambda,
+    f: Folding,
     first: Value,
     /// The current key, encoded as an item.
     key: Vec<u8>,
-    so_far: Value,
+    so_far: Folded,
     /// Each key and its value so far, by the key's encoding. A short one lies in the table, which saves a cache miss.
-    table: HashMap<SmallVec<[u8; 24]>, [Value; 2]>,
+    table: HashMap<SmallVec<[u8; 24]>, Tally>,
     table_bytes: usize,
     table_bytes_max: usize,
     takes_new_keys: bool,
 }
 
+struct Tally {
+    key: Value,
+    so_far: Folded,
+    /// Whether the lambda failed. That item is sorted, and fails in its turn, so that the table's size doesn't decide when.
+    failed: bool,
+}
+
 impl Fold {
-    pub fn new(f: Lambda, first: Value, memory_bytes_max: usize) -> Self {
+    pub fn new(f: Folding, first: Value, memory_bytes_max: usize) -> Self {
         let table_bytes_max = memory_bytes_max / 2;
-        let (key, so_far, table) = (Vec::new(), first.clone(), HashMap::new());
+        let (key, so_far, table) = (Vec::new(), f.begin(first.clone()), HashMap::new());
         Self { f, first, key, so_far, table, table_bytes: 0, table_bytes_max, takes_new_keys: true }
     }
 }
@@ -34,21 +41,25 @@ impl Consumer for Fold {
     const GIVES_KEYS: bool = true;
 
     fn absorb(&mut self, encoded_key: &[u8], key: View<'_>, item: View<'_>, arena: &Arena) -> Result<bool, Fault> {
-        let bytes = |value: &Value| View::from(value).footprint();
-        let [_, so_far] = match self.table.get_mut(encoded_key) {
-            Some(entry) => entry,
+        let tally = match self.table.get_mut(encoded_key) {
+            Some(Tally { failed: true, .. }) => return Ok(false),
+            Some(tally) => tally,
             None if !self.takes_new_keys => return Ok(false),
             None => {
-                self.table_bytes += ENTRY_BYTES + encoded_key.len() + key.footprint() + bytes(&self.first);
-                self.table.entry(encoded_key.into()).or_insert([key.to_value(), self.first.clone()])
+                let tally = Tally { key: key.to_value(), so_far: self.f.begin(self.first.clone()), failed: false };
+                self.table_bytes += ENTRY_BYTES + encoded_key.len() + key.footprint() + tally.so_far.footprint();
+                self.table.entry(encoded_key.into()).or_insert(tally)
             }
         };
-        let next = self.f.call(&[(&*so_far).into(), item], arena)?.to_value();
-        self.table_bytes = self.table_bytes + bytes(&next) - bytes(so_far);
-        *so_far = next;
+        let before = tally.so_far.footprint();
+        match self.f.add(&mut tally.so_far, item, arena) {
+            Err(EvalError::Failed(_)) => tally.failed = true,
+            added => added?,
+        }
+        self.table_bytes = self.table_bytes + tally.so_far.footprint() - before;
         // The last quarter is for values to grow into.
         self.takes_new_keys &= self.table_bytes <= self.table_bytes_max / 4 * 3;
-        Ok(true)
+        Ok(!tally.failed)
     }
 
     fn is_overfull(&self) -> bool {
@@ -56,15 +67,15 @@ impl Consumer for Fold {
     }
 
     fn take_absorbed(&mut self) -> impl Iterator<Item = Partial> {
-        std::mem::take(&mut self.table).into_iter().map(|(encoded_key, [key, value])| Partial {
+        std::mem::take(&mut self.table).into_iter().map(|(encoded_key, Tally { key, so_far, .. })| Partial {
             encoded_key: encoded_key.into_vec(),
             key,
-            value,
+            value: so_far.to_value(),
         })
     }
 
     fn resume(&mut self, value: View<'_>) {
-        self.so_far = value.to_value();
+        self.so_far = self.f.begin(value.to_value());
     }
 
     fn start_key(&mut self, key: View<'_>) {
@@ -73,14 +84,14 @@ impl Consumer for Fold {
 
     fn item(&mut self, _: usize, mut item: &[u8], arena: &Arena, _: &mut Vec<u8>) -> Result<bool, Fault> {
         let item = item::take_view(&mut item, arena);
-        self.so_far = self.f.call(&[(&self.so_far).into(), item], arena)?.to_value();
+        self.f.add(&mut self.so_far, item, arena)?;
         Ok(true)
     }
 
     fn end_key(&mut self, out: &mut Vec<u8>) {
         item::put_record_prefix(2, out);
         out.append(&mut self.key);
-        item::put(&self.so_far, out);
-        self.so_far = self.first.clone();
+        item::put(&self.so_far.to_value(), out);
+        self.so_far = self.f.begin(self.first.clone());
     }
 }

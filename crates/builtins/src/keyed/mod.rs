@@ -9,7 +9,7 @@ mod sorter;
 
 use crate::Entry;
 use crate::streams::ListBuilder;
-use crate::support::{Encoding, Limit, lambda};
+use crate::support::{Encoding, Limit, folding};
 use by_key::{Consumer, by_key};
 use fold::Fold;
 use offshoot_graph::{Arena, View, item};
@@ -83,7 +83,7 @@ const FOLD_BY: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::Never,
     takes: Takes::Declared,
-    start: |start| by_key(start, Fold::new(lambda(start, 1), start.args[0].clone(), start.value_bytes_max)),
+    start: |start| by_key(start, Fold::new(folding(start, 1), start.args[0].clone(), start.value_bytes_max)),
 };
 
 const JOIN_BY: Entry = Entry {

@@ -1,9 +1,9 @@
 //! Built-ins that turn a stream into one block.
 
 use crate::Entry;
-use crate::support::{Encoding, Limit, Stage, drive, item_type, lambda, over_headers, state};
+use crate::support::{Encoding, Limit, Stage, drive, folding, item_type, over_headers, state};
 use bytes::Bytes;
-use offshoot_graph::{Arena, Lambda, Value, View, item};
+use offshoot_graph::{Arena, Folded, Folding, Type, Value, View, item};
 use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 
 pub const COUNT: Entry = Entry {
@@ -169,15 +169,25 @@ pub const FOLD: Entry = Entry {
     fails: Fails::InLambdas,
     takes: Takes::Files,
     start: |start| {
-        let fold = Fold { from: Encoding::of(&start.inputs[0]), f: lambda(start, 0), so_far: start.args[0].clone() };
+        let (f, result) = (folding(start, 0), item_type(start.output).clone());
+        let fold = Fold {
+            from: Encoding::of(&start.inputs[0]),
+            so_far: f.begin(start.args[0].clone()),
+            f,
+            result,
+            is_sound: true,
+        };
         over_headers(start, |start| drive(start, fold))
     },
 };
 
 struct Fold {
     from: Encoding,
-    f: Lambda,
-    so_far: Value,
+    f: Folding,
+    so_far: Folded,
+    result: Type,
+    /// Whether what it restored has that type.
+    is_sound: bool,
 }
 
 impl Stage for Fold {
@@ -189,29 +199,39 @@ impl Stage for Fold {
         const ARENA_BYTES_MAX: usize = 256 << 10;
         let mut rest = &std::mem::take(data)[..];
         while !rest.is_empty() {
-            let (arena, mut so_far) = (Arena::new(), View::from(&self.so_far));
-            while !rest.is_empty() && arena.allocated_bytes() < ARENA_BYTES_MAX {
-                so_far = self.f.call(&[so_far, self.from.take(&mut rest, &arena)], &arena)?;
+            let arena = Arena::new();
+            let goes_on = |rest: &[u8]| !rest.is_empty() && arena.allocated_bytes() < ARENA_BYTES_MAX;
+            if let Some((f, value)) = self.f.as_plain(&mut self.so_far) {
+                let mut so_far = View::from(&*value);
+                while goes_on(rest) {
+                    so_far = f.call(&[so_far, self.from.take(&mut rest, &arena)], &arena)?;
+                }
+                *value = so_far.to_value();
             }
-            self.so_far = so_far.to_value();
+            while goes_on(rest) {
+                self.f.add(&mut self.so_far, self.from.take(&mut rest, &arena), &arena)?;
+            }
         }
         Ok(())
     }
 
     fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
-        out.value(&self.so_far);
+        out.value(&self.so_far.to_value());
         Ok(())
     }
 
     fn save(&self) -> Option<Value> {
-        (View::from(&self.so_far).footprint() <= state::HELD_BYTES_MAX).then(|| self.so_far.clone())
+        (self.so_far.footprint() <= state::HELD_BYTES_MAX).then(|| self.so_far.to_value())
     }
 
     fn restore(&mut self, so_far: Value) {
-        self.so_far = so_far;
+        self.is_sound = item::count(&item::to_bytes(&so_far), &self.result).is_some();
+        if self.is_sound {
+            self.so_far = self.f.begin(so_far);
+        }
     }
 
-    fn is_sound(&self, start: &Start<'_>) -> bool {
-        item::count(&item::to_bytes(&self.so_far), item_type(start.output)).is_some()
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        self.is_sound
     }
 }

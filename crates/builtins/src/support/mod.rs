@@ -9,7 +9,7 @@ pub mod state;
 
 pub use encoding::{Encoding, item_type};
 pub use headers::over_headers;
-use offshoot_graph::{Lambda, Value};
+use offshoot_graph::{Folding, Lambda, Value};
 use offshoot_treatment::{Fault, Output, Start, Treatment};
 pub use per_item::per_item;
 pub use source::source;
@@ -54,6 +54,11 @@ pub fn emit_and_fail(batch: Vec<u8>, out: &mut Output, fault: Fault) -> Result<(
 
 pub fn lambda(start: &Start<'_>, index: usize) -> Lambda {
     Lambda::new(&start.lambdas[index], start.args, start.value_bytes_max)
+}
+
+/// A lambda over the result so far and an item, where the first argument is the result to begin with.
+pub fn folding(start: &Start<'_>, index: usize) -> Folding {
+    Folding::new(&start.lambdas[index], start.args, &start.args[0], start.value_bytes_max)
 }
 
 pub fn int_within(value: &Value, what: &str, range: RangeInclusive<i64>) -> Result<i64, Fault> {

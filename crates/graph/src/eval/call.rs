@@ -1,7 +1,8 @@
 //! What each [`Function`] does.
 
 use super::collections::{self, key, length, position, value};
-use super::{Maker, Outcome, View, failed, format, numbers, operators, pattern, text};
+use super::pattern::Pattern;
+use super::{Maker, Outcome, View, failed, format, numbers, operators, text};
 use crate::Function;
 
 pub(super) const ARGUMENTS_MAX: usize = 3;
@@ -37,9 +38,7 @@ pub(super) fn call<'a>(function: Function, args: Arguments<'_, 'a>, maker: Maker
         F::Upper => text::change_case(a.as_bytes(), <[u8]>::make_ascii_uppercase, char::to_uppercase, maker)?,
         F::Lower => text::change_case(a.as_bytes(), <[u8]>::make_ascii_lowercase, char::to_lowercase, maker)?,
         F::Pad => text::pad(*a, b.as_int(), maker)?,
-        F::Matches | F::Captures | F::ReplaceMatches => {
-            pattern::call(function, &pattern::compile(b.as_bytes())?, args, maker)?
-        }
+        F::Matches | F::Captures | F::ReplaceMatches => Pattern::compile(b.as_bytes())?.call(function, args, maker)?,
         F::Parent => View::String(text::parent_and_name(a.as_bytes()).0),
         F::FileName => View::String(text::parent_and_name(a.as_bytes()).1),
         F::Stem => View::String(text::stem_and_extension(a.as_bytes()).0),

@@ -53,7 +53,7 @@ impl Display for View<'_> {
             Self::Duration(value) if value.is_zero() => out.write_str("0s"),
             Self::Duration(value) => write!(out, "{value:?}"),
             Self::String(text) => write!(out, "{:?}", String::from_utf8_lossy(text)),
-            Self::List(_) | Self::Record(_) | Self::Held(_) => {
+            Self::List(_) | Self::Record(_) | Self::Held(_) | Self::Growing(_) => {
                 let (open, close) = if self.is_record() { ("{ ", " }") } else { ("[", "]") };
                 out.write_str(open)?;
                 for (index, item) in self.items().enumerate() {

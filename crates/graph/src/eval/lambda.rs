@@ -1,9 +1,9 @@
 //! Prepares an expression once, to be run for many items.
 
-use super::{Arena, Buffer, EvalError, Maker, Outcome, Slot, View, call, collections, format, operators, pattern};
+use super::pattern::Pattern;
+use super::{Arena, Buffer, EvalError, Maker, Outcome, Slot, View, call, collections, format, operators};
 use crate::{BinaryOp, Expr, Function, Value};
 use memchr::memmem::Finder;
-use regex::bytes::Regex;
 
 /// An expression whose first variables are known, and whose others are given to each call.
 pub struct Lambda {
@@ -45,7 +45,7 @@ enum Node {
     If(Box<[Node; 3]>),
     Call(Function, Vec<Node>),
     Contains(Box<Node>, Box<Finder<'static>>),
-    Pattern(Function, Vec<Node>, Box<Regex>),
+    Pattern(Function, Vec<Node>, Box<Pattern>),
 }
 
 impl Node {
@@ -83,8 +83,8 @@ impl Node {
                 Self::Contains(args.swap_remove(0).into(), finder.into())
             }
             // A bad pattern is left to fail when it runs, since its branch may never be taken.
-            Function::Matches | Function::Captures | Function::ReplaceMatches => match pattern::compile(second) {
-                Ok(regex) => Self::Pattern(function, args, regex.into()),
+            Function::Matches | Function::Captures | Function::ReplaceMatches => match Pattern::compile(second) {
+                Ok(pattern) => Self::Pattern(function, args, pattern.into()),
                 Err(_) => Self::Call(function, args),
             },
             _ => Self::Call(function, args),
@@ -141,8 +141,8 @@ impl Node {
                 View::String(text) => finder.find(text).is_some(),
                 list => collections::position(*list, View::String(finder.needle())).is_some(),
             })),
-            Self::Pattern(function, args, regex) => {
-                slot.write(with_arguments(args, frame, |args| pattern::call(*function, regex, args, maker))?)
+            Self::Pattern(function, args, pattern) => {
+                slot.write(with_arguments(args, frame, |args| pattern.call(*function, args, maker))?)
             }
         })
     }

@@ -81,6 +81,7 @@ fn every_function_gives_what_it_says() {
         Upper(ODD) => ODD_UPPER; Upper("a1") => "A1"; Lower("ÉA") => "éa";
         Pad(7, 3) => "007"; Pad((-7), 3) => "-07"; Pad("é", 3) => "é  "; Pad(1234, (-1)) => "1234";
         Matches("a12", r"\d+$") => true; Captures("k=v", r"(\w)=(x)?") => ["k=", "k", ""]; Captures("a", "b") => [];
+        ReplaceMatches("café", " *", "_") => "_c_a_f_é_"; Matches("é", "^..$") => false;
         ReplaceMatches("a1 b2", r"(\w)(\d)", "$2$1x$$$9") => "1ax$ 2bx$";
         FileName("a/b.c/") => "b.c"; Stem("a/b.tar.gz") => "b.tar"; Stem(".profile") => ".profile"; Stem("..") => "..";
         Extension("a.d/b") => ""; Extension("b.tar.gz") => "gz";
@@ -254,4 +255,82 @@ fn lambdas_agree_with_eval_on_random_expressions() {
         run(&random_expr(KINDS[round % KINDS.len()], 5, &mut random), &variables).is_ok()
     });
     assert!((2500..4900).contains(&succeeded.count()), "both results and failures should be common");
+}
+
+#[test]
+fn a_byte_that_is_not_utf8_counts_as_one_character_in_a_pattern() {
+    let call = |function, args: &[&[u8]]| call(function, &Vec::from_iter(args.iter().map(|arg| Value::string(*arg))));
+    let replaced = |args: &[&[u8]]| call(F::ReplaceMatches, args).unwrap().as_bytes().clone();
+    assert_eq!(replaced(&[b"pin=\xFF12\xE9\n.", b"pin=.*", b"\xFE"]), b"\xFE\n."[..]);
+    assert_eq!(replaced(&[b"\xE9\xC3\xA9 \x80", br"\S", b"<$0>"]), b"<\xE9><\xC3\xA9> <\x80>"[..]);
+    assert_eq!(replaced(&[b"na\xEFve", b"\xEF", b"i"]), b"naive"[..]);
+    assert_eq!(replaced(&[b"\xFF\xC3\xA9", br"(?-u:\xA9)", b"!"]), b"\xFF\xC3!"[..]);
+    let lookalike = ["\u{10FFE9}".as_bytes(), b"\xE9"].concat();
+    assert_eq!(replaced(&[&lookalike, b"(.*)", b"$1"]), lookalike);
+    let groups = call(F::Captures, &[b"d\xE9j\xE0.txt", br"([^.]*)\.txt"]).unwrap();
+    assert_eq!(groups.as_slice()[1], Value::string(b"d\xE9j\xE0"));
+}
+
+/// A fold's result is variable 4: a record of the four kinds, and then a map from text to numbers.
+fn random_change(place: u32, depth: u32, random: &mut Rng) -> Expr {
+    let own = || Expr::Field(Var(4).into(), place);
+    let operand = |kind, random: &mut Rng| match (random.u8(..6), kind) {
+        (0, Kind::Text) => Var(5),
+        (1, Kind::Truth) => Expr::Call(F::Has, vec![Expr::Field(Var(4).into(), 4), random_expr(Kind::Text, 1, random)]),
+        (1, Kind::Number) => Expr::Call(F::Len, vec![Expr::Field(Var(4).into(), random.u32(2..5))]),
+        (2, Kind::Number) => {
+            let found = Expr::Call(F::Get, vec![Expr::Field(Var(4).into(), 4), Var(5)]);
+            Expr::Call(F::UnwrapOr, vec![found, Var(1)])
+        }
+        (1, Kind::Texts) => Expr::Call(F::Keys, vec![Expr::Field(Var(4).into(), 4)]),
+        (2, Kind::Texts) => Expr::List(vec![Var(5)]),
+        _ => random_expr(kind, 2, random),
+    };
+    let before = |random: &mut Rng| random_change(place, depth - 1, random);
+    match (place, random.u8(..5)) {
+        _ if depth == 0 => own(),
+        (_, 0) => Expr::If(operand(Kind::Truth, random).into(), before(random).into(), before(random).into()),
+        (0, _) => operand(Kind::Truth, random),
+        (1, _) => operand(Kind::Number, random),
+        (2, 1) => operand(Kind::Text, random),
+        (2, 2) => Expr::Interpolate(vec![before(random), operand(Kind::Number, random)]),
+        (2, _) => Expr::Binary(Add, before(random).into(), operand(Kind::Text, random).into()),
+        (3, 1) => operand(Kind::Texts, random),
+        (3, _) => Expr::Binary(Add, before(random).into(), operand(Kind::Texts, random).into()),
+        (_, 1) => Expr::Call(F::Remove, vec![before(random), operand(Kind::Text, random)]),
+        _ => Expr::Call(F::Insert, vec![before(random), operand(Kind::Text, random), operand(Kind::Number, random)]),
+    }
+}
+
+#[test]
+fn a_fold_in_place_gives_what_its_lambda_does() {
+    const KINDS: [Kind; 4] = [Kind::Truth, Kind::Number, Kind::Text, Kind::Texts];
+    const ROOMY: usize = 1 << 16;
+    let (mut random, mut in_place) = (Rng::with_seed(0), 0);
+    for _ in 0..3000 {
+        let known = KINDS.map(|kind| random_value(kind, &mut random));
+        let mut expected = Value::Record(known.iter().cloned().chain([value!([])]).collect());
+        let expr = Expr::Record((0..5).map(|place| random_change(place, random.u32(..3), &mut random)).collect());
+        let folding = Folding::new(&expr, &known, &expected, ROOMY);
+        let mut so_far = folding.begin(expected.clone());
+        for _ in 0..8 {
+            let item = random_value(Kind::Text, &mut random);
+            let added = folding.add(&mut so_far, (&item).into(), &Arena::new());
+            match eval(&expr, &[&known[..], &[expected.clone(), item]].concat(), ROOMY) {
+                Err(EvalError::TooLarge(_)) => {
+                    assert!(added.is_err());
+                    break;
+                }
+                Err(error) => assert_eq!(added, Err(error)),
+                Ok(next) => {
+                    assert_eq!(added, Ok(()));
+                    expected = next;
+                    in_place += usize::from(folding.as_plain(&mut so_far).is_none());
+                }
+            }
+            assert_eq!(so_far.to_value(), expected, "{expr:?}");
+            assert_eq!(so_far.footprint(), View::from(&expected).footprint());
+        }
+    }
+    assert!(in_place > 5000, "only {in_place} items were added in place");
 }

@@ -19,6 +19,8 @@ pub enum View<'a> {
     Record(&'a [View<'a>]),
     /// An owned list or record, so that viewing a large one costs nothing.
     Held(&'a Value),
+    /// A list that a fold adds to.
+    Growing(&'a [Value]),
 }
 
 impl<'a> From<&'a Value> for View<'a> {
@@ -51,6 +53,7 @@ impl<'a> View<'a> {
             Self::List(items) => Value::List(items.iter().map(|item| item.to_value()).collect()),
             Self::Record(items) => Value::Record(items.iter().map(|item| item.to_value()).collect()),
             Self::Held(value) => value.clone(),
+            Self::Growing(items) => Value::List(items.into()),
         }
     }
 
@@ -78,6 +81,7 @@ impl<'a> View<'a> {
         match self {
             Self::List(views) | Self::Record(views) => Items::Views(views),
             Self::Held(value) => Items::Values(value.as_slice()),
+            Self::Growing(items) => Items::Values(items),
             _ => mistyped("a List"),
         }
     }
@@ -92,7 +96,7 @@ impl<'a> View<'a> {
     pub fn footprint(self) -> usize {
         match self {
             Self::String(text) => text.len(),
-            Self::List(_) | Self::Record(_) | Self::Held(_) => self.items().footprint(),
+            Self::List(_) | Self::Record(_) | Self::Held(_) | Self::Growing(_) => self.items().footprint(),
             _ => 0,
         }
     }

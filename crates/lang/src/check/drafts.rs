@@ -4,7 +4,7 @@ use super::Checker;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Draft, Owner, Symbol, walk};
+use crate::emit::{Draft, Owner, Symbol};
 use crate::limits::{EXPRESSION_PARTS_MAX, NESTING_MAX};
 use offshoot_graph::{Expr, Node, Op, Place, Shape, Value};
 use std::collections::{BTreeMap, HashMap};
@@ -146,7 +146,7 @@ fn measure(expr: &Expr, sizes: &HashMap<Symbol, (usize, usize)>) -> (usize, usiz
     if let Expr::Var(symbol) = expr {
         return sizes.get(symbol).copied().unwrap_or((1, 1));
     }
-    let parts = walk::children(expr).into_iter().map(|child| measure(child, sizes));
+    let parts = expr.children().into_iter().map(|child| measure(child, sizes));
     parts.fold((1, 1), |(size, depth), part| (size.saturating_add(part.0), depth.max(part.1 + 1)))
 }
 
@@ -156,5 +156,5 @@ fn substitute(expr: &mut Expr, definitions: &BTreeMap<Symbol, Expr>) {
     {
         *expr = definition.clone();
     }
-    walk::children_mut(expr).into_iter().for_each(|child| substitute(child, definitions));
+    expr.children_mut().into_iter().for_each(|child| substitute(child, definitions));
 }

@@ -1,6 +1,5 @@
 //! Which built-ins a `try` must hear from.
 
-use super::walk;
 use offshoot_graph::{BinaryOp, Expr, Op, Value};
 use offshoot_treatment::{Fails, Registry};
 
@@ -28,7 +27,7 @@ pub fn can_fail(expr: &Expr) -> bool {
         if can_fail_itself(expr) {
             return true;
         }
-        pending.extend(walk::children(expr));
+        pending.extend(expr.children());
     }
     false
 }

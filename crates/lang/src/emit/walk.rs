@@ -2,36 +2,13 @@
 
 use offshoot_graph::{Expr, GraphId, NeedsExpr, Node, Op, Place, WireId};
 
-/// Written once for both kinds of reference.
-macro_rules! children {
-    ($expr:expr, $iter:ident, $borrow:ident) => {
-        match $expr {
-            Expr::Const(_) | Expr::Var(_) => Vec::new(),
-            Expr::List(parts) | Expr::Record(parts) | Expr::Interpolate(parts) | Expr::Call(_, parts) => {
-                parts.$iter().collect()
-            }
-            Expr::Field(a, _) | Expr::Not(a) | Expr::Negate(a) => vec![a.$borrow()],
-            Expr::Index(a, b) | Expr::Binary(_, a, b) => vec![a.$borrow(), b.$borrow()],
-            Expr::If(a, b, c) => vec![a.$borrow(), b.$borrow(), c.$borrow()],
-        }
-    };
-}
-
-pub fn children(expr: &Expr) -> Vec<&Expr> {
-    children!(expr, iter, as_ref)
-}
-
-pub fn children_mut(expr: &mut Expr) -> Vec<&mut Expr> {
-    children!(expr, iter_mut, as_mut)
-}
-
 /// With repeats.
 pub fn variables(expr: &Expr) -> Vec<u32> {
     let (mut found, mut pending) = (Vec::new(), vec![expr]);
     while let Some(expr) = pending.pop() {
         match expr {
             Expr::Var(variable) => found.push(*variable),
-            _ => pending.extend(children(expr)),
+            _ => pending.extend(expr.children()),
         }
     }
     found
@@ -40,7 +17,7 @@ pub fn variables(expr: &Expr) -> Vec<u32> {
 pub fn rename(expr: &mut Expr, new_name: &mut impl FnMut(u32) -> u32) {
     match expr {
         Expr::Var(variable) => *variable = new_name(*variable),
-        _ => children_mut(expr).into_iter().for_each(|child| rename(child, new_name)),
+        _ => expr.children_mut().into_iter().for_each(|child| rename(child, new_name)),
     }
 }
 
