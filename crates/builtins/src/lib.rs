@@ -20,12 +20,14 @@ use support::Started;
 
 /// Adds every pure built-in.
 pub fn register(registry: &mut Registry) {
-    for &Entry { signature, doc, cost, fails, takes, start } in
-        [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL, failures::ALL].into_iter().flatten()
-    {
+    for &Entry { signature, doc, cost, fails, takes, start } in entries() {
         let start = Arc::new(move |given: Start<'_>| start(&given));
         registry.add(Builtin { signature, doc, role: Role::Pure, cost, fails, takes, start });
     }
+}
+
+fn entries() -> impl Iterator<Item = &'static Entry> {
+    [streams::ALL, keyed::ALL, text::ALL, binary::ALL, files::ALL, failures::ALL].into_iter().flatten()
 }
 
 /// A pure [`Builtin`], as a constant.

@@ -62,4 +62,18 @@ impl Expr {
     pub fn children_mut(&mut self) -> Vec<&mut Self> {
         children!(self, iter_mut, as_mut)
     }
+
+    /// Whether evaluating it could fail, other than by the size of a value.
+    pub fn can_fail(&self) -> bool {
+        use BinaryOp::{Add, Divide, Multiply, Remainder, Subtract};
+        let is_joined =
+            |part: &Self| matches!(part, Self::List(_) | Self::Interpolate(_) | Self::Const(Value::String(_)));
+        let itself = match self {
+            Self::Binary(Add, left, right) => !is_joined(left) && !is_joined(right),
+            Self::Binary(Subtract | Multiply | Divide | Remainder, ..) | Self::Index(..) | Self::Negate(_) => true,
+            Self::Call(function, args) => function.can_fail(args),
+            _ => false,
+        };
+        itself || self.children().into_iter().any(Self::can_fail)
+    }
 }

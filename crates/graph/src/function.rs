@@ -1,7 +1,10 @@
 //! The plain functions on values, with their signatures and their entries on the reference page.
 
-use crate::Expr;
+use crate::{EvalError, Expr, Value, eval};
 use serde::{Deserialize, Serialize};
+
+/// Room for trying a literal argument on empty text.
+const TRIAL_BYTES_MAX: usize = 1 << 10;
 
 /// Which arguments can make a function fail, other than by their size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,12 +50,16 @@ macro_rules! functions {
 }
 
 impl Function {
-    /// Whether a call of it could fail on the program's data. A bad literal is a mistake in the program.
-    pub fn can_fail(self, args: &[Expr]) -> bool {
-        match self.fallible() {
-            Fallible::Never => false,
-            Fallible::OnSecond => !matches!(args[1], Expr::Const(_)),
-            Fallible::OnAny => true,
+    /// Whether a call of it could fail, given that its arguments don't.
+    pub(crate) fn can_fail(self, args: &[Expr]) -> bool {
+        match (self.fallible(), args) {
+            (Fallible::Never, _) => false,
+            (Fallible::OnSecond, [_, literal @ Expr::Const(_), ..]) => {
+                let first = if self == Self::Fixed { Value::Float(0.0) } else { Value::string("") };
+                let trial = Expr::Call(self, vec![Expr::Const(first.clone()), literal.clone(), Expr::Const(first)]);
+                matches!(eval(&trial, &[], TRIAL_BYTES_MAX), Err(EvalError::Failed(_)))
+            }
+            (Fallible::OnSecond | Fallible::OnAny, _) => true,
         }
     }
 

@@ -10,6 +10,7 @@ mod failure;
 pub mod file;
 mod function;
 pub mod item;
+pub mod json;
 mod location;
 mod needs;
 mod piece;

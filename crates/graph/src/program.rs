@@ -27,9 +27,12 @@ impl Program {
     /// Makes every failing command that would have ended the run stop only what depends on it.
     pub fn keep_going(&mut self) {
         for node in self.graphs.iter_mut().flat_map(|graph| &mut graph.nodes) {
-            if let Op::Command(command) = &mut node.op {
-                command.on_failure = command.on_failure.max(OnFailure::KeepGoing);
-            }
+            let on_failure = match &mut node.op {
+                Op::Command(command) => &mut command.on_failure,
+                Op::Each { stop_early: Some(on_failure), .. } => on_failure,
+                _ => continue,
+            };
+            *on_failure = OnFailure::KeepGoing.max(*on_failure);
         }
     }
 }
@@ -90,7 +93,13 @@ pub enum Op {
     /// Runs `body` for each item of `inputs[0]`, which is never a `Stream<Byte>`, and joins the results' pieces.
     /// The body's arguments are `args` and then the item, or a `File`'s record. Its inputs are a stream of
     /// that one file, if the items are files, and then `inputs[1..]`. In [`FileForm::First`] it is the file's bytes.
-    Each { body: GraphId, width: Expr },
+    Each {
+        body: GraphId,
+        width: Expr,
+        /// If it stops with its readers: what becomes of a failure in an item that one needs. The failures are then its
+        /// last output, and its body's.
+        stop_early: Option<OnFailure>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,8 +3,7 @@
 use crate::check::Ty;
 use crate::diagnostics::suggest_or_list;
 use crate::units::{parse_duration, parse_whole};
-use offshoot_graph::{EvalError, Parameter, Program, Type, Value, eval};
-use serde_json::Value as Json;
+use offshoot_graph::{Arena, EvalError, Parameter, Program, Type, Value, View, eval, json};
 
 /// Defaults are evaluated before any engine, with its own limit, exists.
 const DEFAULT_BYTES_MAX: usize = 16 << 20;
@@ -58,7 +57,6 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
 
 fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
     let is_json = |open: char| text.trim_start().starts_with(open);
-    let json = || from_json(&serde_json::from_str(text).map_err(|error| format!("`{text}` is not JSON: {error}"))?, ty);
     let parts = || text.split(',').map(str::trim).filter(|_| !text.is_empty());
     match ty {
         Type::String => Ok(Value::string(text)),
@@ -87,7 +85,7 @@ fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
             let entry = part.split_once('=').ok_or_else(|| format!("expected KEY=VALUE, found `{part}`"))?;
             Ok([from_text(entry.0, key)?, from_text(entry.1, value)?])
         })),
-        Type::List(_) | Type::Map(..) | Type::Record(_) | Type::File => json(),
+        Type::List(_) | Type::Map(..) | Type::Record(_) | Type::File => from_json(text, ty),
     }
 }
 
@@ -97,31 +95,31 @@ fn whole(text: &str) -> Result<i64, String> {
     text.parse().ok().or_else(|| parse_whole(digits).ok()?.checked_mul(sign)).ok_or_else(problem)
 }
 
-fn from_json(json: &Json, ty: &Type) -> Result<Value, String> {
-    match (json, ty) {
-        (Json::Null, Type::Option(_)) => Ok(Value::List([].into())),
-        (_, Type::Option(item)) => Ok(Value::List([from_json(json, item)?].into())),
-        (Json::String(text), Type::String | Type::Int | Type::Duration) => from_text(text, ty),
-        (Json::Number(_), Type::Int | Type::Byte | Type::Float) | (Json::Bool(_), Type::Bool) => {
-            from_text(&json.to_string(), ty)
+fn from_json(text: &str, ty: &Type) -> Result<Value, String> {
+    match json::read(text.as_bytes(), ty, &Arena::new(), DEFAULT_BYTES_MAX, Some(&CommandLine)) {
+        Ok(value) => Ok(value.to_value()),
+        Err(json::Error::TooLarge) => Err("it is too large".into()),
+        Err(json::Error::Bad(error)) if error.is_data() => Err(json::reason(&error)),
+        Err(json::Error::Bad(error)) => Err(format!("`{text}` is not JSON: {error}")),
+    }
+}
+
+struct CommandLine;
+
+impl json::Typed for CommandLine {
+    fn scalar(&self, text: &str, ty: &Type) -> Result<View<'static>, String> {
+        match from_text(text, ty)? {
+            Value::Bool(value) => Ok(View::Bool(value)),
+            Value::Int(value) => Ok(View::Int(value)),
+            Value::Float(value) => Ok(View::Float(value)),
+            Value::Duration(value) => Ok(View::Duration(value)),
+            _ => Err(format!("`{}` can't be written as a JSON string", Ty::from(ty))),
         }
-        (Json::Array(items), Type::List(item)) => {
-            items.iter().map(|json| from_json(json, item)).collect::<Result<_, _>>().map(Value::List)
-        }
-        (Json::Object(entries), Type::Map(key, value)) => {
-            map(entries.iter().map(|(name, json)| Ok([from_text(name, key)?, from_json(json, value)?])))
-        }
-        (Json::Object(entries), Type::Record(fields)) => {
-            let names: Vec<_> = fields.iter().map(|(name, _)| name.as_str()).collect();
-            if let Some(unknown) = entries.keys().find(|name| !names.contains(&name.as_str())) {
-                return Err(format!("unknown field `{unknown}`: {}", suggest_or_list(unknown, &names, "fields")));
-            }
-            let field = |(name, ty): &(String, Type)| {
-                from_json(entries.get(name).unwrap_or(&Json::Null), ty).map_err(|why| format!("field `{name}`: {why}"))
-            };
-            fields.iter().map(field).collect::<Result<_, _>>().map(Value::Record)
-        }
-        _ => Err(format!("expected `{}`, found {json}", Ty::from(ty))),
+    }
+
+    fn unknown_field(&self, name: &str, fields: &[(String, Type)]) -> String {
+        let names: Vec<_> = fields.iter().map(|(name, _)| name.as_str()).collect();
+        format!("unknown field `{name}`: {}", suggest_or_list(name, &names, "fields"))
     }
 }
 

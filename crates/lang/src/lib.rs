@@ -22,12 +22,12 @@ use offshoot_treatment::Registry;
 use std::io;
 pub use units::{parse_duration, parse_size};
 
-/// The language's rules at one time. A stored run keeps its own, since its marks fit only the graph that they give.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+/// How a program's steps are laid out. A stored run keeps its own, since its marks are kept by the numbers of steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Edition {
-    /// The right side of `??`, `||` and `&&` may fail though it isn't needed, and a line may start with `- `.
-    First,
-    /// Files are of [`offshoot_graph::FileForm::First`].
+    /// That of the first release. Its files share their names, a `try` has no steps for expressions, the right side of
+    /// `&&` has no branch, and files are of [`offshoot_graph::FileForm::First`].
+    #[default]
     Second,
     Third,
 }

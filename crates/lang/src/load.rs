@@ -11,7 +11,8 @@ struct Loader<'a> {
     edition: Edition,
     load: &'a dyn Fn(&str) -> io::Result<Vec<u8>>,
     diagnostics: &'a mut Diagnostics,
-    seen: Vec<PathBuf>,
+    /// With each file's number.
+    seen: Vec<(PathBuf, usize)>,
     /// The chain of `use`s that leads to the file being read.
     open: Vec<PathBuf>,
     bytes: usize,
@@ -32,24 +33,26 @@ pub fn load_program(
 }
 
 impl Loader<'_> {
-    fn file(&mut self, path: &Path, used_at: Option<Span>) -> Option<()> {
+    /// Gives the file's number.
+    fn file(&mut self, path: &Path, used_at: Option<Span>) -> Option<usize> {
         let (name, identity) = (path.to_string_lossy(), without_dots(path));
-        if self.seen.contains(&identity) && !self.open.contains(&identity) {
-            return Some(());
+        if let Some((_, number)) = self.seen.iter().find(|(seen, _)| *seen == identity && !self.open.contains(seen)) {
+            return Some(*number);
         }
         let text = self.read(&name, &identity).map_err(|problem| {
             let error = used_at.map_or_else(|| Diagnostic::unplaced(&problem), |span| Diagnostic::at(span, &problem));
             self.diagnostics.report(error);
         });
-        let file = parse_file(self.edition, &name, &text.ok()?, self.diagnostics);
-        self.seen.push(identity.clone());
+        let mut file = parse_file(self.edition, &name, &text.ok()?, self.diagnostics);
+        let number = file.number;
+        self.seen.push((identity.clone(), number));
         self.open.push(identity);
         for used in &file.uses {
-            self.file(&path.parent().unwrap_or(path).join(&*used.text), Some(used.span))?;
+            file.used.push(self.file(&path.parent().unwrap_or(path).join(&*used.text), Some(used.span))?);
         }
         self.open.pop();
         self.files.push(file);
-        Some(())
+        Some(number)
     }
 
     fn read(&mut self, name: &str, identity: &Path) -> Result<String, String> {

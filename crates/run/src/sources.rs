@@ -16,12 +16,8 @@ pub struct Sources {
     pub main: String,
     /// By the names that the compiler asks for.
     pub files: BTreeMap<String, String>,
-    #[serde(default = "first_edition")]
+    #[serde(default)]
     edition: Edition,
-}
-
-fn first_edition() -> Edition {
-    Edition::First
 }
 
 impl Sources {

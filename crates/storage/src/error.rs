@@ -24,7 +24,9 @@ impl From<Fault> for Error {
 
 fn message(fault: &Fault) -> &str {
     match fault {
-        Fault::Failed(message) | Fault::OverLimit(message) | Fault::Diverged(message) => message,
+        Fault::Failed(message) | Fault::Trouble(message) | Fault::OverLimit(message) | Fault::Diverged(message) => {
+            message
+        }
         Fault::StaleState => "staged data is missing",
     }
 }

@@ -2,35 +2,39 @@
 
 use crate::{Failing, Fault, Input, Output, Treatment, Want};
 
-/// Makes `treatment` finish as [`Failing::Own`] where it would have given a [`Fault::Failed`]. What it had emitted
-/// stays, so it must keep the rule of [`crate::Fails::OnInput`].
-pub fn catching(treatment: Box<dyn Treatment>) -> Box<dyn Treatment> {
-    Box::new(Catching { treatment, failed: None })
+/// Makes a treatment finish as [`Failing::Own`] where it, or its start, would have given a [`Fault::Failed`]. What it had
+/// emitted stays, so it must keep the rule of [`crate::Fails::OnInput`].
+pub fn catching(started: Result<Box<dyn Treatment>, Fault>) -> Result<Box<dyn Treatment>, Fault> {
+    Ok(Box::new(match started {
+        Err(Fault::Failed(message)) => Catching::Failed(message),
+        started => Catching::Running(started?),
+    }))
 }
 
-struct Catching {
-    treatment: Box<dyn Treatment>,
-    failed: Option<String>,
+enum Catching {
+    Running(Box<dyn Treatment>),
+    Failed(String),
 }
 
 impl Treatment for Catching {
     fn wants(&self) -> Want {
-        if self.failed.is_some() { Want::Nothing } else { self.treatment.wants() }
+        if let Self::Running(treatment) = self { treatment.wants() } else { Want::Nothing }
     }
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
-        match self.treatment.step(input, out) {
-            Err(Fault::Failed(message)) => self.failed = Some(message),
+        let Self::Running(treatment) = self else { return Ok(()) };
+        match treatment.step(input, out) {
+            Err(Fault::Failed(message)) => *self = Self::Failed(message),
             result => result?,
         }
         Ok(())
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        self.failed.is_none().then(|| self.treatment.save())?
+        if let Self::Running(treatment) = self { treatment.save() } else { None }
     }
 
     fn failing(&self) -> Option<Failing> {
-        self.failed.clone().map(Failing::Own)
+        if let Self::Failed(message) = self { Some(Failing::Own(message.clone())) } else { None }
     }
 }

@@ -26,6 +26,7 @@ hidden! {
     Content "_content"
     Copy "_copy"
     Enter "_enter"
+    Evaluate "_evaluate"
     Fail "_fail"
     Failure "_failure"
     Failures "_failures"
@@ -35,15 +36,23 @@ hidden! {
     Narrow "_narrow"
     Recover "_recover"
     Refile "_refile"
+    Salvage "_salvage"
+    Starts "_starts"
     Store "_store"
     Stored "_stored"
     Unless "_unless"
+    WholeFiles "_whole_files"
     Widen "_widen"
 }
 
 impl Hidden {
     pub fn op(self) -> Op {
         Op::Builtin { name: self.name().into(), lambdas: Vec::new() }
+    }
+
+    /// Whether it only tries what the step that waits for it is about to do, and so goes by that step's name.
+    pub fn is_trial(self) -> bool {
+        matches!(self, Self::Evaluate | Self::Starts | Self::MissingRead | Self::MissingReadFiles)
     }
 
     pub fn named(name: &str) -> Option<Self> {

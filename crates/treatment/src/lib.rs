@@ -137,8 +137,10 @@ pub struct Start<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// The run ends as `failed`.
+    /// The run ends as `failed`, unless a `try` catches it.
     Failed(String),
+    /// The engine's own, such as a bad disk. The run ends as `failed`, whatever is around the step.
+    Trouble(String),
     /// The run ends as `over_limit`.
     OverLimit(String),
     /// The run ends as `diverged`.

@@ -1,6 +1,7 @@
 //! Describes built-ins to the compiler, the planner and the reference page.
 
 use crate::{Fault, Hidden, Start, Treatment};
+use offshoot_graph::{Expr, Op};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -92,6 +93,15 @@ impl Registry {
 
     pub fn get(&self, name: &str) -> Option<&Builtin> {
         self.0.get(name)
+    }
+
+    /// How a step can fail, which is `Never` for one that isn't a built-in, or whose lambdas can't.
+    pub fn fails(&self, op: &Op) -> Fails {
+        let Op::Builtin { name, lambdas } = op else { return Fails::Never };
+        match self.get(name).map_or(Fails::Never, |builtin| builtin.fails) {
+            Fails::InLambdas if !lambdas.iter().any(Expr::can_fail) => Fails::Never,
+            fails => fails,
+        }
     }
 
     /// In the order of their names.

@@ -23,7 +23,7 @@ const SORT_BY: Entry = Entry {
           and `[a, b]` sorts by `a` and then `b`. What doesn't fit in memory waits on the engine's disk. It can't sort\n\
           files.",
     cost: Cost::Blocking,
-    fails: Fails::Never,
+    fails: Fails::InLambdas,
     takes: Takes::Declared,
     start: |start| by_key(start, Sort(Encoding::of_values(start.output)?)),
 };
@@ -45,7 +45,7 @@ const GROUP_BY: Entry = Entry {
     doc: "Each key with its items, in the order of `sort_by`. One group must fit in the limit for one value: `fold_by` has\n\
           no such limit.",
     cost: Cost::Blocking,
-    fails: Fails::Never,
+    fails: Fails::InLambdas,
     takes: Takes::Declared,
     start: |start| by_key(start, Group { limit: Limit::of(start), key: Vec::new(), items: ListBuilder::default() }),
 };
@@ -81,7 +81,7 @@ const FOLD_BY: Entry = Entry {
     doc: "Each key with the `fold` of its items, in the order of `sort_by`. `fold_by(word => word, 0, (n, word) => n + 1)`\n\
           counts words.",
     cost: Cost::Blocking,
-    fails: Fails::Never,
+    fails: Fails::InLambdas,
     takes: Takes::Declared,
     start: |start| by_key(start, Fold::new(folding(start, 1), start.args[0].clone(), start.value_bytes_max)),
 };
@@ -92,7 +92,7 @@ const JOIN_BY: Entry = Entry {
     doc: "Every pair of items with equal keys: by rising key, then in the order of `left`, then in that of `right`. Items\n\
           with no partner are dropped. The items of `right` that share one key must fit in the limit for one value.",
     cost: Cost::Blocking,
-    fails: Fails::Never,
+    fails: Fails::InLambdas,
     takes: Takes::Declared,
     start: |start| by_key(start, Join { limit: Limit::of(start), rights: Vec::new(), paired_bytes: 0 }),
 };

@@ -98,6 +98,6 @@ pub fn scratch_fault(error: io::Error) -> Fault {
     let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
     match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Fault::OverLimit(message),
-        _ => Fault::Failed(message),
+        _ => Fault::Trouble(message),
     }
 }

@@ -1,8 +1,8 @@
 //! Writes JSON Lines.
 
-use super::is_object_key;
 use crate::Entry;
 use crate::support::{Encoding, item_type, per_item};
+use offshoot_graph::json::is_object_key;
 use offshoot_graph::{Type, View};
 use offshoot_treatment::{Cost, Fails, Fault, Takes};
 use serde::ser::{Error, Serialize, Serializer};

@@ -116,7 +116,7 @@ impl Call {
             value_bytes_max: self.value_bytes_max,
             scratch,
         });
-        if self.caught { started.map(catching) } else { started }
+        if self.caught { catching(started) } else { started }
     }
 
     /// With uncut inputs, the same room at every step and no restart.

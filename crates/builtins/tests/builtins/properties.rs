@@ -10,7 +10,7 @@ use offshoot_treatment::Fails;
 use std::collections::{BTreeMap, BTreeSet};
 
 const SEEDS: u64 = 40;
-const UNSAVED: [&str; 6] = ["_fail", "_failure", "fold_by", "group_by", "join_by", "sort_by"];
+const UNSAVED: [&str; 8] = ["_evaluate", "_fail", "_failure", "_starts", "fold_by", "group_by", "join_by", "sort_by"];
 
 fn some_noise(random: &mut Rng, bits_max: u32) -> Vec<u8> {
     let bits = random.u32(0..=bits_max);
@@ -39,6 +39,7 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
         builtin("_copy", [input], same()),
         builtin("_enter", [input], same()),
         builtin("_recover", [input], same()),
+        builtin("_salvage", [input], same()),
         builtin("_unless", [input, other], same()),
         builtin("_failures", [input, input, other], same()).arg(int(2)),
         builtin("concat", [input, input, input], same()),
@@ -91,6 +92,9 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("items", [], BYTES).arg(list(ints.items())),
         builtin("_fail", [], INTS).arg(text("why")),
         builtin("_failure", [], OTHER).arg(text("why")),
+        builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(size.clone()).lambda(Var(0)),
+        builtin("_starts", [], Shape::Block(Type::Bool)).arg(size.clone()).arg(text("chunks")),
+        builtin("_whole_files", [&files], FILES).limit(1000),
         builtin("flatten", [&lists], INTS),
         builtin("_widen", [&data], INTS),
         builtin("_narrow", [&ints], BYTES),
@@ -182,6 +186,12 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("under", [&some_files(random)], FILES).arg(text("a".repeat(4095))),
         builtin("to_json", [&strings], BYTES),
         builtin("first", [&Stream::of_items(INTS, [])], Shape::Block(Type::Int)),
+        builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(int(0)).lambda(share(0)),
+        builtin("_starts", [], Shape::Block(Type::Bool)).arg(int(256)).arg(text("xor")),
+        builtin("sort_by", [&ints], INTS).lambda(share(0)),
+        builtin("group_by", [&ints], OTHER).lambda(share(0)),
+        builtin("join_by", [&ints, &ints], OTHER).lambda(Var(0)).lambda(share(0)),
+        builtin("fold_by", [&ints], OTHER).arg(int(0)).lambda(Var(1)).lambda(share(2)),
         builtin("map", [&ints], INTS).lambda(share(0)),
         builtin("filter", [&ints], INTS).lambda(binary(share(0), Less, Var(0))),
         builtin("fold", [&ints], Shape::Block(Type::Int)).arg(int(0)).lambda(share(2)),
@@ -202,6 +212,22 @@ fn a_caught_failure_comes_at_one_place_with_one_message() {
     }
     let catchable = REGISTRY.iter().filter(|builtin| matches!(builtin.fails, Fails::OnInput | Fails::InLambdas));
     assert_eq!(failed, catchable.map(|builtin| builtin.name()).collect());
+}
+
+#[test]
+fn where_fold_by_fails_does_not_depend_on_the_memory_limit() {
+    let ints = Stream::of_items(INTS, (0..3000).rev().map(int));
+    let key = binary(Var(1), Remainder, Const(int(1000)));
+    let fails_at_500 =
+        binary(Var(2), Remainder, binary(binary(Var(2), Remainder, Const(int(1000))), Add, Const(int(-500))));
+    let [roomy, tight] = [1 << 20, 4000].map(|limit| {
+        let call = builtin("fold_by", [&ints], OTHER).arg(int(0)).lambda(key.clone()).lambda(fails_at_500.clone());
+        let (output, trace) = call.limit(limit).caught().run_with_room(1 << 20).unwrap();
+        (output.items(), trace.failing)
+    });
+    assert_eq!(roomy.0.len(), 500);
+    assert_eq!(roomy.1, Some(offshoot_treatment::Failing::Own("2500 % 0 is a division by zero".into())));
+    assert_eq!(roomy, tight);
 }
 
 #[test]

@@ -29,14 +29,6 @@ fn restore(name: &str, to: &Path) {
 }
 
 #[test]
-fn a_run_keeps_the_first_editions_rules() {
-    let service = Service::stopped();
-    restore("first-edition", &service.path("state"));
-    // By today's rules its program doesn't compile, and without that line it prints `true`.
-    assert_eq!(service.command(&["resume", "state"], 0).0, "after: 3 false\n");
-}
-
-#[test]
 fn a_run_in_the_first_formats_is_carried_on() {
     let mut service = Service::stopped();
     std::fs::create_dir(service.path(".offshoot")).unwrap();

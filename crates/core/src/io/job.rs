@@ -99,8 +99,8 @@ impl Unstarted {
             generation: self.generation,
             value_bytes_max: self.value_bytes_max,
             scratch: &self.scratch,
-        })?;
-        Ok(if node.outputs.len() > 1 { catching(treatment) } else { treatment })
+        });
+        if node.outputs.len() > 1 { catching(treatment) } else { treatment }
     }
 }
 

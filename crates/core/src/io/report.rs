@@ -90,7 +90,7 @@ impl Outcome {
 impl From<Fault> for Outcome {
     fn from(fault: Fault) -> Self {
         match fault {
-            Fault::Failed(message) => Self::new(Status::Failed, message),
+            Fault::Failed(message) | Fault::Trouble(message) => Self::new(Status::Failed, message),
             Fault::OverLimit(message) => Self::new(Status::OverLimit, message),
             Fault::Diverged(message) => Self::new(Status::Diverged, message),
             Fault::StaleState => Self::new(Status::Failed, "acknowledged output is missing or was changed"),

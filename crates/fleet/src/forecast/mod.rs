@@ -98,7 +98,7 @@ impl Walk<'_> {
                 let branch = if variables.eval(condition)?.as_bool() { then } else { otherwise };
                 self.graph(*branch, args, inputs, demand)
             }
-            Op::Each { body, width } => {
+            Op::Each { body, width, .. } => {
                 let files = graph.wires[node.inputs[0] as usize] == Shape::Stream(Type::File);
                 self.each(*body, count(variables, width)?, files, args, &inputs, demand)
             }

@@ -5,7 +5,7 @@ use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span, suggest_or_list};
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{Expr, Place};
+use offshoot_graph::{Expr, Function, Place};
 
 /// What the syntax around a call adds to it.
 pub struct Piped {
@@ -160,7 +160,16 @@ impl Checker<'_> {
     /// An optional argument that is a value. The outer `None` is an error.
     pub fn setting(&mut self, argument: Option<Given>, wanted: &Ty) -> Option<Option<Expr>> {
         let Some(argument) = argument else { return Some(None) };
-        Some(self.argument_of(argument, wanted)?.split().0.pop())
+        let span = argument.span;
+        let operand = self.argument(argument)?;
+        let is_values = |parts: &[(_, Operand)]| parts.iter().all(|(_, part)| part.ty().fits(wanted));
+        if matches!(&operand, Operand::Bundle(parts) if parts.len() > 1 && is_values(parts))
+            && self.edition >= crate::Edition::Third
+        {
+            let help = "this takes one value, and all but the first would be ignored";
+            return self.fail(self.mismatch(span, &format!("`{wanted}`"), &operand).help(help));
+        }
+        Some(self.coerce(operand, wanted, span)?.split().0.pop())
     }
 
     /// A setting that counts something, with 1 as its least value and its default.
@@ -169,7 +178,10 @@ impl Checker<'_> {
         let span = argument.as_ref().map(|argument| argument.span).unwrap_or_default();
         match self.setting(argument, &Ty::Int)? {
             Some(Expr::Const(Int(..=0))) => self.fail(Diagnostic::at(span, format!("`{name}` must be at least 1"))),
-            expr => Some(expr.unwrap_or(Expr::Const(Int(1)))),
+            None => Some(Expr::Const(Int(1))),
+            Some(literal @ Expr::Const(_)) => Some(literal),
+            // `len(xs)` may be 0, and it can only affect the speed.
+            Some(computed) => Some(Expr::Call(Function::Max, vec![computed, Expr::Const(Int(1))])),
         }
     }
 }

@@ -8,6 +8,7 @@ use super::lambdas::close_lambdas;
 use super::operand::Operand;
 use super::treatments::Instance;
 use super::types::Ty;
+use super::visibility::Reach;
 use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span, suggest};
 use crate::syntax::ast;
@@ -25,15 +26,28 @@ pub enum Callee {
 }
 
 impl Checker<'_> {
-    pub fn callable_names(&self) -> impl Iterator<Item = &str> {
-        let builtins = self.registry.iter().map(|builtin| builtin.name()).filter(|name| !name.starts_with('_'));
-        let known = builtins.chain(FORMS).chain(Function::ALL.iter().map(|function| function.name()));
-        self.declarations.treatments.keys().copied().chain(known.map(|name| -> &str { name }))
+    fn built_in_names(&self) -> impl Iterator<Item = &'static str> {
+        let builtins = self.registry.iter().filter(|builtin| !builtin.is_hidden()).map(|builtin| builtin.name());
+        builtins.chain(FORMS).chain(Function::ALL.iter().map(|function| function.name()))
+    }
+
+    /// What can be called where `name` stands.
+    pub fn callable_names(&self, name: &ast::Name) -> impl Iterator<Item = &str> {
+        let own = self.declarations.treatments.names_in(name.span.file, &self.declarations.visibility);
+        own.map(|name| -> &str { name }).chain(self.built_in_names().map(|name| -> &str { name }))
+    }
+
+    /// A file's own treatments and those that it uses come first, so that a new built-in never changes its meaning.
+    fn treatment_named(&self, name: &ast::Name) -> Option<Result<usize, Box<Diagnostic>>> {
+        let find = |furthest| self.declarations.treatments.find(name, furthest, &self.declarations.visibility);
+        let is_free = || self.built_in_names().all(|known| known != &*name.text);
+        find(Reach::Used).or_else(|| find(Reach::Indirect).filter(|_| is_free()))
     }
 
     pub fn call(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
         let name = &*call.name.text;
-        let redefined = self.declarations.treatments.contains_key(name);
+        let treatment = self.treatment_named(&call.name).transpose().map_err(|error| self.report(*error)).ok()?;
+        let redefined = treatment.is_some();
         if FORMS.contains(&name) && !redefined {
             self.require_graph(call)?;
             return match name {
@@ -55,7 +69,10 @@ impl Checker<'_> {
             }
             _ => {}
         }
-        let (callee, signature) = self.callee(&call.name, &arguments)?;
+        let (callee, signature) = match treatment {
+            Some(place) => (Callee::Treatment(place), self.declarations.definitions[place].signature.clone()?),
+            None => self.built_in(&call.name, &arguments)?,
+        };
         if !matches!(callee, Callee::Function(_)) {
             self.require_graph(call)?;
         }
@@ -73,15 +90,11 @@ impl Checker<'_> {
         self.fail(error.help("only operators and plain functions work here; `each` runs treatments for every item"))
     }
 
-    /// A program's own treatments come first, so that a new built-in never changes its meaning.
-    fn callee(&mut self, name: &ast::Name, arguments: &[Given]) -> Option<(Callee, Rc<Signature>)> {
-        if let Some(&treatment) = self.declarations.treatments.get(&*name.text) {
-            return Some((Callee::Treatment(treatment), self.declarations.definitions[treatment].signature.clone()?));
-        }
+    fn built_in(&mut self, name: &ast::Name, arguments: &[Given]) -> Option<(Callee, Rc<Signature>)> {
         if self.declarations.broken.contains(&*name.text) {
             return None;
         }
-        let builtin = self.registry.get(&name.text).filter(|_| !name.text.starts_with('_'));
+        let builtin = self.registry.get(&name.text).filter(|builtin| !builtin.is_hidden());
         let function = Function::ALL.iter().find(|function| function.name() == &*name.text);
         let overloads =
             function.into_iter().flat_map(|f| f.signatures().iter().map(|text| (Callee::Function(*f), *text)));
@@ -106,7 +119,7 @@ impl Checker<'_> {
     fn unknown_callee<T>(&mut self, name: &ast::Name) -> Option<T> {
         let help = match &*name.text {
             "engine" | "pool" => Some(format!("`{}(...)` follows `on`", name.text)),
-            text => suggest(text, self.callable_names()),
+            text => suggest(text, self.callable_names(name)),
         };
         self.fail(Diagnostic::at(name.span, format!("unknown treatment or function `{}`", name.text)).maybe_help(help))
     }
@@ -143,7 +156,8 @@ impl Checker<'_> {
                 Some(self.emit_at(node(name, op, args, inputs), like, place))
             }
             Callee::Treatment(treatment) => {
-                let body = self.instantiate(Instance { treatment, types, lengths }, call.span)?;
+                let body =
+                    self.instantiate(Instance { treatment, types, lengths, caught: self.context.caught }, call.span)?;
                 let place = place.map_or(Place::Here, |(place, _)| place);
                 Some(self.emit(node(name, Op::Scope { body, place }, args, inputs), &result))
             }

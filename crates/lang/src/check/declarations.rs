@@ -1,6 +1,7 @@
 //! The names of treatments and types, and what their signatures mean.
 
 use super::types::Ty;
+use super::visibility::{Reach, Table, Visibility};
 use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span, suggest};
 use crate::limits::NESTING_MAX;
@@ -53,16 +54,23 @@ enum NamedType<'a> {
 pub struct Declarations<'a> {
     pub definitions: Vec<Definition<'a>>,
     /// Places in `definitions`.
-    pub treatments: HashMap<&'a str, usize>,
+    pub treatments: Table<'a, usize>,
+    pub visibility: Visibility,
+    /// The number of the file that holds `main`.
+    pub main_file: usize,
     /// Names whose definitions could not be parsed.
     pub broken: HashSet<&'a str>,
-    types: HashMap<&'a str, (Span, NamedType<'a>)>,
+    /// Places in `named_types`.
+    types: Table<'a, usize>,
+    named_types: Vec<NamedType<'a>>,
     /// Those of built-ins and functions, by their text.
     signatures: HashMap<&'static str, Option<Rc<Signature>>>,
 }
 
 impl<'a> Checker<'a> {
     pub fn declare(&mut self, files: &'a [ast::File]) {
+        self.declarations.visibility = Visibility::new(self.edition, files);
+        self.declarations.main_file = files.last().map_or(0, |file| file.number);
         self.declarations.broken.extend(files.iter().flat_map(|file| &file.broken).map(|name| &*name.text));
         let types = || files.iter().flat_map(|file| &file.types);
         types().for_each(|definition| self.declare_type(definition));
@@ -77,22 +85,26 @@ impl<'a> Checker<'a> {
     fn declare_type(&mut self, ast::TypeDefinition { name, ty }: &'a ast::TypeDefinition) {
         if built_in_types().any(|known| known == &*name.text) {
             self.report(Diagnostic::at(name.span, format!("`{}` is a built-in type", name.text)));
-        } else if let Some((first, _)) = self.declarations.types.get(&*name.text) {
-            self.report(defined_twice(name, *first));
+        } else if let Err(error) = self.declarations.types.define(name, self.declarations.named_types.len()) {
+            self.report(*error);
         } else {
-            self.declarations.types.insert(&name.text, (name.span, NamedType::Unresolved(ty)));
+            self.declarations.named_types.push(NamedType::Unresolved(ty));
         }
     }
 
     fn declare_treatment(&mut self, syntax: &'a ast::Treatment) {
-        let name = &syntax.signature.name;
-        if let Some(&first) = self.declarations.treatments.get(&*name.text) {
-            return self.report(defined_twice(name, self.declarations.definitions[first].syntax.signature.name.span));
+        let place = self.declarations.definitions.len();
+        if let Err(error) = self.declarations.treatments.define(&syntax.signature.name, place) {
+            return self.report(*error);
         }
         let signature =
             self.signature(&syntax.signature).filter(|resolved| self.allowed_in_treatment(syntax, resolved));
-        self.declarations.treatments.insert(&name.text, self.declarations.definitions.len());
         self.declarations.definitions.push(Definition { syntax, signature });
+    }
+
+    /// A treatment of the file that holds `main`.
+    pub fn entry_point(&self, name: &str) -> Option<usize> {
+        self.declarations.treatments.own(name, self.declarations.main_file)
     }
 
     fn allowed_in_treatment(&mut self, syntax: &ast::Treatment, signature: &Signature) -> bool {
@@ -203,7 +215,11 @@ impl<'a> Checker<'a> {
         if let Some(ty) = generic.or_else(plain) {
             return Some(ty);
         }
-        let Some((_, state)) = self.declarations.types.get_mut(&*name.text) else { return self.unknown_type(name) };
+        let place = match self.declarations.types.find(name, Reach::Indirect, &self.declarations.visibility) {
+            Some(found) => found.map_err(|error| self.report(*error)).ok()?,
+            None => return self.unknown_type(name),
+        };
+        let state = &mut self.declarations.named_types[place];
         let ty = match std::mem::replace(state, NamedType::Resolving) {
             NamedType::Resolved(ty) => ty,
             NamedType::Unresolved(syntax) => self.resolve_part(syntax),
@@ -211,7 +227,7 @@ impl<'a> Checker<'a> {
                 self.fail(Diagnostic::at(name.span, format!("the type `{}` contains itself", name.text)))
             }
         };
-        self.declarations.types.get_mut(&*name.text)?.1 = NamedType::Resolved(ty.clone());
+        self.declarations.named_types[place] = NamedType::Resolved(ty.clone());
         ty
     }
 
@@ -219,7 +235,8 @@ impl<'a> Checker<'a> {
         if self.declarations.broken.contains(&*name.text) || self.diagnostics.is_full() {
             return None;
         }
-        let own = self.declarations.types.keys().copied().chain(self.generics.iter().map(|(name, _)| &**name));
+        let own = self.declarations.types.names_in(name.span.file, &self.declarations.visibility);
+        let own = own.map(|name| -> &str { name }).chain(self.generics.iter().map(|(name, _)| &**name));
         let help = suggest(&name.text, built_in_types().chain(own));
         self.fail(Diagnostic::at(name.span, format!("unknown type `{}`", name.text)).maybe_help(help))
     }
@@ -227,10 +244,6 @@ impl<'a> Checker<'a> {
 
 fn built_in_types<'n>() -> impl Iterator<Item = &'n str> {
     PLAIN_TYPES.into_iter().map(|(name, _)| name).chain(GENERIC_TYPES.map(|(name, _)| name))
-}
-
-fn defined_twice(name: &ast::Name, first: Span) -> Diagnostic {
-    Diagnostic::at(name.span, format!("`{}` is defined twice", name.text)).related(first, "first here")
 }
 
 pub fn wrong_type_count(name: &str, wanted: usize, found: usize) -> String {

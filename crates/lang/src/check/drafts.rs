@@ -89,7 +89,9 @@ impl Checker<'_> {
     pub fn define(&mut self, operand: Operand, label: &str) -> Operand {
         operand.map_leaves(&mut |leaf| match leaf {
             Operand::Value(_, Expr::Var(_) | Expr::Const(Value::Bool(_) | Value::Int(_))) => leaf,
-            Operand::Value(ty, expr) if self.builder.blocks_in(&expr).is_empty() => {
+            Operand::Value(ty, expr)
+                if self.builder.blocks_in(&expr).is_empty() && !(self.context.caught && expr.can_fail()) =>
+            {
                 let variable = self.builder.symbol(None);
                 self.draft.values.push((variable, expr));
                 Operand::Value(ty, Expr::Var(variable))

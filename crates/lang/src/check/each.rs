@@ -6,9 +6,9 @@ use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Owner, Ports, Symbol, walk};
+use crate::emit::{Owner, Ports, Symbol, is_sink, walk};
 use crate::syntax::ast;
-use offshoot_graph::{Expr, Function, Node, Op, Place, Value};
+use offshoot_graph::{CommandOption, Expr, Function, Node, Op, Place, Value};
 use offshoot_treatment::Hidden;
 
 /// Each one nests the pairs that a matrix is made of one level deeper.
@@ -16,16 +16,17 @@ const MATRIX_LISTS_MAX: usize = 16;
 
 impl Checker<'_> {
     pub fn each(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
-        let [items, body, width, keep_going] =
-            self.assign_fixed(call, piped.input, ["items", "body", "width", "keep_going"], 2, 0)?;
-        let keep_going = self.flag(keep_going, "keep_going");
+        let [items, body, width, keep_going, stop_early] =
+            self.assign_fixed(call, piped.input, ["items", "body", "width", "keep_going", "stop_early"], 2, 0)?;
+        let (keep_going, stop_early) = (self.flag(keep_going, "keep_going"), self.flag(stop_early, "stop_early"));
         let (items, width, body) = (self.items(items?), self.count_setting(width, "width"), body?);
         let (names, body) = self.lambda_syntax(&body, 1)?;
         let item = items.as_ref().map(|(ty, _)| self.new_parameter(ty, &mut std::iter::empty()));
 
         let mark = self.names.mark();
         self.names.bind(&names[0].text, item.clone());
-        let context = Context { conditional: true, in_each: true, ..self.context };
+        let outer = if stop_early == Some(true) { self.catching() } else { self.context };
+        let context = Context { conditional: true, in_each: true, ..outer };
         let (mut draft, result) = self.drafting(|checker| {
             let result = checker.within(context, |checker| checker.stage(body, Piped::none(piped.used)))?;
             let result = checker.joinable(if piped.used { result } else { Operand::Nothing }, body.span)?;
@@ -38,10 +39,30 @@ impl Checker<'_> {
         let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
         let inner =
             Ports { args: [&outer.args[..], &value].concat(), inputs: [&file_body[..], &outer.inputs].concat() };
-        let owner = if keep_going? { Owner::KeepGoing } else { Owner::Other };
-        let op = Op::Each { body: self.builder.add(draft, &inner, owner), width };
+        if stop_early == Some(true) {
+            return self.fail(Diagnostic::at(call.span, "engines can't run `stop_early` yet"));
+        }
+        let owner = match (stop_early?, keep_going?) {
+            (true, _) => Owner::Search,
+            (false, true) => Owner::KeepGoing,
+            (false, false) => Owner::Other,
+        };
+        let body = self.builder.add(draft, &inner, owner);
+        self.searches.extend((owner == Owner::Search).then_some((body, call.name.span)));
+        let op = Op::Each { body, width, stop_early: None };
         let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
         Some(self.join_results(each, result, piped.place))
+    }
+
+    /// How many items an `each` with `stop_early` runs is down to timing, so none may leave anything behind.
+    pub fn reject_searches_with_effects(&mut self) {
+        for (body, span) in std::mem::take(&mut self.searches) {
+            let runs_once = |op: &Op| matches!(op, Op::Command(command) if command.has(CommandOption::Once));
+            if self.builder.reaches(body, |op| runs_once(op) || is_sink(op, self.registry)) {
+                let error = Diagnostic::at(span, "with `stop_early`, the body can't hold a sink or a `once` command");
+                self.report(error.help("its items may be stopped at any point: give their results, and save those"));
+            }
+        }
     }
 
     /// The type of the items, and a wire on which they are encoded one by one.
@@ -101,7 +122,7 @@ impl Checker<'_> {
             checker.export(bytes)
         });
         let body = self.builder.add(draft, &Ports { args: vec![text], inputs: Vec::new() }, Owner::Other);
-        let op = Op::Each { body, width: Expr::Const(Value::Int(1)) };
+        let op = Op::Each { body, width: Expr::Const(Value::Int(1)), stop_early: None };
         self.emit_at(node("bytes", op, Vec::new(), vec![strings]), like, place)
     }
 

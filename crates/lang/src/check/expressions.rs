@@ -113,7 +113,7 @@ impl Checker<'_> {
             return Some(Operand::Value(Ty::Option(Ty::Never.into()), Expr::List(Vec::new())));
         }
         let callable =
-            || self.callable_names().any(|known| known == text).then(|| format!("to call it, write `{text}()`"));
+            || self.callable_names(name).any(|known| known == text).then(|| format!("to call it, write `{text}()`"));
         let help = suggest(text, self.names.all()).or_else(callable);
         self.fail(Diagnostic::at(name.span, format!("unknown name `{text}`")).maybe_help(help))
     }
@@ -211,7 +211,7 @@ impl Checker<'_> {
         };
         let help = match ty {
             _ if !names.is_empty() => Some(suggest_or_list(&name.text, &names, "fields")),
-            _ if self.callable_names().any(|known| known == &*name.text) => {
+            _ if self.callable_names(name).any(|known| known == &*name.text) => {
                 Some(format!("to call it, write `| {}()`", name.text))
             }
             Ty::Stream(_) => Some(format!("`| map(x => x.{})` takes it from each item", name.text)),

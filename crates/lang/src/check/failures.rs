@@ -5,7 +5,8 @@ use super::drafts::node;
 use super::operand::Operand;
 use super::treatments::Instance;
 use super::types::Ty;
-use super::{Checker, all};
+use super::{Checker, Context, all};
+use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::emit::{Owner, is_sink};
 use crate::syntax::ast;
@@ -29,10 +30,12 @@ impl Checker<'_> {
         if let Some(what) = self.context.pure {
             return self.fail(Diagnostic::at(body.span, format!("{what} can't use `try`")));
         }
-        let (draft, like) = self.drafting(|checker| match checker.stage(body, Piped::none(used))? {
-            file @ Operand::File(_) => checker.coerce(file, &Ty::stream(Ty::File), body.span),
-            result => Some(result),
-        });
+        let context = self.catching();
+        let (draft, like) =
+            self.drafting(|checker| match checker.within(context, |it| it.stage(body, Piped::none(used)))? {
+                file @ Operand::File(_) => checker.coerce(file, &Ty::stream(Ty::File), body.span),
+                result => Some(result),
+            });
         let (draft, like) = self.resume(draft, |checker| Some(checker.export(like?)));
         let (like, mut scope) = (like?, self.scope("", draft, Owner::Try, Place::Here));
         if matches!(like.ty(), Ty::Bundle(parts) if parts.iter().any(|(_, ty)| *ty == Ty::File)) {
@@ -50,6 +53,11 @@ impl Checker<'_> {
         };
         parts.extend([(OK.into(), Operand::Value(Ty::Bool, none)), (FAILURES.into(), failures)]);
         Some(Operand::Bundle(parts))
+    }
+
+    /// The context for a body whose failures are caught.
+    pub fn catching(&self) -> Context {
+        Context { caught: self.edition >= Edition::Third, ..self.context }
     }
 
     fn recover(&mut self, leaf: Operand) -> Operand {
@@ -90,7 +98,7 @@ impl Checker<'_> {
 
     /// The graph that calls the program's `finally`, if it has one, given `main`'s parameters and then the status.
     pub fn finally(&mut self, given: &[Parameter]) -> Option<Option<GraphId>> {
-        let Some(&treatment) = self.declarations.treatments.get("finally") else { return Some(None) };
+        let Some(treatment) = self.entry_point("finally") else { return Some(None) };
         let definition = &self.declarations.definitions[treatment];
         let (syntax, signature) = (&definition.syntax.signature, definition.signature.clone()?);
         if !syntax.generics.is_empty() || syntax.result.is_some() {
@@ -104,8 +112,7 @@ impl Checker<'_> {
             let error = Diagnostic::at(parameter.name.span, "`finally` can't be given this").help(help);
             place.map(|place| Expr::Var(place as u32)).or_else(|| self.fail(error))
         }))?;
-        let body =
-            self.instantiate(Instance { treatment, types: Vec::new(), lengths: Vec::new() }, syntax.name.span)?;
+        let body = self.instantiate(Instance::plain(treatment), syntax.name.span)?;
         if self.builder.reaches(body, |op| is_sink(op, self.registry)) {
             let help =
                 "it runs again on `resume`, and saved output is never replaced; a command can print or upload instead";

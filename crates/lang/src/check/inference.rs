@@ -8,6 +8,7 @@ use super::names::Names;
 use super::operand::{Operand, file_held};
 use super::types::Ty;
 use super::{Checker, all};
+use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::Expr;
@@ -160,11 +161,24 @@ impl Checker<'_> {
         types: Vec<Option<Ty>>,
     ) -> Option<Vec<Ty>> {
         let name = &*call.name.text;
-        if let Some(unknown) = types.iter().position(Option::is_none)
-            && callee == Callee::Builtin
-        {
+        // One that no parameter mentions says what the call makes. Any other is unknown only if no such value is given,
+        // as in `[]`, so none can come out.
+        let is_made = |place: usize| signature.parameters.iter().all(|parameter| !parameter.ty.mentions(place));
+        let is_unknown = |(place, ty): (usize, &Option<Ty>)| match (ty, callee) {
+            (None, Callee::Builtin) => true,
+            (Some(ty), Callee::Builtin) => {
+                self.edition >= Edition::Third && is_made(place) && ty.contains(|part| *part == Ty::Never)
+            }
+            (None, Callee::Treatment(_)) => is_made(place) && self.edition >= Edition::Third,
+            _ => false,
+        };
+        if let Some(unknown) = types.iter().enumerate().position(is_unknown) {
             let title = format!("`{name}` needs to be told what `{}` is", signature.generics[unknown]);
-            return self.fail(Diagnostic::at(call.span, title).help(format!("write it as in `{name}<Int>(...)`")));
+            let help = match (&types[unknown], call.types.is_empty()) {
+                (Some(_), false) => "write the type argument in the call that leads here".into(),
+                _ => format!("write it as in `{name}<Int>(...)`"),
+            };
+            return self.fail(Diagnostic::at(call.span, title).help(help));
         }
         let types: Vec<_> = types.into_iter().map(|ty| ty.or(Some(Ty::Never))).collect();
         if types.contains(&Some(Ty::File)) {

@@ -23,15 +23,16 @@ mod placement;
 mod recursion;
 mod treatments;
 mod types;
+mod visibility;
 
 use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
-use crate::emit::{Builder, Draft, file_forms, finish};
+use crate::emit::{Builder, Draft, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
 use names::Names;
-use offshoot_graph::{FileForm, Program};
+use offshoot_graph::{FileForm, GraphId, Program};
 use offshoot_treatment::Registry;
 use treatments::Instances;
 pub use types::Ty;
@@ -48,6 +49,8 @@ struct Context {
     /// Under an `if` or an `each`, where recursion can end.
     conditional: bool,
     in_each: bool,
+    /// Whether a failure here is caught, so that a `let` which could fail needs a step of its own.
+    caught: bool,
     /// What is being compiled, if it may only compute a value.
     pure: Option<&'static str>,
     depth: usize,
@@ -68,6 +71,8 @@ struct Checker<'a> {
     context: Context,
     /// How many calls of `fail` have been checked.
     fail_calls: usize,
+    /// The body and the place of each `each` with `stop_early`.
+    searches: Vec<(GraphId, Span)>,
     /// See [`WORK_MAX`].
     work: usize,
 }
@@ -93,20 +98,25 @@ pub fn check(
         generics: Vec::new(),
         context: Context::default(),
         fail_calls: 0,
+        searches: Vec::new(),
         work: 0,
     };
     checker.declare(files);
     checker.compile_treatments();
     checker.reject_endless_recursion();
+    checker.reject_searches_with_effects();
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;
-    let entries: Vec<_> = std::iter::once(main).chain(finally).collect();
-    checker.diagnostics.is_empty().then(|| {
-        let mut graphs = finish(checker.builder.graphs, &entries, registry);
-        let file_form = if edition < Edition::Third { FileForm::First } else { FileForm::default() };
-        file_forms::choose(&mut graphs, file_form);
-        Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, file_form }
-    })
+    if !checker.diagnostics.is_empty() {
+        return None;
+    }
+    let entries = [Some((main, parameters.len())), finally.map(|finally| (finally, parameters.len() + 1))];
+    let file_form = if edition < Edition::Third { FileForm::First } else { FileForm::default() };
+    match finish(edition, &checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), file_form, registry)
+    {
+        Ok(graphs) => Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, file_form }),
+        Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
+    }
 }
 
 impl Checker<'_> {

@@ -1,12 +1,12 @@
 //! Which types each operator takes and gives.
 
-use super::Checker;
 use super::control::Branch;
 use super::operand::{Operand, convert};
 use super::types::Ty;
+use super::{Checker, Context};
 use crate::Edition;
 use crate::diagnostics::Diagnostic;
-use crate::emit::{Draft, can_fail};
+use crate::emit::Draft;
 use crate::syntax::ast::{self, Operator};
 use offshoot_graph::{BinaryOp, Expr, Function, Value};
 
@@ -22,20 +22,21 @@ impl Checker<'_> {
 
     pub fn binary(&mut self, operator: Operator, left: &ast::Expr, right: &ast::Expr) -> Option<Operand> {
         let (a, fail_calls) = (self.expr_value(left), self.fail_calls);
-        let (mut draft, b) = self.drafting(|checker| checker.expr_value(right));
+        let is_lazy = matches!(operator, Operator::OrElse | Operator::Plain(BinaryOp::And | BinaryOp::Or));
+        let context = Context { conditional: self.context.conditional || is_lazy, ..self.context };
+        let (mut draft, b) = self.drafting(|checker| checker.within(context, |checker| checker.expr_value(right)));
         let (a, b) = (a?, b?);
         let (types, span) = ((a.0.clone(), b.0.clone()), left.span.to(right.span));
-        // All that is in a graph starts at once, so a `fail` that may not be needed gets a branch of its own.
+        // All that is in a graph starts at once, so steps that may not be needed get a branch of their own.
         // So does a `let` that could fail.
         let mut lets =
             draft.values.iter().map(|(_, value)| value).chain(draft.nodes.iter().flat_map(|node| &node.args));
-        let holds_fail = self.fail_calls > fail_calls || draft.is_pure() && lets.any(can_fail);
-        let is_branch = match operator {
-            _ if self.edition == Edition::First => false,
-            Operator::Plain(op) => holds_fail && matches!(op, BinaryOp::And | BinaryOp::Or),
-            Operator::OrElse => holds_fail || can_fail(&b.1),
+        let is_apart = match draft.is_pure() {
+            true => is_lazy && lets.any(Expr::can_fail),
+            false => is_lazy && (self.edition >= Edition::Third || self.fail_calls > fail_calls),
         };
-        if !(is_branch && holds_fail) {
+        let is_branch = is_apart || (operator == Operator::OrElse && b.1.can_fail());
+        if !is_apart {
             self.draft.append(std::mem::take(&mut draft));
         }
         let result = match operator {

@@ -18,6 +18,15 @@ pub struct Instance {
     pub types: Vec<Ty>,
     /// Of its lists of streams.
     pub lengths: Vec<usize>,
+    /// See [`Context::caught`].
+    pub caught: bool,
+}
+
+impl Instance {
+    /// Of a treatment that isn't generic, and that nothing calls.
+    pub fn plain(treatment: usize) -> Self {
+        Self { treatment, types: Vec::new(), lengths: Vec::new(), caught: false }
+    }
 }
 
 #[derive(Default)]
@@ -40,7 +49,7 @@ impl Checker<'_> {
         for (treatment, definition) in self.declarations.definitions.iter().enumerate() {
             let Some(signature) = &definition.signature else { continue };
             let types = signature.generics.iter().cloned().map(Ty::Opaque).collect();
-            let instance = Instance { treatment, types, lengths: Vec::new() };
+            let instance = Instance { types, ..Instance::plain(treatment) };
             let (id, probing) = (self.builder.reserve(Owner::Treatment), signature.is_generic());
             self.instances.graphs.insert(instance.clone(), id);
             self.instances.queue.push_back((instance, id, Context { treatment, probing, ..Context::default() }));
@@ -62,12 +71,17 @@ impl Checker<'_> {
         if self.context.probing {
             return Some(id);
         }
-        self.instances.copies += 1;
+        self.instances.copies += usize::from(!instance.types.is_empty() || !instance.lengths.is_empty());
         if self.instances.copies > INSTANCES_MAX {
             let title = format!("generic treatments are called with more than {INSTANCES_MAX} different sets of types");
             return self.fail(Diagnostic::at(span, title));
         }
-        let context = Context { treatment: instance.treatment, called_at: Some(span), ..Context::default() };
+        let context = Context {
+            treatment: instance.treatment,
+            called_at: Some(span),
+            caught: instance.caught,
+            ..Context::default()
+        };
         self.instances.graphs.insert(instance.clone(), id);
         self.instances.queue.push_back((instance, id, context));
         Some(id)
@@ -113,7 +127,7 @@ impl Checker<'_> {
 
     /// The graph of `main`, and what the command line may give it.
     pub fn main(&mut self, path: &str) -> Option<(GraphId, Vec<Parameter>)> {
-        let Some(&treatment) = self.declarations.treatments.get("main") else { return self.missing_main(path) };
+        let Some(treatment) = self.entry_point("main") else { return self.missing_main(path) };
         let definition = &self.declarations.definitions[treatment];
         let (syntax, signature) = (&definition.syntax.signature, definition.signature.clone()?);
         if let Some(generic) = syntax.generics.first() {
@@ -144,14 +158,15 @@ impl Checker<'_> {
             default.iter_mut().for_each(|expr| walk::rename(expr, &mut |symbol| places[&symbol]));
             Some(Parameter { name: parameter.name.text.to_string(), ty: parameter.ty.lower(), default })
         }))?;
-        Some((*self.instances.graphs.get(&Instance { treatment, types: Vec::new(), lengths: Vec::new() })?, parameters))
+        Some((*self.instances.graphs.get(&Instance::plain(treatment))?, parameters))
     }
 
     fn missing_main<T>(&mut self, path: &str) -> Option<T> {
         if !self.diagnostics.is_empty() {
             return None;
         }
-        let near = self.declarations.treatments.keys().filter(|name| suggest(name, ["main"]).is_some()).min();
+        let names = self.declarations.treatments.names_in(self.declarations.main_file, &self.declarations.visibility);
+        let near = names.filter(|name| suggest(name, ["main"]).is_some()).min();
         let help = near.map_or("a program starts at `treatment main(...) { ... }`".into(), |name| {
             format!("is `{name}` meant to be `main`?")
         });

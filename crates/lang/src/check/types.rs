@@ -104,6 +104,11 @@ impl Ty {
         wanted(self) || self.parts().into_iter().any(|part| part.contains(wanted))
     }
 
+    /// Whether it holds the type parameter at this place.
+    pub fn mentions(&self, place: usize) -> bool {
+        matches!(self, Self::Variable(own, _) if *own == place) || self.parts().iter().any(|part| part.mentions(place))
+    }
+
     pub fn is_value(&self) -> bool {
         !self.contains(|ty| {
             matches!(ty, Self::File | Self::Stream(_) | Self::Bundle(_) | Self::Lambda(..) | Self::Nothing)

@@ -14,7 +14,8 @@ const MAKERS: [&str; 2] = ["read_files", "untar"];
 const CHANGED: [&str; 2] = ["gzip", "write_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
 const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
-const FORWARDERS: [Hidden; 4] = [Hidden::Copy, Hidden::Enter, Hidden::Recover, Hidden::Unless];
+const FORWARDERS: [Hidden; 6] =
+    [Hidden::Copy, Hidden::Enter, Hidden::Recover, Hidden::Salvage, Hidden::Unless, Hidden::WholeFiles];
 
 #[derive(Clone, Copy, PartialEq)]
 struct Need {

@@ -4,13 +4,13 @@
 //! program. A draft may therefore use anything from the drafts around it. Closing it turns what it used into its
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
-mod fallible;
-pub mod file_forms;
+mod catching;
+mod file_forms;
 mod finish;
 mod guards;
+mod verify;
 pub mod walk;
 
-pub use fallible::can_fail;
 pub use finish::finish;
 pub use guards::is_sink;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape};
@@ -45,6 +45,8 @@ pub enum Owner {
     Try,
     /// An `each` with `keep_going`.
     KeepGoing,
+    /// An `each` with `stop_early`. Its failures are caught, until it knows whether they count.
+    Search,
     Other,
 }
 

@@ -139,7 +139,7 @@ impl Painter<'_> {
                     outputs,
                 )
             }
-            Op::Each { body, width } if room => {
+            Op::Each { body, width, .. } if room => {
                 let (step, item) = self.step("item", &[blocks, &inputs[..1]].concat());
                 let own = self.program.graphs[*body as usize].inputs as usize + 1 - inputs.len();
                 let (parts, outputs) = self.graph(*body, [vec![item; own], feeders()[1..].to_vec()].concat());

@@ -12,7 +12,11 @@ pub struct Name {
 
 #[derive(Debug, Default)]
 pub struct File {
+    /// As in its spans.
+    pub number: usize,
     pub uses: Vec<Name>,
+    /// The numbers of the files that `uses` names, once they are loaded.
+    pub used: Vec<usize>,
     pub types: Vec<TypeDefinition>,
     pub treatments: Vec<Treatment>,
     /// Treatments and types that could not be parsed. Using one is no further error.

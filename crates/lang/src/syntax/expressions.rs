@@ -77,7 +77,7 @@ impl Parser<'_> {
                 self.advance();
                 self.deepen()?;
                 // `??` groups to the right, since its left side is written out twice.
-                let own = own - u8::from(operator == Operator::OrElse && self.edition > Edition::First);
+                let own = own - u8::from(operator == Operator::OrElse);
                 ExprKind::Binary(operator, left.into(), self.nested(|parser| parser.binary(own))?.into())
             } else {
                 break;
@@ -111,7 +111,7 @@ impl Parser<'_> {
         while self.continues() {
             let start = expr.span;
             let kind = if self.eat(".") {
-                ExprKind::Field(expr.into(), self.word()?)
+                ExprKind::Field(expr.into(), self.field_name()?)
             } else if self.peek().is("[") {
                 ExprKind::Index(expr.into(), self.enclosed(["[", "]"])?.into())
             } else if self.eat("on") {
@@ -153,7 +153,7 @@ impl Parser<'_> {
             (Kind::Word, _) if self.at_name() && self.at_call() => ExprKind::Call(self.call()?.into()),
             (Kind::Word, _) if self.at_name() => ExprKind::Name(self.name()?),
             (Kind::Symbol, "[") => self.list_or_map()?,
-            (Kind::Symbol, "(") if self.at_label(1) => ExprKind::Bundle(self.fields(["(", ")"], Self::expr)?),
+            (Kind::Symbol, "(") if self.at_field(1) => ExprKind::Bundle(self.fields(["(", ")"], Self::expr)?),
             (Kind::Symbol, "(") => ExprKind::Parenthesized(self.enclosed(["(", ")"])?.into()),
             (Kind::Symbol, "{") if self.at_record() => ExprKind::Record(self.fields(["{", "}"], Self::expr)?),
             (Kind::Symbol, "{") => ExprKind::Block(self.block()?),
@@ -163,8 +163,7 @@ impl Parser<'_> {
     }
 
     fn at_record(&self) -> bool {
-        let quoted_label = self.ahead(1).kind == Kind::StringStart && self.ahead(3).kind == Kind::StringEnd;
-        self.ahead(1).is("}") || self.at_label(1) || (quoted_label && self.ahead(4).is(":"))
+        self.ahead(1).is("}") || self.at_field(1)
     }
 
     fn list_or_map(&mut self) -> Option<ExprKind> {
@@ -253,12 +252,26 @@ impl Parser<'_> {
                 Kind::Text => parts.push(Expr { kind: ExprKind::Literal(self.unescape(token)?), span: token.span }),
                 Kind::InterpolationStart => {
                     interpolates = true;
+                    self.refuse_count(token.span, !parts.is_empty())?;
                     parts.push(self.interpolation(token.span)?);
                 }
                 _ if interpolates => return Some(ExprKind::Interpolate(parts)),
                 _ => return Some(parts.pop().map_or(ExprKind::Literal(Value::string("")), |text| text.kind)),
             }
         }
+    }
+
+    /// In `"[0-9]{16}"` the braces are meant for a regular expression, and would vanish.
+    fn refuse_count(&mut self, open: Span, follows_text: bool) -> Option<()> {
+        let (count, close) = (self.peek().text, self.ahead(1));
+        let is_count = count.bytes().all(|byte| byte.is_ascii_digit()) && close.kind == Kind::InterpolationEnd;
+        if !(follows_text && is_count && self.edition >= Edition::Third) {
+            return Some(());
+        }
+        let error = Diagnostic::at(open.to(close.span), format!("`{{{count}}}` in a string gives only `{count}`"));
+        self.fail(
+            error.help(format!("to keep the braces, as a pattern needs, write `\\{{{count}}}` or '''raw text'''")),
+        )
     }
 
     fn interpolation(&mut self, open: Span) -> Option<Expr> {

@@ -8,8 +8,8 @@ use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics};
 
 pub fn parse_file(edition: Edition, path: &str, text: &str, diagnostics: &mut Diagnostics) -> File {
-    let mut parser = Parser::new(edition, text, diagnostics.add_file(path, text), diagnostics);
-    let mut file = File::default();
+    let mut file = File { number: diagnostics.add_file(path, text), ..File::default() };
+    let mut parser = Parser::new(edition, text, file.number, diagnostics);
     while parser.peek().kind != Kind::End && !parser.diagnostics.is_full() {
         let start = parser.position;
         if parser.item(&mut file).is_none() {
@@ -94,7 +94,7 @@ impl Parser<'_> {
             let first = parser.peek();
             let kind = if first.is("{") {
                 TypeKind::Record(parser.fields(["{", "}"], Self::ty)?)
-            } else if first.is("(") && parser.at_label(1) {
+            } else if first.is("(") && parser.at_field(1) {
                 TypeKind::Bundle(parser.fields(["(", ")"], Self::ty)?)
             } else if first.is("(") {
                 let parameters = parser.short_list(["(", ")"], Self::ty)?;
@@ -140,7 +140,7 @@ impl Parser<'_> {
     /// A line such as `- 3` would be a statement of its own, and the line above would silently go without it.
     fn refuse_dangling_minus(&mut self) -> Option<()> {
         let minus = self.peek();
-        if self.edition == Edition::First || !minus.is("-") || self.ahead(1).span.start == minus.span.end {
+        if !minus.is("-") || self.ahead(1).span.start == minus.span.end {
             return Some(());
         }
         let help = "to subtract, end the line above with the `-`; to negate, leave no space after it";

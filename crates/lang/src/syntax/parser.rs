@@ -96,7 +96,7 @@ impl<'a> Parser<'a> {
         if self.at_name() { self.word() } else { self.expected("a name") }
     }
 
-    /// A field's name, which may be a keyword.
+    /// A name that may be a keyword.
     pub fn word(&mut self) -> Option<Name> {
         if self.peek().kind != Kind::Word {
             return self.expected("a name");
@@ -108,6 +108,17 @@ impl<'a> Parser<'a> {
     /// Whether `name:` starts `count` tokens ahead.
     pub fn at_label(&self, count: usize) -> bool {
         self.ahead(count).kind == Kind::Word && self.ahead(count + 1).is(":")
+    }
+
+    /// The same, for a name that may be in quotes.
+    pub fn at_field(&self, count: usize) -> bool {
+        let is_quoted = self.ahead(count).kind == Kind::StringStart && self.ahead(count + 2).kind == Kind::StringEnd;
+        self.at_label(count) || (is_quoted && self.ahead(count + 3).is(":"))
+    }
+
+    /// The name of a record's field or a bundle's part.
+    pub fn field_name(&mut self) -> Option<Name> {
+        if self.peek().kind == Kind::StringStart { self.quoted_name() } else { self.word() }
     }
 
     /// Counts one more level of the tree, until the enclosing [`Self::nested`] ends.
@@ -163,7 +174,7 @@ impl<'a> Parser<'a> {
     /// `name: thing, ...`, with no name twice.
     pub fn fields<T>(&mut self, brackets: [&str; 2], thing: fn(&mut Self) -> Option<T>) -> Option<Vec<(Name, T)>> {
         let fields = self.short_list(brackets, |parser| {
-            let name = if parser.peek().kind == Kind::StringStart { parser.quoted_name()? } else { parser.word()? };
+            let name = parser.field_name()?;
             parser.expect(":")?;
             Some((name, thing(parser)?))
         })?;

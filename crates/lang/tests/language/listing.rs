@@ -40,7 +40,9 @@ fn node(node: &Node) -> String {
         }
         Op::Scope { body, .. } => format!("g{body}"),
         Op::If { condition, then, otherwise } => format!("if {} g{then} else g{otherwise}", expr(condition)),
-        Op::Each { body, width } => format!("each g{body} width {}", expr(width)),
+        Op::Each { body, width, stop_early } => {
+            format!("each g{body} width {}{}", expr(width), stop_early.map_or("", |_| " stop_early"))
+        }
         Op::Command(c) => {
             let settings = c.options.iter().map(|(option, value)| match (option.row().name, expr(value)) {
                 (name, value) if value == "true" => name.to_string(),

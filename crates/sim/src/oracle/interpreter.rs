@@ -185,12 +185,12 @@ impl Interpreter<'_> {
             state: None,
             generation: 0,
             value_bytes_max: VALUE_BYTES_MAX,
-            scratch: "".as_ref(),
+            scratch: &std::env::temp_dir(),
         };
         let failed = |fault| format!("{name}: {fault:?}");
         let builtin = BUILTINS.get(name).ok_or_else(|| format!("no built-in is called {name}"))?;
-        let treatment = (builtin.start)(start).map_err(failed)?;
-        let mut treatment = if node.outputs.len() > 1 { catching(treatment) } else { treatment };
+        let treatment = (builtin.start)(start);
+        let mut treatment = if node.outputs.len() > 1 { catching(treatment) } else { treatment }.map_err(failed)?;
         let mut readers: Vec<_> = inputs.iter().map(|stream| stream.iter().cloned()).collect();
         let mut out = Output::new(1 << 16);
         loop {

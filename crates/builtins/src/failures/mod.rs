@@ -1,5 +1,8 @@
 //! `fail`, and the steps that the compiler builds `try` from.
 
+mod trials;
+mod whole_files;
+
 use crate::Entry;
 use crate::support::{Started, state};
 use bytes::Bytes;
@@ -8,6 +11,17 @@ use offshoot_treatment::{Cost, Failing, Fails, Fault, Input, Output, Start, Take
 use serde::{Deserialize, Serialize};
 
 pub(crate) const ALL: &[Entry] = &[
+    trials::EVALUATE,
+    trials::STARTS,
+    whole_files::WHOLE_FILES,
+    Entry {
+        signature: "_salvage<T>(items: Stream<T>) -> Stream<T>",
+        doc: "Forwards a stream, and ends it as usual where any `try` catches its failure.",
+        cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
+        start: |start| forward(start, Rule::Salvage),
+    },
     Entry {
         signature: "_fail(message: String) -> Block<Int>",
         doc: "Fails where no `try` is around it.",
@@ -93,6 +107,7 @@ enum Rule {
     Gather { kept: usize },
     Unless,
     Enter,
+    Salvage,
     Recover { block: bool },
 }
 
@@ -161,7 +176,7 @@ impl Treatment for Forward {
 
     fn take_failure(&mut self, level: u16, out: &mut Output) -> bool {
         match (self.rule, level) {
-            (Rule::Gather { .. } | Rule::Recover { .. }, 0) => {
+            (Rule::Gather { .. } | Rule::Recover { .. }, 0) | (Rule::Salvage, _) => {
                 self.held = None;
                 self.end_input(out);
             }

@@ -1,0 +1,273 @@
+//! The steps that make the failures in one graph known to the `try` around it.
+
+use super::{Owner, is_sink, numbered, walk};
+use crate::Edition;
+use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, Op, Shape, Type, Value, WireId};
+use offshoot_treatment::{Fails, Hidden, Registry};
+use std::collections::BTreeSet;
+
+const FILES: Shape = Shape::Stream(Type::File);
+
+/// What the graphs hold, before any is copied.
+pub struct Survey<'a> {
+    originals: &'a [(Graph, Owner)],
+    registry: &'a Registry,
+    /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
+    catches_all: bool,
+    /// For each original, whether a `try` around it must hear from it.
+    reports: Vec<bool>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(edition: Edition, originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
+        let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
+        let mut survey = Self { originals, registry, catches_all, reports };
+        let (mut users, mut found) = (vec![Vec::new(); originals.len()], Vec::new());
+        for (id, (graph, _)) in originals.iter().enumerate() {
+            for node in &graph.nodes {
+                walk::bodies(&node.op).into_iter().for_each(|body| users[body as usize].push(id));
+                let can_fail = survey.fails(&node.op) != Fails::Never || !survey.risky(node).is_empty();
+                found.extend((can_fail || is_sink(&node.op, registry)).then_some(id));
+            }
+        }
+        while let Some(id) = found.pop() {
+            if !std::mem::replace(&mut survey.reports[id], true) {
+                found.extend(&users[id]);
+            }
+        }
+        survey
+    }
+
+    pub fn owner(&self, id: GraphId) -> Owner {
+        self.originals[id as usize].1
+    }
+
+    pub fn reports(&self, id: GraphId) -> bool {
+        self.reports[id as usize]
+    }
+
+    fn fails(&self, op: &Op) -> Fails {
+        let sorts = matches!(op, Op::Builtin { name, .. } if name.ends_with("_by"));
+        match self.registry.fails(op) {
+            _ if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail) => Fails::OnInput,
+            fails if !self.catches_all && (fails == Fails::OnArguments || sorts) => Fails::Never,
+            fails => fails,
+        }
+    }
+
+    /// The node's expressions that could fail.
+    fn risky(&self, node: &Node) -> Vec<Expr> {
+        let mut node = node.clone();
+        let all = walk::expressions(&mut node).into_iter();
+        all.filter(|expr| self.catches_all && expr.can_fail()).map(|expr| expr.clone()).collect()
+    }
+
+    /// Whether a failure could end this wire inside a file. `depth` bounds the search, through recursion too.
+    fn may_tear(&self, id: GraphId, wire: WireId, depth: &mut u32) -> bool {
+        let graph = &self.originals[id as usize].0;
+        if !self.catches_all || graph.wires[wire as usize] != FILES {
+            return false;
+        }
+        let place = |node: &'a Node| Some((node, node.outputs.iter().position(|&own| own == wire)?));
+        let (Some((node, port)), Some(left)) = (graph.nodes.iter().find_map(place), depth.checked_sub(1)) else {
+            return true;
+        };
+        *depth = left;
+        match &node.op {
+            Op::Command(_) => false,
+            Op::Builtin { .. } => {
+                node.inputs.iter().any(|&input| graph.wires[input as usize] != FILES || self.may_tear(id, input, depth))
+            }
+            op => walk::bodies(op).into_iter().any(|body| {
+                self.owner(body) != Owner::Try
+                    && self.may_tear(body, self.originals[body as usize].0.outputs[port], depth)
+            }),
+        }
+    }
+}
+
+/// Builds one copy of a graph.
+pub struct Catcher {
+    original: GraphId,
+    pub graph: Graph,
+    /// The streams of failures, in the program's order.
+    failures: Vec<WireId>,
+    /// What else must have ended.
+    awaited: Vec<WireId>,
+    /// Wires that an input's failure would reach, with no step on the way that tells the `try` that it was skipped.
+    unheard: BTreeSet<WireId>,
+}
+
+fn step(op: Op, inputs: Vec<WireId>, outputs: Vec<WireId>) -> Node {
+    Node { label: String::new(), op, blocks: Vec::new(), args: Vec::new(), inputs, outputs }
+}
+
+fn plain(name: &str) -> Op {
+    Op::Builtin { name: name.into(), lambdas: Vec::new() }
+}
+
+impl Catcher {
+    pub fn new(original: GraphId, survey: &Survey) -> Self {
+        let graph = survey.originals[original as usize].0.clone();
+        Self { original, unheard: (0..graph.inputs).collect(), graph, failures: Vec::new(), awaited: Vec::new() }
+    }
+
+    fn wire(&mut self, shape: Shape) -> WireId {
+        self.graph.wires.push(shape);
+        self.graph.wires.len() as WireId - 1
+    }
+
+    fn wire_like(&mut self, wire: WireId) -> WireId {
+        self.wire(self.graph.wires[wire as usize].clone())
+    }
+
+    fn failures_wire(&mut self) -> WireId {
+        let wire = self.wire(Shape::Stream(Failure::ty()));
+        self.failures.push(wire);
+        wire
+    }
+
+    /// Adds a step that reads `wire`, and gives its output, which has the same shape.
+    fn through(&mut self, op: Op, args: Vec<Expr>, wire: WireId) -> WireId {
+        let output = self.wire_like(wire);
+        self.graph.nodes.push(Node { args, ..step(op, vec![wire], vec![output]) });
+        output
+    }
+
+    /// Adds an `each` with `stop_early` that no `try` is around. It raises a failure itself, so its failures are only
+    /// counted, which keeps the connection.
+    pub fn add_search(&mut self, mut node: Node) {
+        let (failures, count) = (self.wire(Shape::Stream(Failure::ty())), self.wire(Shape::Block(Type::Int)));
+        node.outputs.push(failures);
+        self.graph.nodes.extend([node, step(plain("count"), vec![failures], vec![count])]);
+    }
+
+    /// Adds a node that is inside a `try`. `owner` and `reports` are about its bodies.
+    pub fn add_caught(&mut self, mut node: Node, owner: Option<Owner>, reports: bool, survey: &Survey) {
+        let (fails, is_sink) = (survey.fails(&node.op), is_sink(&node.op, survey.registry));
+        let is_heard = reports || is_sink || matches!(fails, Fails::OnInput | Fails::InLambdas);
+        if !is_heard && node.inputs.iter().any(|wire| self.unheard.contains(wire)) {
+            self.unheard.extend(&node.outputs);
+        }
+        self.evaluate_first(&mut node, survey);
+        match fails {
+            _ if owner == Some(Owner::Try) => return self.add_inner_try(node),
+            _ if is_sink => return self.add_sink(node, survey),
+            _ if is_heard => return self.add_failing(node),
+            Fails::IfMissing(lookout) => self.look_first(&mut node, lookout, survey),
+            Fails::OnArguments => self.start_first(&mut node),
+            _ => {}
+        }
+        self.graph.nodes.push(node);
+    }
+
+    /// Makes `node` wait for a step that tries something with the same blocks, and be skipped if that fails.
+    fn wait_for(&mut self, node: &mut Node, op: Op, args: Vec<Expr>) {
+        let outputs = vec![self.wire(Shape::Block(Type::Bool)), self.failures_wire()];
+        let blocks = node.blocks.clone();
+        node.blocks.push(outputs[0]);
+        self.graph.nodes.push(Node { blocks, args, ..step(op, Vec::new(), outputs) });
+    }
+
+    /// An expression gives the same result each time, so one that has been tried can't fail in its own node.
+    fn evaluate_first(&mut self, node: &mut Node, survey: &Survey) {
+        let mut lambdas = survey.risky(node);
+        if !lambdas.is_empty() {
+            let used: BTreeSet<_> = lambdas.iter().flat_map(walk::variables).collect();
+            let places = numbered(&used);
+            lambdas.iter_mut().for_each(|expr| walk::rename(expr, &mut |variable| places[&variable]));
+            let op = Op::Builtin { name: Hidden::Evaluate.name().into(), lambdas };
+            self.wait_for(node, op, used.into_iter().map(Expr::Var).collect());
+        }
+    }
+
+    /// The step itself then needn't be heard from, so it can still be stopped early.
+    fn start_first(&mut self, node: &mut Node) {
+        let Op::Builtin { name, .. } = &node.op else { return };
+        let args = node.args.iter().cloned().chain([Expr::Const(Value::string(&**name))]).collect();
+        self.wait_for(node, Hidden::Starts.op(), args);
+    }
+
+    /// Makes a source wait for `lookout`, and fail if that does.
+    fn look_first(&mut self, source: &mut Node, lookout: Hidden, survey: &Survey) {
+        let failures = self.failures_wire();
+        let [ready, found] = [(); 2].map(|()| self.wire(Shape::Block(Type::Bool)));
+        let (blocks, args) = (source.blocks.clone(), source.args.clone());
+        let label = if survey.catches_all { String::new() } else { source.label.clone() };
+        self.graph.nodes.extend([
+            Node { label, blocks, args, ..step(lookout.op(), Vec::new(), vec![failures]) },
+            Node { args: vec![Expr::Const(Value::Bool(true))], ..step(Op::Value, Vec::new(), vec![ready]) },
+            step(Hidden::Unless.op(), vec![ready, failures], vec![found]),
+        ]);
+        source.blocks.push(found);
+    }
+
+    /// Keeps the inner `try` from catching a failure that comes from this one.
+    fn add_inner_try(&mut self, mut node: Node) {
+        node.inputs.iter_mut().for_each(|input| *input = self.through(Hidden::Enter.op(), Vec::new(), *input));
+        let failures = node.outputs[node.outputs.len() - 1];
+        self.graph.nodes.push(node);
+        let ended = self.through(Hidden::Recover.op(), Vec::new(), failures);
+        self.awaited.push(ended);
+    }
+
+    /// Files appear one by one, so those before a failure are all saved, or timing would decide which are.
+    fn add_sink(&mut self, mut node: Node, survey: &Survey) {
+        let (files, result) = (node.inputs[0], node.outputs[0]);
+        if !survey.catches_all || self.graph.wires[files as usize] != FILES {
+            self.awaited.push(result);
+            return self.graph.nodes.push(node);
+        }
+        let whole = self.whole_files(files, survey);
+        let (salvaged, saved) = (self.through(Hidden::Salvage.op(), Vec::new(), whole), self.wire_like(result));
+        (node.inputs[0], node.outputs[0]) = (salvaged, saved);
+        self.graph.nodes.push(node);
+        let ending = self.through(plain("skip"), vec![Expr::Const(Value::Int(i64::MAX))], files);
+        self.graph.nodes.push(step(Hidden::Unless.op(), vec![saved, ending], vec![result]));
+        self.awaited.extend([saved, ending]);
+    }
+
+    fn whole_files(&mut self, wire: WireId, survey: &Survey) -> WireId {
+        const STEPS_FOLLOWED_MAX: u32 = 64;
+        match survey.may_tear(self.original, wire, &mut { STEPS_FOLLOWED_MAX }) {
+            true => self.through(Hidden::WholeFiles.op(), Vec::new(), wire),
+            false => wire,
+        }
+    }
+
+    /// Gives the node a stream of its failures. If they are its own, they also cut its other outputs short.
+    fn add_failing(&mut self, mut node: Node) {
+        let (failures, mut after) = (self.failures_wire(), Vec::new());
+        if Hidden::of(&node.op) == Some(Hidden::Fail) {
+            node.op = Hidden::Failure.op();
+            after.extend(node.outputs.pop().map(|result| step(Hidden::Unless.op(), vec![failures], vec![result])));
+        } else if let Op::Command(_) = node.op {
+            for output in &mut node.outputs {
+                let seen = std::mem::replace(output, self.wire_like(*output));
+                after.push(step(Hidden::Unless.op(), vec![*output, failures], vec![seen]));
+            }
+        }
+        node.outputs.push(failures);
+        self.graph.nodes.push(node);
+        self.graph.nodes.append(&mut after);
+    }
+
+    pub fn finish(mut self, reports: bool, survey: &Survey) -> Graph {
+        if survey.owner(self.original) == Owner::Try && survey.catches_all {
+            // A `try` that takes in a failure from outside is skipped, so `ok` can't be true.
+            let is_block = |wire: &WireId| matches!(self.graph.wires[*wire as usize], Shape::Block(_));
+            self.awaited.extend(self.unheard.iter().filter(|wire| is_block(wire) || self.graph.outputs.contains(wire)));
+            for port in 0..self.graph.outputs.len() {
+                self.graph.outputs[port] = self.whole_files(self.graph.outputs[port], survey);
+            }
+        }
+        if reports {
+            let output = self.wire(Shape::Stream(Failure::ty()));
+            let args = vec![Expr::Const(Value::Int(self.failures.len() as i64))];
+            let inputs = [self.failures, self.awaited].concat();
+            self.graph.nodes.push(Node { args, ..step(Hidden::Failures.op(), inputs, vec![output]) });
+            self.graph.outputs.push(output);
+        }
+        self.graph
+    }
+}
