@@ -6,7 +6,7 @@ Each adds `$N` to the file `$ID` as its trace, and exits with `$X`.
 from collections.abc import Iterable
 
 from scope import Scope
-from values import Bundle, Stream, Value, first_failure
+from values import Bundle, Stream, Value, failure_among
 
 TRACE = 'echo $N >> "$ID"'
 PAUSE = "sleep 0.03; "
@@ -30,7 +30,7 @@ def run_command(scope: Scope, script: str, stdin: Value, env: dict[str, Value], 
     script = script.removeprefix(PAUSE)
     trace = f"{env['ID']} {env['N']}"
     lines = list(scope.read(stdin))
-    broken = first_failure(lines)
+    broken = failure_among(lines)
     output = printed(script, env["N"], lines[:-1] if broken else lines)
     if broken:
         if script != ADD:

@@ -8,7 +8,7 @@ from parsing import parse
 from reading import has_effects, outer_values, parts_of_try, skipped, starts_nothing
 from scope import Run, Scope
 from syntax import PIPED, Node, Treatment
-from values import Bundle, Catcher, Expected, Failure, Stream, Value, first_failure, part, single
+from values import Bundle, Catcher, Expected, Failure, Stream, Value, failure_among, part, single
 
 MAIN = "main.flow"
 
@@ -76,7 +76,7 @@ def compound(node: Node, scope: Scope) -> Value:
     values = [evaluate(child, scope) for child in node.children]
     # Only `after:` has a command in a list, where it stands for its status.
     values = [part(value, "status") if isinstance(value, Bundle) else value for value in values]
-    if failure := first_failure(values):
+    if failure := failure_among(values):
         return failure
     if node.kind == "template":
         return "".join(show(value) for value in values)
@@ -86,13 +86,13 @@ def compound(node: Node, scope: Scope) -> Value:
 def operate(node: Node, scope: Scope) -> Value:
     left = evaluate(node.children[0], scope)
     if node.text in ("&&", "||", "??"):
-        if failure := first_failure([left]) or waited_for(node.children[1:], scope):
+        if failure := failure_among([left, waited_for(node.children[1:], scope)]):
             return failure
         needs_right = left is {"&&": True, "||": False, "??": None}[node.text]
         return evaluate(node.children[1], scope) if needs_right else left
     operands = [left, *(evaluate(child, scope) for child in node.children[1:])]
     try:
-        return first_failure(operands) or OPERATORS[node.text](*operands)
+        return failure_among(operands) or OPERATORS[node.text](*operands)
     except (ZeroDivisionError, IndexError):
         return scope.fail()
 
@@ -100,12 +100,12 @@ def operate(node: Node, scope: Scope) -> Value:
 def waited_for(branches: tuple[Node, ...], scope: Scope) -> Failure | None:
     """A choice that can start nothing is one expression, which waits for every block that it names."""
     together = Node("block", children=branches)
-    return first_failure(outer_values(together, scope)) if starts_nothing(together, scope) else None
+    return failure_among(outer_values(together, scope)) if starts_nothing(together, scope) else None
 
 
 def choose(node: Node, scope: Scope) -> Value:
     condition = evaluate(node.children[0], scope)
-    if failure := first_failure([condition]) or waited_for(node.children[1:], scope):
+    if failure := failure_among([condition, waited_for(node.children[1:], scope)]):
         return failure
     chosen = node.children[1:2] if condition else node.children[2:]
     return evaluate(chosen[0], scope) if chosen else None
@@ -144,7 +144,7 @@ def attempt(body: Node, scope: Scope) -> Bundle:
             return Stream([item for item in inside.read(value) if not is_caught(item)])
         return None if is_caught(value) else value
 
-    if failure := first_failure(outer_values(body, scope)):
+    if failure := failure_among(outer_values(body, scope)):
         catcher.meet(failure)
     parts = {name: leaving(value) for name, value in parts_of_try(evaluate(body, inside)).items()}
     return Bundle(parts | {"ok": catcher.skipped_by or not catcher.failed})
@@ -154,7 +154,7 @@ def function(node: Node, scope: Scope) -> Lambda | Failure:
     """A built-in waits for the outer blocks that its lambda names."""
     body = node.children[0]
     could_fail = any(inner.kind in ("operator", "call") for inner in body.walk())
-    return first_failure(outer_values(body, scope)) or Lambda(
+    return failure_among(outer_values(body, scope)) or Lambda(
         lambda *values: evaluate(body, scope.binding(dict(zip(node.labels, values, strict=True)))), could_fail
     )
 
@@ -163,7 +163,7 @@ def call(node: Node, scope: Scope) -> Value:
     if node.text == "each":
         return each(node, scope)
     arguments = labelled(node, scope)
-    if failure := first_failure(value for _, value in arguments):
+    if failure := failure_among(value for _, value in arguments):
         return failure
     if treatment := scope.treatment(node.text):
         return call_treatment(treatment, arguments, scope)

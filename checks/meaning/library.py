@@ -8,7 +8,7 @@ from itertools import chain, islice
 
 from commands import run_command
 from scope import Scope
-from values import Failure, Stream, Value, first_failure
+from values import Failure, Stream, Value, failure_among
 
 OPERATORS: dict[str, Callable[..., Value]] = {
     "+": operator.add,
@@ -46,7 +46,7 @@ class Library:
 
     def _whole(self, stream: Value, summarise: Callable[[list[Value]], Value]) -> Value:
         items = [*self.scope.read(stream)]
-        return first_failure(items) or summarise(items)
+        return failure_among(items) or summarise(items)
 
     def _applying(self, function: Lambda, items: Iterator[Value]) -> Stream:
         return self.scope.fallible(items) if function.could_fail else Stream(items)

@@ -18,6 +18,10 @@ class Catcher:
     failed: bool = False
     skipped_by: Failure | None = None
 
+    @property
+    def depth(self) -> int:
+        return self.outer.depth + 1 if self.outer else 0
+
     def meet(self, failure: Failure) -> None:
         """Something in here came to this failure. That skips every `try` which it is outside of."""
         if self is not failure.catcher and self.outer:
@@ -82,12 +86,10 @@ def items_of(value: Value) -> Iterable[Value]:
     return value if isinstance(value, Stream) else [value]
 
 
-def first_failure(values: Iterable[Value]) -> Failure | None:
-    for value in values:
-        inside = first_failure(value) if isinstance(value, list) else value
-        if isinstance(inside, Failure):
-            return inside
-    return None
+def failure_among(values: Iterable[Value]) -> Failure | None:
+    """Of several, the one from furthest out, since a `try` can't catch what failed outside it."""
+    failures = (value for value in values if isinstance(value, Failure))
+    return min(failures, key=lambda failure: failure.catcher.depth, default=None)
 
 
 @dataclass
