@@ -3,7 +3,6 @@
 //! Whichever thread has an input takes the lock, hands the input in and carries out what follows. Under the lock an
 //! action is only ever queued, so lease traffic never waits for a disk. Jobs and pages go to workers afterwards.
 
-use crate::openings::Openings;
 use crate::root::Ports;
 use crate::spool::Spool;
 use crate::workers::{Task, Workers};
@@ -48,7 +47,6 @@ struct Shared {
     alarm: Condvar,
     workers: Workers,
     spool: Spool,
-    openings: Openings,
 }
 
 struct State {
@@ -66,12 +64,7 @@ impl Driver {
             alarm: Condvar::new(),
             workers: Workers::new(cores.max(EAGER_WORKERS_MIN)),
             spool: Spool::new(scratch.join("spool")),
-            openings: Openings::default(),
         }))
-    }
-
-    pub fn openings(&self) -> &Openings {
-        &self.0.openings
     }
 
     /// Keeps the core's time on this thread until its last action. Later inputs are dropped.
@@ -174,13 +167,7 @@ impl Driver {
         match action {
             Action::Send { to, message } => network::send(&wiring.network, to, &message),
             Action::Forget(engine) => wiring.network.forget(engine),
-            Action::Run(job) => {
-                let opening = job.starts_source_or_sink().then(|| self.0.openings.begin());
-                tasks.push(self.task(move |_| {
-                    let _until_done = opening;
-                    [Input::JobDone(job.run())]
-                }));
-            }
+            Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
             Action::Command { id, order } => commands::carry_out(&wiring.runner, id, order),
             Action::LeaseUntil(time) => wiring.runner.extend_lease(time),
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),

@@ -7,7 +7,6 @@ mod child;
 mod commands;
 mod driver;
 mod network;
-mod openings;
 mod process;
 mod root;
 mod spool;

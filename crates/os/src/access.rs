@@ -1,4 +1,4 @@
-//! Who may use a file that takes the place of another, and whether it can take that place at all.
+//! Who may use a new file, or one that takes the place of another, and whether it can take that place at all.
 
 use std::fs::Metadata;
 use std::io;
@@ -10,11 +10,17 @@ pub use system::*;
 mod system {
     use super::*;
     use std::fs::{self, Permissions};
-    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown};
 
     const OWNER_BITS: u32 = 0o700;
     const SHARED_BITS: u32 = 0o077;
     const STICKY_BIT: u32 = 0o1000;
+
+    /// Makes an empty file that is as open as the umask, or its folder's default ACL, allows. Gives its mode.
+    pub fn create_most_open_file(path: &Path) -> io::Result<u32> {
+        let file = fs::File::options().write(true).create(true).truncate(false).mode(0o777).open(path)?;
+        Ok(file.metadata()?.mode() & 0o777)
+    }
 
     /// Gives `new` the `mode`, and the owner, group and ACL of the file at `old`. Where this user can't pass the group or
     /// the ACL on, the mode is narrowed, so that nobody gains by it.
@@ -117,6 +123,10 @@ mod system {
 #[cfg(windows)]
 mod system {
     use super::*;
+
+    pub fn create_most_open_file(path: &Path) -> io::Result<u32> {
+        std::fs::File::create(path).map(|_| 0o777)
+    }
 
     pub fn pass_access_on(_old: &Path, _metadata: &Metadata, new: &Path, mode: u32) -> io::Result<()> {
         crate::set_file_mode(new, mode)

@@ -17,7 +17,7 @@ mod staging;
 mod stdio;
 pub mod supervise;
 
-pub use access::{is_user_name, pass_access_on, why_irreplaceable};
+pub use access::{create_most_open_file, is_user_name, pass_access_on, why_irreplaceable};
 pub use clock::now;
 pub use files::{
     FileIdentity, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full, private_file_options,

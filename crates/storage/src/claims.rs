@@ -4,14 +4,20 @@
 //! and the next attempt may write the path from another branch or item. So the sink that started last goes on, and an
 //! earlier one fails at its next step, which nobody hears of if it is abandoned. Neither is acknowledged while the other
 //! is alive.
+//!
+//! Paths are computed as the run goes, so a clash may show only after a file has been replaced. Its message then says where
+//! the old file is kept.
 
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
+use crate::staging::Areas;
 use crate::table::Table;
 use offshoot_filetree::Glob;
 use offshoot_os::path_bytes;
+use offshoot_treatment::Fault;
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Arc;
 
 /// What standard output is claimed as. No canonical path is relative.
 pub const STDOUT: &str = "stdout";
@@ -29,6 +35,9 @@ pub struct Claims {
     contests: HashMap<u64, Contest>,
     /// By their base folder, with their own keys. A glob claims whatever it could match, at no cost for each file.
     globs: HashMap<u64, Vec<(u64, Glob)>>,
+    areas: Arc<Areas>,
+    /// The last clash with an owner.
+    late_clash: Option<Fault>,
 }
 
 /// One start of a sink that has nothing acknowledged.
@@ -45,8 +54,9 @@ struct Contest {
 }
 
 impl Claims {
-    pub fn new(state_folder: &Path) -> Self {
-        Self { owners: Table::new(state_folder), contests: HashMap::new(), globs: HashMap::new() }
+    pub fn new(state_folder: &Path, areas: Arc<Areas>) -> Self {
+        let (contests, globs) = Default::default();
+        Self { owners: Table::new(state_folder), contests, globs, areas, late_clash: None }
     }
 
     pub fn read(&mut self, path: &Path) -> Result<()> {
@@ -57,11 +67,17 @@ impl Claims {
 
     pub fn check_unwritten(&mut self, path: &Path) -> Result<()> {
         let key = key(path);
-        if matches!(self.owners.get(key)?, None | Some(READ)) && !self.contests.contains_key(&key) {
+        let is_owned = !matches!(self.owners.get(key)?, None | Some(READ));
+        if !is_owned && !self.contests.contains_key(&key) {
             return Ok(());
         }
         self.owners.insert(key, READ_AND_WRITTEN);
-        read_and_written(path)
+        self.read_and_written(path).inspect_err(|clash| _ = is_owned.then(|| self.late_clash = Some(clash.clone())))
+    }
+
+    /// A commit that has taken its paths can still be stopped, until its record is written.
+    pub fn take_late_clash(&mut self) -> Result<()> {
+        self.late_clash.take().map_or(Ok(()), Err)
     }
 
     pub fn read_glob(&mut self, base: &Path, glob_key: u64, glob: Glob) {
@@ -73,15 +89,15 @@ impl Claims {
 
     /// Fails if the path is read, or has another owner.
     pub fn check_writable(&mut self, path: &Path, owner: u64) -> Result<()> {
-        if self.is_globbed(path) { read_and_written(path) } else { self.check_owner(path, key(path), owner) }
+        if self.is_globbed(path) { self.read_and_written(path) } else { self.check_owner(path, key(path), owner) }
     }
 
     fn check_owner(&mut self, path: &Path, key: u64, owner: u64) -> Result<()> {
         match self.owners.get(key)? {
-            Some(READ | READ_AND_WRITTEN) => read_and_written(path),
+            Some(READ | READ_AND_WRITTEN) => self.read_and_written(path),
             Some(known) if known != owner => {
                 self.owners.insert(key, WRITTEN_TWICE);
-                written_twice(path)
+                self.written_twice(path).inspect_err(|clash| self.late_clash = Some(clash.clone()))
             }
             _ => Ok(()),
         }
@@ -93,7 +109,7 @@ impl Claims {
         let bid = Bid { path_key: key(path), sink, generation };
         let contest = self.contests.entry(bid.path_key).or_insert(Contest { latest: bid, alive: Vec::new() });
         if contest.latest.generation > generation {
-            return written_twice(path);
+            return self.written_twice(path);
         }
         contest.latest = bid;
         contest.alive.push(bid);
@@ -112,7 +128,7 @@ impl Claims {
 
     /// Takes a path for good. The same owner may ask again.
     pub fn write(&mut self, path: &Path, owner: u64) -> Result<()> {
-        if self.is_globbed(path) { read_and_written(path) } else { self.take(path, owner) }
+        if self.is_globbed(path) { self.read_and_written(path) } else { self.take(path, owner) }
     }
 
     /// Any number of sinks may need one folder, but it can't be a file too.
@@ -125,7 +141,7 @@ impl Claims {
         self.check_owner(path, key, owner)?;
         if self.contests.remove(&key).is_some_and(|contest| contest.alive.iter().any(|bid| bid.sink != owner)) {
             self.owners.insert(key, WRITTEN_TWICE);
-            return written_twice(path);
+            return self.written_twice(path);
         }
         self.owners.insert(key, owner);
         Ok(())
@@ -152,24 +168,29 @@ impl Claims {
         };
         !self.globs.is_empty() && path.ancestors().skip(1).any(covered_from)
     }
+
+    pub fn read_and_written<T>(&self, path: &Path) -> Result<T> {
+        let advice = "Write to another path, or exclude it from the glob";
+        self.clash(path, format!("the run both reads and writes `{}`. {advice}", path.display()))
+    }
+
+    pub fn written_twice<T>(&self, path: &Path) -> Result<T> {
+        if path == Path::new(STDOUT) {
+            return fail(
+                "the run writes to `stdout` twice. Join the streams first, with `concat` or as the result of `each`",
+            );
+        }
+        self.clash(path, format!("the run writes `{}` twice. Give each output its own path", path.display()))
+    }
+
+    fn clash<T>(&self, path: &Path, message: String) -> Result<T> {
+        match self.areas.kept(path) {
+            Some(kept) => fail(format!("{message}. The file from before the run is kept as `{}`", kept.display())),
+            None => fail(message),
+        }
+    }
 }
 
 fn key(path: &Path) -> u64 {
     key_of(&path_bytes(path))
-}
-
-pub fn read_and_written<T>(path: &Path) -> Result<T> {
-    fail(format!(
-        "the run both reads and writes `{}`. Write to another path, or exclude it from the glob",
-        path.display()
-    ))
-}
-
-pub fn written_twice<T>(path: &Path) -> Result<T> {
-    if path == Path::new(STDOUT) {
-        return fail(
-            "the run writes to `stdout` twice. Join the streams first, with `concat` or as the result of `each`",
-        );
-    }
-    fail(format!("the run writes `{}` twice. Give each output its own path", path.display()))
 }

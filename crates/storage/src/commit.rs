@@ -3,9 +3,10 @@
 use crate::claims::STDOUT;
 use crate::encoding::decode;
 use crate::error::Result;
+use crate::footprint;
 use crate::journal::{Entry, Summary};
 use crate::root::Root;
-use crate::sinks::{Kind, SharedSink, SinkState, Sinks, printed_part};
+use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks, printed_part};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
 use std::collections::BTreeMap;
@@ -19,7 +20,10 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
             newest.insert(state.id, state);
         }
     }
-    let mut syncs = std::mem::take(&mut *root.unsynced.lock());
+    *root.route.lock() = Route::default();
+    // It was reported to whoever met it, and the path itself remembers it.
+    _ = root.claims.lock().take_late_clash();
+    let mut syncs = Syncs::default();
     let (mut sinks, mut acks) = (Vec::new(), Vec::new());
     let prepared = newest.into_values().try_for_each(|state| {
         if let Some(sink) = Sinks::find(root, &state)?
@@ -31,7 +35,11 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
         Ok(())
     });
     // Even after a refusal, since the new folders of other sinks are among them.
-    syncs.run().inspect_err(|_| sinks.iter().for_each(|sink| sink.lock().drop_unpublished(root))).and(prepared)?;
+    let new_folders = std::mem::take(&mut *root.unsynced.lock());
+    let synced = syncs.run().and(new_folders.run());
+    synced.inspect_err(|_| sinks.iter().for_each(|sink| sink.lock().drop_unpublished(root))).and(prepared)?;
+    footprint::check_if_suspicious(root)?;
+    root.claims.lock().take_late_clash()?;
     root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;
     root.journal.sync()?;
     publish(root, sinks.into_iter().zip(acks).collect())
@@ -44,6 +52,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
         sink.lock().publish(root, state, &mut syncs)?;
     }
     syncs.run()?;
+    root.footprint.flush()?;
     let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;
     for (_, state) in &batch {
         let entry = if settles(state) { Entry::Settled } else { Entry::Published };
@@ -65,7 +74,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     Ok(())
 }
 
-/// Takes over the sinks that the journal has open, and finishes their commits.
+/// Takes over the sinks that the journal has open, finishes their commits, and checks that the run can go on.
 pub fn recover(root: &Root, summary: Summary) -> Result<()> {
     if let Some((state, printed)) = printed_part(&root.folder.path, &summary)? {
         root.stdout.resume(root, state, printed);
@@ -82,5 +91,6 @@ pub fn recover(root: &Root, summary: Summary) -> Result<()> {
             unfinished.push((sink, acknowledged));
         }
     }
-    publish(root, unfinished)
+    publish(root, unfinished)?;
+    footprint::recall(root)
 }

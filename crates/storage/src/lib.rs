@@ -11,6 +11,7 @@ mod commit;
 mod encoding;
 mod error;
 mod folder;
+mod footprint;
 mod journal;
 mod prefix;
 mod quota;

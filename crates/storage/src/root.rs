@@ -3,16 +3,21 @@
 use crate::claims::Claims;
 use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
+use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
-use crate::sinks::{Printer, SinkState, Sinks};
+use crate::sinks::{Printer, Route, SinkState, Sinks, check_replaceable};
 use crate::sources::{Identities, Intake};
+use crate::staging::{Areas, hidden_name, stem_of};
 use crate::store::{Observer, OutputEvent};
-use crate::syncs::Syncs;
+use crate::syncs::{Syncs, folder_of};
 use offshoot_os::{path_from_bytes, watch_disk_of};
 use parking_lot::Mutex;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// As on Linux.
+const LINKS_MAX: usize = 40;
 
 pub struct Root {
     pub folder: Arc<Folder>,
@@ -23,6 +28,9 @@ pub struct Root {
     base: PathBuf,
     pub observer: Observer,
     pub claims: Mutex<Claims>,
+    pub areas: Arc<Areas>,
+    pub footprint: Footprint,
+    pub route: Mutex<Route>,
     pub identities: Mutex<Identities>,
     pub sinks: Mutex<Sinks>,
     /// New folders, which the next commit makes durable.
@@ -32,16 +40,28 @@ pub struct Root {
 }
 
 impl Root {
-    pub fn new(folder: Arc<Folder>, journal: Journal, header: &Header, incarnation: u32, observer: Observer) -> Self {
+    pub fn new(
+        folder: Arc<Folder>,
+        journal: Journal,
+        header: &Header,
+        incarnation: u32,
+        areas: Vec<PathBuf>,
+        observer: Observer,
+    ) -> Self {
         watch_disk_of(&folder.path);
+        let (journal, base) = (Arc::new(journal), path_from_bytes(&header.base));
+        let areas = Arc::new(Areas::new(header.run_id, journal.clone(), &base, areas));
         Self {
-            journal: Arc::new(journal),
+            footprint: Footprint::new(journal.clone()),
+            journal,
             run_id: header.run_id,
             created_ns: header.created_ns,
             incarnation,
-            base: path_from_bytes(&header.base),
+            base,
             observer,
-            claims: Mutex::new(Claims::new(&folder.path)),
+            claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
+            areas,
+            route: Mutex::default(),
             identities: Mutex::new(Identities::new(&folder.path)),
             sinks: Mutex::new(Sinks::new(&folder.path)),
             folder,
@@ -56,12 +76,31 @@ impl Root {
         self.base.join(path_from_bytes(path))
     }
 
+    /// The same for an output. A `~` that no shell has expanded is a mistake, and mustn't become a folder.
+    pub fn locate_for_writing(&self, given: &[u8]) -> Result<PathBuf> {
+        let first = given.split(|byte| *byte == b'/').next().unwrap_or_default();
+        let means_home =
+            first.strip_prefix(b"~").is_some_and(|user| user.is_empty() || offshoot_os::is_user_name(user));
+        // An earlier version may have begun to write there.
+        if means_home && !(self.incarnation > 1 && self.locate(first).exists()) {
+            let (given, first) = (String::from_utf8_lossy(given), String::from_utf8_lossy(first));
+            return fail(format!(
+                "can't write `{given}`: only a shell reads `{first}` as a home folder. Give the whole path, as with \
+                 `$HOME`, or write `./{given}` to mean that very name"
+            ));
+        }
+        Ok(self.locate(given))
+    }
+
     /// Makes a folder and its missing parents, and gives its canonical path.
     pub fn make_folder(&self, folder: &Path) -> Result<PathBuf> {
         let canonical = match found(fs::canonicalize(folder)).cant("open the folder", folder)? {
             Some(canonical) => canonical,
             None => {
                 let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
+                if let Some(link) = folder.ancestors().take(missing).find(|it| it.is_symlink() && !it.exists()) {
+                    return leads_nowhere(link);
+                }
                 fs::create_dir_all(folder).cant("make the folder", folder)?;
                 folder.ancestors().take(missing).for_each(|made| self.unsynced.lock().name(made));
                 fs::canonicalize(folder).cant("open the folder", folder)?
@@ -73,18 +112,24 @@ impl Root {
 
     /// The canonical path of an output file, whose folder is made. Like a shell, it writes through a link.
     pub fn locate_output(&self, given: &[u8]) -> Result<PathBuf> {
-        let path = self.locate(given);
+        let path = self.locate_for_writing(given)?;
         let is_named = !matches!(given.rsplit(|byte| *byte == b'/').next(), Some(b"" | b"." | b".."));
         let (true, Some(folder), Some(name)) = (is_named, path.parent(), path.file_name()) else {
             return fail(format!("can't write `{}`: it isn't the name of a file", String::from_utf8_lossy(given)));
         };
         let path = self.make_folder(folder)?.join(name);
-        match found(fs::metadata(&path)).cant("write", &path)? {
-            None => Ok(path),
-            Some(metadata) if metadata.is_file() => fs::canonicalize(&path).cant("write", &path),
-            Some(metadata) if metadata.is_dir() => fail(format!("can't write `{}`: it is a folder", path.display())),
-            Some(_) => fail(format!("can't write `{}`: it is a device or a pipe. Use `stdout()`", path.display())),
-        }
+        let path = match found(fs::metadata(&path)).cant("write", &path)? {
+            None => end_of_links(path)?,
+            Some(metadata) if metadata.is_file() || metadata.is_dir() => {
+                let path = fs::canonicalize(&path).cant("write", &path)?;
+                check_replaceable(&path, &metadata).map(|()| path)?
+            }
+            Some(_) => {
+                return fail(format!("can't write `{}`: it is a device or a pipe. Use `stdout()`", path.display()));
+            }
+        };
+        watch_disk_of(folder_of(&path));
+        self.check_outside_record(&path).map(|()| path)
     }
 
     pub fn check_outside_record(&self, path: &Path) -> Result<()> {
@@ -100,21 +145,54 @@ impl Root {
         }
     }
 
-    /// What every name that this run stages under contains.
-    pub fn staging_tag(&self) -> String {
-        format!(".offshoot-{:016x}-", self.run_id)
-    }
-
     /// A hidden folder in `dir`, for a sink to stage in.
     pub fn staging_in(&self, dir: &Path, sink: u64) -> PathBuf {
-        dir.join(format!("{}{sink:016x}", self.staging_tag()))
+        dir.join(hidden_name(self.run_id, sink))
     }
 
     /// A hidden name beside `path`, for a sink to stage under.
     pub fn staging_beside(&self, path: &Path, sink: u64) -> PathBuf {
-        const NAME_CHARS_MAX: usize = 48;
-        let name: String =
-            path.file_name().unwrap_or_default().to_string_lossy().chars().take(NAME_CHARS_MAX).collect();
-        path.with_file_name(format!(".{name}{}{sink:016x}", self.staging_tag()))
+        path.with_file_name(format!(".{}{}", stem_of(path), hidden_name(self.run_id, sink)))
     }
+
+    /// Where a sink stages. One that has nothing acknowledged has it made at `beside`, and moved away from there.
+    pub fn staging_for(
+        &self,
+        state: &SinkState,
+        beside: PathBuf,
+        make: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<PathBuf> {
+        match self.areas.find(&beside)? {
+            Some(place) if place != beside => return Ok(place),
+            _ if !state.is_first() => return Ok(beside),
+            Some(_) => {}
+            None => make(&beside)?,
+        }
+        self.areas.take_in(&beside, &self.unsynced)
+    }
+}
+
+/// The canonical name of a file that isn't there yet, to which links may lead.
+fn end_of_links(mut path: PathBuf) -> Result<PathBuf> {
+    for _ in 0..LINKS_MAX {
+        if !found(path.symlink_metadata()).cant("write", &path)?.is_some_and(|it| it.is_symlink()) {
+            break;
+        }
+        let target = folder_of(&path).join(fs::read_link(&path).cant("write", &path)?);
+        match (found(fs::canonicalize(folder_of(&target))).cant("write", &path)?, target.file_name()) {
+            (Some(folder), Some(name)) => path = folder.join(name),
+            _ => return leads_nowhere(&path),
+        }
+    }
+    Ok(path)
+}
+
+/// The folder isn't made, since it is as likely to be a volume that isn't mounted.
+fn leads_nowhere<T>(link: &Path) -> Result<T> {
+    let target = fs::read_link(link).cant("read", link)?;
+    fail(format!(
+        "can't write through the link `{}`: it leads to `{}`, in a missing folder",
+        link.display(),
+        target.display()
+    ))
 }

@@ -65,17 +65,23 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
 fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> SinkState {
     let state = &sink.acknowledged;
     let is_shorter = |path: PathBuf| !path.metadata().is_ok_and(|file| file.len() >= state.received.len);
+    // The file from before the run is still there.
+    let is_old = |path: &Path| path.canonicalize().is_ok_and(|path| matches!(Label::read(run_id, &path), Ok(None)));
     let is_unprotected =
-        |path: &Path, len| matches!(Label::read(run_id, path), Ok(Some(label)) if label.acknowledged < len);
+        |path: &Path, len| len > Label::of_staged(run_id, path).ok().flatten().map_or(0, |label| label.acknowledged);
     let is_unpublished = match (state.kind, staging) {
         (Kind::File, Some(staging)) => is_unprotected(staging, state.received.len),
         (Kind::Tree, Some(staging)) => labelled_parts(staging, state).any(|(path, len)| is_unprotected(&path, len)),
-        (Kind::Append, _) => is_shorter(base.join(path_from_bytes(&state.path))),
+        (Kind::Append, _) => {
+            let path = base.join(path_from_bytes(&state.path));
+            sink.published.is_first() && is_old(&path) || is_shorter(path)
+        }
         _ => false,
     };
     let state = if is_unpublished { &sink.published } else { state };
-    // Until the rename, the staging file is all that holds the acknowledged bytes.
-    SinkState { complete: state.complete && !(state.kind == Kind::File && staging.is_some()), ..state.clone() }
+    // Until the last rename, some acknowledged bytes are only staged.
+    let is_staged = matches!(state.kind, Kind::File | Kind::Tree) && staging.is_some();
+    SinkState { complete: state.complete && !is_staged, ..state.clone() }
 }
 
 fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {

@@ -3,13 +3,15 @@
 use crate::commit;
 use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
+use crate::footprint;
 use crate::journal::{self, Entry, Header, Journal};
 use crate::remote::Mirror;
 use crate::root::Root;
 use crate::sinks::{Kind, Sinks};
 use crate::sources::Identities;
+use crate::staging::first_area;
 use offshoot_graph::Location;
-use offshoot_os::{create_private_dir, path_bytes, sync_dir};
+use offshoot_os::{create_private_dir, path_bytes, path_from_bytes, sync_dir};
 use offshoot_treatment::Fault;
 use std::io::{Read, Write};
 use std::path::Path;
@@ -62,11 +64,14 @@ impl Store {
         };
         let folder = Arc::new(folder);
         let journal = Journal::create(&folder, header.clone())?;
+        let state = (!folder.is_mirrored()).then_some(&*folder.path);
+        let area = first_area(header.run_id, state, &path_from_bytes(&header.base));
+        journal.append(&Entry::Area(path_bytes(&area)))?;
         if folder.is_mirrored() {
             // It has no lock, so only this keeps a second new run from taking the folder.
             journal.sync()?;
         }
-        let root = Root::new(folder, journal, &header, 1, observer);
+        let root = Root::new(folder, journal, &header, 1, vec![area], observer);
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
         // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
         let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
@@ -85,7 +90,7 @@ impl Store {
         let (mut records, mut identities, mut sinks) =
             (Vec::new(), Identities::new(&folder.path), Sinks::new(&folder.path));
         // The trees that the last commit settled. Its root may have died before it removed their staging folders.
-        let mut untidy = Vec::new();
+        let (mut untidy, mut areas) = (Vec::new(), Vec::new());
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(record) => records.push(record.to_vec()),
@@ -97,17 +102,18 @@ impl Store {
                 sinks.settle(state);
                 untidy.extend((state.kind == Kind::Tree).then(|| (state.path.clone(), state.id)));
             }
+            Entry::Area(area) => areas.push(path_from_bytes(area)),
             entry => identities.recall(entry),
         })?;
-        let root = Root::new(folder, journal, &header, summary.incarnation + 1, observer);
+        let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (*root.identities.lock(), *root.sinks.lock()) = (identities, sinks);
         let store = Arc::new(Self { root: Some(root) });
         let root = store.root()?;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;
-        untidy
-            .into_iter()
-            .for_each(|(dir, sink)| _ = std::fs::remove_dir_all(root.staging_in(&root.locate(&dir), sink)));
+        for (dir, sink) in untidy {
+            root.areas.find(&root.staging_in(&root.locate(&dir), sink))?.inspect(|it| _ = std::fs::remove_dir_all(it));
+        }
         commit::recover(root, summary).map_err(Error::Run)?;
         Ok((store, Recovered { run: header.run, records }))
     }
@@ -156,6 +162,11 @@ impl Store {
         self.root()?.folder.check_ours()
     }
 
+    /// Fails if another run has replaced an output of this one. Like `commit`, it is for one thread.
+    pub fn check_outputs(&self) -> Result<(), Fault> {
+        footprint::check_outputs(self.root()?)
+    }
+
     /// Replaces all earlier records by this one, in one step.
     pub fn compact(&self, snapshot: &[u8]) -> Result<(), Fault> {
         let root = self.root()?;
@@ -164,19 +175,20 @@ impl Store {
 
     /// Ends the run, and wakes every step that waits. It first writes out what `stdout` has acknowledged: all of it
     /// after a success, and otherwise for as long as it is being read. An error means that stdout was closed first,
-    /// so that the run has failed after all. Only a success removes staged and stored data.
+    /// or that another run has replaced an output, so that the run has failed after all. Only a success removes staged and stored data.
     pub fn finish(&self, succeeded: bool) -> Result<(), Fault> {
         let Some(root) = &self.root else { return Ok(()) };
         root.stdin.stop();
         let drained = root.stdout.drain(root, succeeded);
         root.stdout.stop();
+        let verdict = drained.and_then(|()| if succeeded { self.check_outputs() } else { Ok(()) });
         // After a power loss, a journal that lacked its last records would want the data again.
-        let is_final = succeeded && drained.is_ok() && root.journal.sync().is_ok();
+        let is_final = succeeded && verdict.is_ok() && root.journal.sync().is_ok();
         Sinks::close(root, is_final);
         if is_final {
             root.folder.remove_data();
         }
-        if succeeded { drained } else { Ok(()) }
+        if succeeded { verdict } else { Ok(()) }
     }
 
     pub(crate) fn root(&self) -> Result<&Root> {

@@ -4,7 +4,7 @@ use crate::plan::Plan;
 use crate::run::NodeId;
 use bytes::Bytes;
 use offshoot_graph::{Op, Piece, Shape, Value};
-use offshoot_treatment::{Builtin, Fault, Input, Output, Role, Start, Treatment, Want, catching};
+use offshoot_treatment::{Builtin, Fault, Input, Output, Start, Treatment, Want, catching};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -52,10 +52,6 @@ pub(crate) struct Stepped {
 }
 
 impl Job {
-    pub fn starts_source_or_sink(&self) -> bool {
-        matches!(&self.work, Work::Start(unstarted) if matches!(unstarted.start.role, Role::Source | Role::Sink { .. }))
-    }
-
     pub fn run(self) -> JobDone {
         JobDone { node: self.node, id: self.id, result: self.work.run() }
     }

@@ -1,6 +1,5 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
-use crate::openings::Openings;
 use bytes::Bytes;
 use offshoot_core::{Input, JournalOrder};
 use offshoot_storage::Store;
@@ -22,13 +21,7 @@ struct Group {
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
 /// Once in each `lease`, it makes sure that no other root has taken the run over.
-pub fn write(
-    store: &Store,
-    openings: &Openings,
-    lease: Duration,
-    queue: Receiver<JournalOrder>,
-    answer: impl Fn(Vec<Input>),
-) {
+pub fn write(store: &Store, lease: Duration, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     let mut check_at = Instant::now() + lease;
     loop {
@@ -49,9 +42,6 @@ pub fn write(
             Ok(commit @ JournalOrder::Commit { .. }) => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
-                if !acks.is_empty() {
-                    openings.wait();
-                }
                 health.and_then(|()| store.commit(&group.record, &acks))
             }
         };
@@ -94,7 +84,7 @@ mod tests {
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
-        write(store, &Openings::default(), Duration::from_secs(3600), queue, |inputs| {
+        write(store, Duration::from_secs(3600), queue, |inputs| {
             answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect())
         });
         answers.into_inner()

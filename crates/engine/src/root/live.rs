@@ -143,7 +143,7 @@ impl Writers {
         let (store, events) = (root.store(), root.events.clone());
 
         let journal = spawn("journal", driver, move |driver| {
-            journal::write(&store, driver.openings(), lease, order_queue, |inputs| driver.hand_in(inputs));
+            journal::write(&store, lease, order_queue, |inputs| driver.hand_in(inputs));
         })?;
         let log = spawn("log", driver, move |driver| {
             let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));

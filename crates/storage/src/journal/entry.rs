@@ -1,5 +1,6 @@
 //! What the journal and the ledger hold. The order of fields and variants is part of the format.
 
+use crate::footprint::{self, Paths};
 use crate::sinks::SinkState;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -39,11 +40,25 @@ pub enum Entry<'a> {
         first: u64,
         identities: Vec<u32>,
     },
+    /// The run may stage in this folder. Kept in the ledger.
+    Area(&'a [u8]),
+    /// Files that the run has begun to read. Kept in the ledger.
+    Read(Paths<footprint::Read>),
+    /// Files that the run has published. Kept in the ledger.
+    Written(Paths<footprint::Written>),
 }
 
 impl Entry<'_> {
     pub fn belongs_in_ledger(&self) -> bool {
-        matches!(self, Self::Settled(_) | Self::Source { .. } | Self::Listed { .. })
+        matches!(
+            self,
+            Self::Settled(_)
+                | Self::Source { .. }
+                | Self::Listed { .. }
+                | Self::Area(_)
+                | Self::Read(_)
+                | Self::Written(_)
+        )
     }
 }
 
@@ -90,6 +105,7 @@ impl Summary {
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } => {}
+            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) => {}
         }
     }
 

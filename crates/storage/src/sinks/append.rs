@@ -1,12 +1,14 @@
 //! `append`: stages in the state folder, and copies to the destination what is acknowledged.
 
-use super::file::keep_mode;
+use super::file::staging_file;
+use super::placing::{Mode, Placing};
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
-use crate::error::{Context, Result, diverged, fail};
+use crate::error::{Context, Result, diverged, fail, found};
+use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, block_length};
 use crate::root::Root;
 use crate::staging::{GROWING, Label, LockedFile, Occupant, Segmented, occupant};
-use crate::syncs::Syncs;
+use crate::syncs::{Syncs, folder_of};
 use offshoot_graph::Piece;
 use offshoot_os::{read_at, write_at};
 use std::fs::{self, File};
@@ -17,8 +19,8 @@ pub struct GrowingFile {
     id: u64,
     path: PathBuf,
     segmented: Segmented,
-    /// Whether `path` is known to be this sink's file.
-    has_begun: bool,
+    /// Whether it has put an empty file at `path`, where there was none.
+    has_made_file: bool,
     /// Whether what an earlier root published has been read back.
     is_verified: bool,
     /// Whether `prepare` has found that the file agrees with what `publish` is about to be given.
@@ -29,36 +31,53 @@ impl GrowingFile {
     /// `state` is what has been acknowledged.
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
-        root.check_outside_record(&path)?;
         let mut segmented = Segmented::new(root, state.id);
         segmented.segments.trim(state.received.len..state.received.len);
-        Ok(Self { id: state.id, path, segmented, has_begun: !state.is_first(), is_verified: false, is_compared: false })
+        Ok(Self { id: state.id, path, segmented, has_made_file: false, is_verified: false, is_compared: false })
     }
 
-    /// Puts an empty file in place. A file from before the run stays until there is input, so that a source that
-    /// reads the same path is noticed first.
-    fn begin(&mut self, root: &Root) -> Result<()> {
-        if self.has_begun {
-            return Ok(());
+    /// Puts an empty file where there is none, so that a reader can follow it from the start.
+    fn make_if_missing(&mut self, root: &Root) -> Result<()> {
+        if found(self.path.symlink_metadata()).cant("write", &self.path)?.is_none() {
+            root.claims.lock().check_writable(&self.path, self.id)?;
+            let file = File::options().append(true).create(true).open(&self.path).cant("write", &self.path)?;
+            Label { owner: self.id, acknowledged: GROWING }.attach(root, &file);
+            self.has_made_file = true;
         }
-        root.claims.lock().check_writable(&self.path, self.id)?;
-        let occupant = occupant(root, &self.path, self.id)?;
-        if !matches!(occupant, Occupant::Ours(_)) {
-            let empty = root.staging_beside(&self.path, self.id);
-            Label { owner: self.id, acknowledged: GROWING }
-                .attach(root, &File::create(&empty).cant("write", &self.path)?);
-            if let Occupant::Foreign(file) = occupant {
-                keep_mode(&file, &empty);
-            }
-            fs::rename(&empty, &self.path).cant("write", &self.path)?;
-        }
-        self.has_begun = true;
         Ok(())
     }
 
+    /// The empty file that waits to replace what is at `path`, if there is one.
+    fn successor(&self, root: &Root) -> Result<Option<PathBuf>> {
+        root.areas.find(&root.staging_beside(&self.path, self.id))
+    }
+
+    /// Unless `path` is this sink's own already, stages an empty file to replace it, and returns true.
+    fn prepare_successor(&mut self, root: &Root, first: &SinkState, syncs: &mut Syncs) -> Result<bool> {
+        self.successor(root)?.map_or(Ok(()), fs::remove_file).cant("write", &self.path)?;
+        root.make_folder(folder_of(&self.path))?;
+        self.make_if_missing(root)?;
+        let old = occupant(root, &self.path, self.id)?;
+        if matches!(old, Occupant::Ours(_)) {
+            syncs.content(&self.path);
+            syncs.name(&self.path);
+            return Ok(false);
+        }
+        let staged = staging_file(root, first, &self.path)?;
+        let file = File::options().write(true).open(&staged).cant("write", &self.path)?;
+        Label { owner: self.id, acknowledged: GROWING }.attach(root, &file);
+        Placing { root, staged: &staged, path: &self.path, owner: self.id, mode: Mode::Usual }.prepare(&old, syncs)?;
+        syncs.content(&staged);
+        syncs.name(&staged);
+        Ok(true)
+    }
+
     /// The destination and its length. It starts with what has been published.
-    fn open(&mut self, published: &SinkState) -> Result<(LockedFile, u64)> {
+    fn open(&mut self, root: &Root, published: &SinkState) -> Result<(LockedFile, u64)> {
         if let Some(file) = LockedFile::open(&self.path, false)? {
+            if Label::is_of_another_run(root.run_id, &self.path) {
+                return replaced("another run", &self.path);
+            }
             let len = file.identity(&self.path)?.size;
             let read = |offset, length| read_at(&file.0, offset, length).cant("read", &self.path);
             self.is_verified = self.is_verified || Checkpoints::default().holds(published.received, read)?;
@@ -104,14 +123,16 @@ impl GrowingFile {
 
 impl Stager for GrowingFile {
     fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
-        if !self.path.exists() {
-            self.begin(root)?;
+        if acknowledged.is_first() {
+            self.make_if_missing(root)?;
         }
         self.segmented.rewind(acknowledged.received, to.received)
     }
 
     fn stage(&mut self, root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
-        self.begin(root)?;
+        if state.is_first() {
+            root.claims.lock().check_writable(&self.path, self.id)?;
+        }
         self.segmented.write(state.received.len, bytes_of(piece)?)
     }
 
@@ -141,21 +162,24 @@ impl Publisher for GrowingFile {
         if !self.segmented.prepare(from.received, to.received, syncs)? {
             return not_staged(to, self.staging());
         }
-        // Until now, an abandoned sink could have put its own empty file there.
-        self.has_begun &= !from.is_first();
-        self.begin(root)?;
-        let (file, len) = self.open(from)?;
-        self.compare(root, &file.0, len, from, to)?;
-        if from.is_first() {
-            syncs.content(&self.path);
-            syncs.name(&self.path);
+        if !(from.is_first() && self.prepare_successor(root, from, syncs)?) {
+            let (file, len) = self.open(root, from)?;
+            self.compare(root, &file.0, len, from, to)?;
         }
         self.is_compared = true;
         Ok(())
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        let (file, len) = self.open(from)?;
+        if from.is_first() {
+            match self.successor(root)? {
+                Some(staged) => Placing { root, staged: &staged, path: &self.path, owner: self.id, mode: Mode::Usual }
+                    .publish(syncs)?,
+                None => root.footprint.note_written(&self.path, self.id)?,
+            }
+            syncs.name(&self.path);
+        }
+        let (file, len) = self.open(root, from)?;
         let mut start = from.received.len;
         if std::mem::take(&mut self.is_compared) {
             self.compare(root, &file.0, len, from, to)?;
@@ -184,8 +208,10 @@ impl Publisher for GrowingFile {
 
     fn discard(&mut self, root: &Root) {
         self.segmented.discard();
+        _ = self.successor(root).map(|successor| successor.map(fs::remove_file));
         let claims = root.claims.lock();
-        if self.has_begun && !claims.is_owned(&self.path) && self.path.metadata().is_ok_and(|file| file.len() == 0) {
+        if self.has_made_file && !claims.is_owned(&self.path) && self.path.metadata().is_ok_and(|file| file.len() == 0)
+        {
             let _ = fs::remove_file(&self.path);
         }
     }

@@ -1,13 +1,12 @@
-//! `write`: stages beside the destination, and renames when the whole file is acknowledged.
+//! `write`: stages a file, and renames it when all of it is acknowledged.
 
+use super::placing::{Mode, Placing, has_content, to_replace};
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
-use crate::error::{Context, Result, diverged, fail};
-use crate::prefix::{Checkpoints, Prefix};
+use crate::error::{Context, Result, diverged, found};
 use crate::root::Root;
-use crate::staging::{Occupant, Staged, occupant};
-use crate::syncs::Syncs;
+use crate::staging::{Label, Occupant, Staged, occupant};
+use crate::syncs::{Syncs, folder_of};
 use offshoot_graph::Piece;
-use offshoot_os::{file_mode, read_at, set_file_mode};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -20,8 +19,8 @@ pub struct WholeFile {
 impl WholeFile {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
-        root.check_outside_record(&path)?;
-        Ok(Self { id: state.id, staged: Staged::new(root.staging_beside(&path, state.id), state.id), path })
+        let staging = staging_file(root, state, &path)?;
+        Ok(Self { id: state.id, staged: Staged::new(staging, state.id), path })
     }
 
     /// Opens the staging file. If a newer state folder has renamed it into place, it is copied back.
@@ -32,10 +31,6 @@ impl WholeFile {
                 self.staged.restore(root, &self.path)?;
             }
             _ if exists || !create => return Ok(exists),
-            Occupant::Foreign(file) => {
-                self.staged.open(root, true)?;
-                keep_mode(&file, &self.staged.path);
-            }
             _ => drop(self.staged.open(root, true)?),
         }
         Ok(true)
@@ -78,7 +73,8 @@ impl Publisher for WholeFile {
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        if to.complete && is_published(root, &self.path, self.id, to.received)? {
+        let old = if to.complete { to_replace(root, &self.path, self.id, to.received)? } else { None };
+        if to.complete && old.is_none() {
             return Ok(());
         }
         if self.staged.visit(root, |staged| staged.holds(to.received))? != Some(true) {
@@ -88,11 +84,14 @@ impl Publisher for WholeFile {
                 return not_staged(to, &self.staged.path);
             }
         }
-        if to.complete {
+        if let Some(old) = old {
             if self.staged.protected() > to.received.len {
                 return diverged(self.path.display());
             }
             self.staged.visit(root, |staged| staged.truncate(to.received.len))?;
+            root.make_folder(folder_of(&self.path))?;
+            Placing { root, staged: &self.staged.path, path: &self.path, owner: self.id, mode: Mode::Usual }
+                .prepare(&old, syncs)?;
         }
         syncs.content(&self.staged.path);
         if from.is_first() {
@@ -103,27 +102,40 @@ impl Publisher for WholeFile {
 
     fn publish(&mut self, root: &Root, _from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         let (path, id) = (&self.path, self.id);
-        let published = self.staged.visit(root, |staged| {
+        let is_published = self.staged.visit(root, |staged| {
             if !to.complete {
-                staged.protect(root, to.received.len);
+                staged.protect(root, to.received.len)?;
                 syncs.content(&staged.path);
-            } else if is_published(root, path, id, to.received)? {
-                fs::remove_file(&staged.path).cant("remove", &staged.path)?;
+            } else if to_replace(root, path, id, to.received)?.is_none() {
+                return Ok(false);
             } else if staged.len()? == to.received.len && staged.holds(to.received)? {
-                fs::rename(&staged.path, path).cant("write", path)?;
+                Placing { root, staged: &staged.path, path, owner: id, mode: Mode::Usual }.publish(syncs)?;
             } else {
                 return not_staged(to, &staged.path);
             }
-            Ok(())
+            Ok(true)
         })?;
         if to.complete {
             self.staged.close();
-            if published.is_none() && !has_content(path, to.received).unwrap_or(false) {
+        }
+        if to.complete && is_published != Some(true) {
+            // An earlier root got this far.
+            if !has_content(path, to.received)? {
                 return not_staged(to, &self.staged.path);
             }
             syncs.name(path);
+            root.footprint.note_written(path, id)?;
         }
         Ok(())
+    }
+
+    fn tidy(&mut self, from: &SinkState, to: &SinkState) {
+        if to.complete {
+            _ = fs::remove_file(&self.staged.path);
+            if !from.is_first() {
+                Label::remove_beside(&self.staged.path);
+            }
+        }
     }
 
     fn discard(&mut self, _root: &Root) {
@@ -131,32 +143,12 @@ impl Publisher for WholeFile {
     }
 }
 
-/// Whether this run has already put exactly `content` at `path`. It fails if `path` mustn't be replaced.
-pub fn is_published(root: &Root, path: &Path, owner: u64, content: Prefix) -> Result<bool> {
-    match occupant(root, path, owner)? {
-        Occupant::Ours(_) if has_content(path, content)? => Ok(true),
-        Occupant::Ours(_) => diverged(path.display()),
-        Occupant::Foreign(file) if file.is_dir() => fail(format!("can't write `{}`: it is a folder", path.display())),
-        Occupant::Foreign(_) | Occupant::Nothing => Ok(false),
-    }
-}
-
-/// The content of a link is its target.
-pub fn has_content(path: &Path, content: Prefix) -> Result<bool> {
-    let metadata = fs::symlink_metadata(path).cant("read", path)?;
-    if metadata.is_symlink() {
-        return Ok(Prefix::default().then(offshoot_os::path_bytes(&fs::read_link(path).cant("read", path)?)) == content);
-    }
-    if !metadata.is_file() || metadata.len() != content.len {
-        return Ok(false);
-    }
-    let file = File::open(path).cant("read", path)?;
-    Checkpoints::default().holds(content, |offset, length| read_at(&file, offset, length).cant("read", path))
-}
-
-/// Replacing a private file mustn't open it to others. Some file systems have no modes to set.
-pub fn keep_mode(replaced: &fs::Metadata, staging: &Path) {
-    if replaced.is_file() {
-        let _ = set_file_mode(staging, file_mode(replaced) | 0o600);
-    }
+/// Where the file that is to become `path` is staged.
+pub fn staging_file(root: &Root, state: &SinkState, path: &Path) -> Result<PathBuf> {
+    root.staging_for(state, root.staging_beside(path, state.id), |beside| {
+        // It may have to stay there, so one that will replace a file is private until it has that file's rights.
+        let replaces = found(path.metadata()).cant("write", path)?.is_some();
+        let mut options = if replaces { offshoot_os::private_file_options() } else { File::options() };
+        options.write(true).create(true).truncate(false).open(beside).map(drop).cant("write", path)
+    })
 }

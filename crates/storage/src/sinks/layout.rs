@@ -1,13 +1,13 @@
 //! Puts the staged files of a `write_files` in their places, and never outside its folder.
 
-use super::file::is_published;
 use super::manifest::Record;
+use super::placing::{Mode, Placing, narrow_folder, nearest_folder, to_replace};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
 use crate::root::Root;
 use crate::syncs::Syncs;
 use offshoot_graph::FileKind;
-use offshoot_os::{path_from_bytes, set_file_mode, symlink};
+use offshoot_os::{path_from_bytes, symlink};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -52,18 +52,41 @@ impl Layout {
     }
 
     /// Claims a record's path, and fails if anything would stop it from being published.
-    pub fn check(&self, root: &Root, index: u64, record: &Record, last: &mut LastFolder) -> Result<()> {
+    pub fn check(
+        &self,
+        root: &Root,
+        index: u64,
+        record: &Record,
+        last: &mut LastFolder,
+        syncs: &mut Syncs,
+    ) -> Result<()> {
         let path = self.place(&record.header.path);
         for folder in self.folders(&path, record, last) {
             root.claims.lock().write_folder(folder)?;
             is_folder(folder)?;
         }
-        if record.header.kind != FileKind::Folder {
-            root.check_outside_record(&path)?;
-            root.claims.lock().write(&path, self.owner(index))?;
-            is_published(root, &path, self.owner(index), record.body)?;
+        if record.header.kind == FileKind::Folder {
+            if !path.exists() {
+                root.route.lock().try_out(root, &self.staging, nearest_folder(&path))?;
+            }
+            return Ok(());
         }
-        Ok(())
+        let (owner, mode) = (self.owner(index), Mode::AtMost(record.header.mode));
+        root.check_outside_record(&path)?;
+        root.claims.lock().write(&path, owner)?;
+        let Some(old) = to_replace(root, &path, owner, record.body)? else { return Ok(()) };
+        Placing { root, staged: &self.ready(index, record)?, path: &path, owner, mode }.prepare(&old, syncs)
+    }
+
+    /// What is renamed into place: the body, or a link that is made from it.
+    fn ready(&self, index: u64, record: &Record) -> Result<PathBuf> {
+        let body = self.body(index);
+        if record.header.kind != FileKind::Symlink {
+            return Ok(body);
+        }
+        let (target, link) = (fs::read(&body).cant("read", &body)?, self.staging.join("link"));
+        found(fs::remove_file(&link)).and_then(|_| symlink(&path_from_bytes(&target), &link)).cant("write", &link)?;
+        Ok(link)
     }
 
     pub fn publish(
@@ -84,27 +107,17 @@ impl Layout {
         syncs.name(&path);
         if record.header.kind == FileKind::Folder {
             // More files may follow, so it stays open to its owner.
-            return set_file_mode(&path, mode | 0o700).cant("set the mode of", &path);
+            return narrow_folder(&path, mode | 0o700);
         }
-        if path.symlink_metadata().is_ok() {
-            if !body.exists() {
-                return Ok(());
-            }
-            if is_published(root, &path, self.owner(index), record.body)? {
-                return fs::remove_file(&body).cant("remove", &body);
-            }
+        let owner = self.owner(index);
+        if found(path.symlink_metadata()).cant("write", &path)?.is_some()
+            && (!body.try_exists().cant("read", &body)? || to_replace(root, &path, owner, record.body)?.is_none())
+        {
+            return root.footprint.note_written(&path, owner);
         }
-        if record.header.kind == FileKind::Symlink {
-            let (target, link) = (fs::read(&body).cant("read", &body)?, self.staging.join("link"));
-            found(fs::remove_file(&link))
-                .and_then(|_| symlink(&path_from_bytes(&target), &link))
-                .cant("write", &path)?;
-            return fs::rename(&link, &path).and_then(|()| fs::remove_file(&body)).cant("write", &path);
-        }
-        if mode & 0o600 != 0o600 {
-            let _ = set_file_mode(&body, mode);
-        }
-        fs::rename(&body, &path).cant("write", &path)
+        let staged = self.ready(index, record)?;
+        Placing { root, staged: &staged, path: &path, owner, mode: Mode::AtMost(mode) }.publish(syncs)?;
+        if staged == body { Ok(()) } else { fs::remove_file(&body).cant("remove", &body) }
     }
 }
 

@@ -1,10 +1,11 @@
 //! What is known of a sink across its attempts.
 
 use super::{Kind, Publisher, SinkState, Stager, destination};
-use crate::claims::{Bid, written_twice};
+use crate::claims::Bid;
 use crate::error::{Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
+use crate::staging::Label;
 use crate::syncs::Syncs;
 use crate::table::Table;
 use offshoot_graph::Piece;
@@ -82,6 +83,7 @@ impl Sinks {
                 sink.discard(root);
             }
         }
+        root.areas.close(succeeded);
     }
 }
 
@@ -121,7 +123,10 @@ impl Sink {
 
     pub fn check_bid(&mut self, root: &Root, bid: Bid) -> Result<()> {
         let is_outbid = root.claims.lock().is_outbid(bid);
-        self.destination(root)?.target().filter(|_| is_outbid).map_or(Ok(()), written_twice)
+        self.destination(root)?
+            .target()
+            .filter(|_| is_outbid)
+            .map_or(Ok(()), |path| root.claims.lock().written_twice(path))
     }
 
     /// Gets ready for what follows `state`. If that is below what is acknowledged, it returns that: the instance
@@ -172,7 +177,7 @@ impl Sink {
             }
         };
         let made = self.destination.insert(made);
-        if self.staging.is_none() {
+        if self.staging.as_ref().is_none_or(|known| self.acknowledged.is_first() && known != made.staging()) {
             let (state, staging) = (self.acknowledged.first(), path_bytes(made.staging()).to_vec());
             root.journal.append(&Entry::Opened { state, staging })?;
             self.staging = Some(made.staging().to_owned());
@@ -265,6 +270,7 @@ impl Sink {
             destination.target().inspect(|path| root.claims.lock().release(path, self.acknowledged.id));
         }
         if let Some(staging) = self.staging.take() {
+            Label::remove_beside(&staging);
             let _ = fs::remove_file(&staging).or_else(|_| fs::remove_dir_all(&staging));
         }
     }

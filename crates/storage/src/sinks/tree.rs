@@ -1,9 +1,9 @@
 //! `write_files`: stages numbered bodies and a manifest in a hidden folder, and renames each body when it is
 //! acknowledged. The manifest's lock covers the folder.
 
-use super::file::has_content;
 use super::layout::{LastFolder, Layout, body_in};
 use super::manifest::{self, Place, Record};
+use super::placing::has_content;
 use super::{Publisher, SinkState, Stager, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::Prefix;
@@ -50,11 +50,12 @@ pub fn labelled_parts(staging: &Path, state: &SinkState) -> impl Iterator<Item =
 
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
-        let dir = root.make_folder(&root.locate(&state.path))?;
+        let dir = root.make_folder(&root.locate_for_writing(&state.path)?)?;
         if !dir.is_dir() {
             return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
         }
-        let staging = root.staging_in(&dir, state.id);
+        let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
+        let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
         let layout = Layout { sink: state.id, dir, staging };
         let current = (FileKind::File, PathBuf::new());
@@ -169,7 +170,7 @@ impl Tree {
         }
         let mut last_folder = LastFolder::default();
         let check = |index, record: Record| {
-            self.layout.check(root, index, &record, &mut last_folder)?;
+            self.layout.check(root, index, &record, &mut last_folder, syncs)?;
             if record.header.kind == FileKind::Folder {
                 return Ok(true);
             }
@@ -262,7 +263,7 @@ impl Publisher for Tree {
             if !manifest.holds(to.log)? {
                 return Ok(false);
             }
-            manifest.protect(root, to.log.len);
+            manifest.protect(root, to.log.len)?;
             syncs.content(&manifest.path);
             let publish =
                 |index, record| self.layout.publish(root, index, &record, &mut last_folder, syncs).map(|()| true);
@@ -275,7 +276,7 @@ impl Publisher for Tree {
         self.bodies = self.bodies.split_off(&index);
         if let Some((_, prefix)) = to.open_file.as_ref().filter(|(_, body)| body.len > 0) {
             self.body(index).visit(root, |body| {
-                body.protect(root, prefix.len);
+                body.protect(root, prefix.len)?;
                 syncs.content(&body.path);
                 Ok(())
             })?;

@@ -2,9 +2,9 @@
 
 use super::READ_BYTES_MAX;
 use super::identities::changed;
-use crate::claims::read_and_written;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Context, Result, fail};
+use crate::footprint::Paths;
 use crate::staging::Label;
 use crate::store::Store;
 use offshoot_os::{file_identity, path_bytes, read_at};
@@ -28,11 +28,21 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let path = fs::canonicalize(&given).cant("read", &given)?;
     root.claims.lock().read(&path)?;
     if let Ok(Some(_)) = Label::read(root.run_id, &path) {
-        return read_and_written(&path);
+        return root.claims.lock().read_and_written(&path);
     }
     let (identity, offset) = decode_state(start.state)?.unwrap_or((identity(&metadata), 0));
     let file = OpenFile::open(&given, identity)?;
-    if !root.identities.lock().is_unchanged(&root.journal, key_of(&path_bytes(&given)), identity)? {
+    let key = key_of(&path_bytes(&given));
+    if !root.identities.lock().is_known(key)? {
+        // As it was given too, in case a link is turned to another file.
+        let mut paths = Paths::default();
+        [&path]
+            .into_iter()
+            .chain((given != path).then_some(&given))
+            .for_each(|it| paths.push(it, Some(identity as u32)));
+        root.footprint.note_read(paths)?;
+    }
+    if !root.identities.lock().is_unchanged(&root.journal, key, identity)? {
         return changed(given.display());
     }
     Ok(Box::new(Reader { file, offset, is_done: false }))

@@ -41,6 +41,10 @@ impl Identities {
         Ok(self.matches.get(glob.wrapping_add(index))?.map(|identity| identity as u32))
     }
 
+    pub fn is_known(&self, key: u64) -> Result<bool> {
+        Ok(self.files.get(key)?.is_some())
+    }
+
     /// Whether the source is as it was.
     pub fn is_unchanged(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<bool> {
         Ok(self.first_seen(journal, key, identity)? == identity)

@@ -5,6 +5,7 @@ use super::files::{self, Listing, Match};
 use super::pattern::Pattern;
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
+use crate::footprint::{self, Paths};
 use crate::journal::Entry;
 use crate::store::Store;
 use bytes::Bytes;
@@ -37,7 +38,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     files::start(&start, |position| {
         let walk = glob.walk(&base, position.after.as_deref());
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
-        Ok(LocalListing { store, key, name, walk, body, first, unrecorded: Vec::new() })
+        Ok(LocalListing { store, key, name, walk, body, first, unrecorded: Vec::new(), opened: Paths::default() })
     })
 }
 
@@ -51,6 +52,8 @@ struct LocalListing {
     first: u64,
     /// A hash of each match since the last step, and then of the end.
     unrecorded: Vec<u32>,
+    /// The files among them.
+    opened: Paths<footprint::Read>,
 }
 
 enum Body {
@@ -65,6 +68,7 @@ impl LocalListing {
                 self.store.root()?.claims.lock().check_unwritten(on_disk)?;
                 let identity = identity(&fs::metadata(on_disk).cant("read", on_disk)?);
                 let file = OpenFile::open(on_disk, identity)?;
+                self.opened.push(on_disk, Some(identity as u32));
                 let len = file.len;
                 self.body = Body::File(file);
                 return Ok(Match { header, identity, len });
@@ -111,8 +115,9 @@ impl Listing for LocalListing {
     fn record(&mut self) -> Result<()> {
         let (root, first, identities) = (self.store.root()?, self.first, std::mem::take(&mut self.unrecorded));
         self.first += identities.len() as u64;
-        let mut known = root.identities.lock();
+        let (opened, mut known) = (std::mem::take(&mut self.opened), root.identities.lock());
         if !identities.is_empty() && known.listed(self.key, self.first - 1)?.is_none() {
+            root.footprint.note_read(opened)?;
             let entry = Entry::Listed { key: self.key, first, identities };
             root.journal.append(&entry)?;
             known.recall(&entry);

@@ -1,9 +1,11 @@
 //! Where bytes wait to be acknowledged.
 
+mod area;
 mod label;
 mod segmented;
 mod staged;
 
+pub use area::{Areas, first_area, hidden_name, stem_of};
 pub use label::{GROWING, Label, Occupant, occupant};
 pub use segmented::{Segmented, Segments, trimmed_below};
 pub use staged::{LockedFile, Staged};

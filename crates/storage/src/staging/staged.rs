@@ -81,9 +81,9 @@ impl Staged {
         let Some(file) = &self.file else { return Ok(false) };
         if self.left != Some(self.look()?) {
             (self.known, self.protected) = (Checkpoints::default(), 0);
-            match Label::read(root.run_id, &self.path) {
-                Ok(Some(label)) => self.protected = label.acknowledged.min(file.identity(&self.path)?.size),
-                _ => self.protect(root, 0),
+            match Label::of_staged(root.run_id, &self.path).cant("read", &self.path)? {
+                Some(label) => self.protected = label.acknowledged.min(file.identity(&self.path)?.size),
+                None => self.protect(root, 0)?,
             }
         }
         Ok(true)
@@ -94,8 +94,7 @@ impl Staged {
         let Ok(file) = File::create_new(&self.path) else { return false };
         self.close();
         (self.file, self.known, self.protected) = (Some(LockedFile(file)), Checkpoints::default(), 0);
-        self.protect(root, 0);
-        true
+        self.protect(root, 0).is_ok()
     }
 
     /// Closes a file whose checkpoints won't be used again.
@@ -155,10 +154,12 @@ impl Staged {
         self.known.advance(prefix, was_saved);
     }
 
-    pub fn protect(&mut self, root: &Root, acknowledged: u64) {
+    pub fn protect(&mut self, root: &Root, acknowledged: u64) -> Result<()> {
         self.protected = self.protected.max(acknowledged);
-        if let Some(file) = &self.file {
-            Label { owner: self.owner, acknowledged: self.protected }.attach(root, &file.0);
+        let label = Label { owner: self.owner, acknowledged: self.protected };
+        match &self.file {
+            Some(file) if !label.attach(root, &file.0) && self.protected > 0 => label.put_beside(root, &self.path),
+            _ => Ok(()),
         }
     }
 
@@ -206,8 +207,7 @@ impl Staged {
         let mut source = File::open(published).cant("read", published)?;
         let mut copy = self.file()?;
         let len = copy.rewind().and_then(|()| std::io::copy(&mut source, &mut copy)).cant("write", &self.path)?;
-        self.protect(root, len);
-        Ok(())
+        self.protect(root, len)
     }
 
     pub fn tampered<T>(&self) -> Result<T> {

@@ -176,6 +176,12 @@ pub fn files_below(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
+/// What runs with their state in `base` have staged or kept outside it, sorted.
+pub fn staged_files(base: &Path) -> Vec<PathBuf> {
+    let is_staged = |path: &PathBuf| path.to_string_lossy().contains(".offshoot-") && !path.ends_with(".gitignore");
+    files_below(base).into_iter().filter(is_staged).collect()
+}
+
 pub fn copy_folder(from: &Path, to: &Path) {
     let _ = fs::remove_dir_all(to);
     for file in files_below(from) {

@@ -126,7 +126,7 @@ fn a_crash_at_each_step_of_a_commit_publishes_all_of_it_or_none() {
             engine.stage("append", 3, "out/log", &data(b"0123456789")).unwrap(),
         ];
         // Links keep the staging files, labels and all, beyond the commit.
-        let staged: Vec<_> = files_below(&out).into_iter().filter(|path| !path.ends_with("log")).collect();
+        let staged = staged_files(base.path());
         let kept = |index: usize| base.path().join(format!("kept{index}"));
         staged.iter().enumerate().for_each(|(index, path)| fs::hard_link(path, kept(index)).unwrap());
         copy_folder(&state, &saved);
@@ -165,13 +165,13 @@ fn a_crash_after_a_tree_has_settled_leaves_no_staging_folder() {
     let base = tempdir().unwrap();
     let (engine, out) = (Engine::create(base.path()), base.path().join("out"));
     let state = engine.stage("write_files", 1, "out", &file("x", b"xx")).unwrap();
-    let manifest = files_below(&out).into_iter().find(|path| path.ends_with("manifest")).unwrap();
+    let manifest = staged_files(base.path()).into_iter().find(|path| path.ends_with("manifest")).unwrap();
     engine.commit(&state).unwrap();
     drop(engine);
     fs::create_dir(manifest.parent().unwrap()).unwrap();
     fs::write(manifest, "").unwrap();
     Engine::resume(base.path());
-    assert_eq!(files_below(&out), [out.join("x")]);
+    assert_eq!((files_below(&out), staged_files(base.path())), (vec![out.join("x")], Vec::new()));
 }
 
 #[test]

@@ -67,7 +67,7 @@ fn status_shows_nothing_that_a_restored_folder_could_replace() {
         sink.feed(&pieces[2..3]).unwrap();
 
         // The root dies just after its journal record: the labels are the old ones, and no record follows.
-        let staged = files_below(base.path()).into_iter().filter(|path| !path.starts_with(&state));
+        let staged = staged_files(base.path()).into_iter();
         let labels: Vec<_> = staged.map(|path| (offshoot_os::label(&path).unwrap().unwrap(), path)).collect();
         let start = fs::read(state.join("journal")).unwrap().len();
         engine.commit(&sink.state()).unwrap();

@@ -91,7 +91,7 @@ fn an_output_that_was_edited_between_roots_is_not_continued() {
         let state = engine.start(kind, 1, &["out/it"], None).unwrap().put(b"abc").unwrap();
         engine.commit(&state).unwrap();
         drop(engine);
-        fs::write(&files_below(&base.path().join("out"))[0], "aXc").unwrap();
+        fs::write(staged_files(base.path()).pop().unwrap_or(base.path().join("out/it")), "aXc").unwrap();
         let (engine, _) = Engine::resume(base.path());
         let finished =
             engine.start(kind, 1, &["out/it"], Some(&state)).and_then(|mut sink| engine.commit(&sink.end()?));
@@ -182,12 +182,13 @@ fn only_success_removes_what_is_staged_and_stored() {
     drop(engine);
     let (engine, _) = Engine::resume(base.path());
     assert_eq!(engine.read("_stored", &["key"]), Ok(data(b"stored")));
-    assert_eq!(files_below(&base.path().join("out")).len(), 3);
+    assert_eq!((staged_files(base.path()).len(), fs::read_dir(base.path().join("out")).unwrap().count()), (3, 0));
     fs::write(&files_below(&base.path().join("state/data"))[0], [1; 23]).unwrap();
     assert_fails(engine.read("_stored", &["key"]), "damaged");
     engine.store.finish(true).unwrap();
     assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 0);
     assert!(!base.path().join("state/data").exists());
+    assert_eq!(fs::read_dir(base.path()).unwrap().count(), 2);
 }
 
 #[test]
@@ -247,7 +248,7 @@ fn a_failure_leaves_no_staging_file_that_holds_nothing() {
     engine.store.finish(false).unwrap();
     assert!(engine.start("write", 9, &["out/late"], None).is_err());
     assert_eq!(files_below(&base.path().join("out")), [base.path().join("out/b")]);
-    assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 1);
+    assert_eq!([&base.path().join("out"), base.path()].map(|it| fs::read_dir(it).unwrap().count()), [1, 2]);
     drop(engine);
     let (engine, _) = Engine::resume(base.path());
     (0..).zip(sinks).for_each(|(place, (kind, path))| engine.save(kind, place, path, &[]).unwrap());

@@ -47,7 +47,7 @@ fn a_changed_file_is_noticed_while_reading_on_a_restart_and_after_resume() {
         assert_fails(engine.read(name, &[path]), "has changed");
         engine.store.compact(b"").unwrap();
         drop((source, engine));
-        assert_fails(Engine::resume(base.path()).0.read(name, &[path]), "has changed");
+        assert_fails(Engine::resume_at(&base.path().join("state")), "in/a` has changed");
     }
 }
 

@@ -13,7 +13,7 @@ fn a_tree_is_read_back_as_it_was_written() {
         entry(b"bin/up", Symlink, 0o777, b"../caf\xe9"),
         entry(b"caf\xe9", File, 0o400, &random(1, 3 << 20)),
         entry(b"empty/folder", Folder, 0o750, b""),
-        entry(b"nothing", File, 0o666, b""),
+        entry(b"nothing", File, 0o640, b""),
     ]
     .concat();
     for state in ["first", "over the first"] {

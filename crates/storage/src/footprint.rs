@@ -1,0 +1,202 @@
+//! The files that a run has read and written, as its journal lists them.
+//!
+//! A resumed run may never open one of them again, since its marks hold what it read. So the lists are what lets it
+//! notice that a source has changed, or that another run has replaced an output, and what it takes its claims from.
+
+use crate::encoding::key_of;
+use crate::error::{Context, Result, fail, found};
+use crate::journal::{self, Entry, Journal};
+use crate::root::Root;
+use crate::sources;
+use crate::staging::Label;
+use crate::store::OutputEvent;
+use offshoot_os::{file_identity, path_bytes, path_from_bytes};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::fs::Metadata;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const ENTRY_PATHS_MAX: usize = 1024;
+/// After a look for a rival's work, none is made for this many times as long, unless it was short.
+const REST_RATIO: u32 = 10;
+const SHORT_LOOK: Duration = Duration::from_millis(100);
+
+/// Paths with a fact about each. A path is stored as how much it shares with the one before, and the rest.
+#[derive(Serialize, Deserialize)]
+pub struct Paths<T> {
+    items: Vec<(usize, Vec<u8>, T)>,
+    #[serde(skip)]
+    last: Vec<u8>,
+}
+
+/// The low half of a local source's identity. Others are only claimed.
+pub type Read = Option<u32>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Written {
+    owner: u64,
+    /// Hashes of the file's inode, and of its size and time, for file systems that have no labels.
+    file: u16,
+    version: u16,
+}
+
+impl<T> Default for Paths<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), last: Vec::new() }
+    }
+}
+
+impl<T: Copy> Paths<T> {
+    pub fn push(&mut self, path: &Path, fact: T) {
+        let path = path_bytes(path);
+        let shared = self.last.iter().zip(path).take_while(|(a, b)| a == b).count();
+        self.items.push((shared, path[shared..].to_vec(), fact));
+        path.clone_into(&mut self.last);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (PathBuf, T)> {
+        self.items.iter().scan(Vec::new(), |path, (shared, rest, fact)| {
+            path.truncate(*shared);
+            path.extend(rest);
+            Some((path_from_bytes(path), *fact))
+        })
+    }
+}
+
+impl Written {
+    fn new(owner: u64, metadata: &Metadata) -> Self {
+        let identity = file_identity(metadata);
+        Self {
+            owner,
+            file: key_of(&identity.inode) as u16,
+            version: key_of(&(identity.size, identity.modified_ns)) as u16,
+        }
+    }
+}
+
+pub struct Footprint {
+    journal: Arc<Journal>,
+    /// Not yet in the journal.
+    written: Mutex<Paths<Written>>,
+    is_rival_suspected: AtomicBool,
+    next_look: Mutex<Instant>,
+}
+
+impl Footprint {
+    pub fn new(journal: Arc<Journal>) -> Self {
+        Self { journal, written: Mutex::default(), is_rival_suspected: false.into(), next_look: Instant::now().into() }
+    }
+
+    /// Call it before anything that was read is passed on.
+    pub fn note_read(&self, paths: Paths<Read>) -> Result<()> {
+        if paths.is_empty() { Ok(()) } else { self.journal.append(&Entry::Read(paths)) }
+    }
+
+    /// A file that a reader has already taken away needs no note.
+    pub fn note_written(&self, path: &Path, owner: u64) -> Result<()> {
+        let Some(metadata) = found(path.symlink_metadata()).cant("read", path)? else { return Ok(()) };
+        let mut written = self.written.lock();
+        written.push(path, Written::new(owner, &metadata));
+        let is_full = written.items.len() >= ENTRY_PATHS_MAX;
+        drop(written);
+        if is_full { self.flush() } else { Ok(()) }
+    }
+
+    /// Call it before the journal says that they are published.
+    pub fn flush(&self) -> Result<()> {
+        let written = std::mem::take(&mut *self.written.lock());
+        if written.is_empty() { Ok(()) } else { self.journal.append(&Entry::Written(written)) }
+    }
+
+    /// Says that a file is about to be replaced which another run has written since this one began.
+    pub fn suspect_rival(&self) {
+        self.is_rival_suspected.store(true, Relaxed);
+    }
+}
+
+/// Lets a run that has been overtaken fail before it spoils the other's outputs too.
+pub fn check_if_suspicious(root: &Root) -> Result<()> {
+    let (mut next_look, start) = (root.footprint.next_look.lock(), Instant::now());
+    if start >= *next_look && root.footprint.is_rival_suspected.swap(false, Relaxed) {
+        check_outputs(root)?;
+        *next_look = Instant::now() + start.elapsed().saturating_sub(SHORT_LOOK) * REST_RATIO;
+    }
+    Ok(())
+}
+
+/// Fails if another run has replaced a file that this one wrote.
+pub fn check_outputs(root: &Root) -> Result<()> {
+    visit(root, |entry| match entry {
+        Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| check_output(root, &path, written)),
+        _ => Ok(()),
+    })
+}
+
+/// Takes over what earlier roots claimed, and fails unless it is all as they left it.
+pub fn recall(root: &Root) -> Result<()> {
+    let mut gone = (0, None);
+    visit(root, |entry| match entry {
+        Entry::Read(paths) => paths.iter().try_for_each(|(path, identity)| {
+            root.claims.lock().read(&path)?;
+            let Some(identity) = identity else { return Ok(()) };
+            match found(path.metadata()).cant("read", &path)? {
+                Some(now) if sources::file::identity(&now) as u32 != identity => {
+                    return sources::changed(path.display());
+                }
+                Some(_) => {}
+                None => gone = (gone.0 + 1, gone.1.take().or(Some(path))),
+            }
+            Ok(())
+        }),
+        Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| {
+            root.claims.lock().write(&path, written.owner)?;
+            check_output(root, &path, written)
+        }),
+        _ => Ok(()),
+    })?;
+    if let (count, Some(first)) = gone {
+        let others = if count > 1 { format!(", like {} more", count - 1) } else { String::new() };
+        let notice =
+            format!("`{}` has gone since the run read it{others}. What was read still counts", first.display());
+        (root.observer)(OutputEvent::Notice(notice));
+    }
+    Ok(())
+}
+
+fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> {
+    let mut outcome = Ok(());
+    journal::read(&root.folder.path, |entry| {
+        if outcome.is_ok() {
+            outcome = work(entry);
+        }
+    })?;
+    outcome
+}
+
+/// Any other program may edit an output, or take it away.
+fn check_output(root: &Root, path: &Path, written: Written) -> Result<()> {
+    let is_replaced = || {
+        let now = path.symlink_metadata().ok().filter(Metadata::is_file).map(|now| Written::new(written.owner, &now));
+        now.is_some_and(|now| now.file != written.file && now.version != written.version)
+    };
+    match Label::run_of(path) {
+        Ok(run) if run.is_some_and(|run| run != root.run_id) => replaced("another run", path),
+        Err(_) if is_replaced() => replaced("another run or program", path),
+        _ => Ok(()),
+    }
+}
+
+pub fn replaced<T>(by: &str, path: &Path) -> Result<T> {
+    fail(format!(
+        "{by} has replaced `{}`, which this run wrote, so their outputs may be mixed. Start a new run, or give each its \
+         own folder",
+        path.display()
+    ))
+}

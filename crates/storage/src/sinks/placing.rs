@@ -1,0 +1,233 @@
+//! Gives a staged file its final name, for every sink that does so.
+//!
+//! After the journal's record it is too late to fail, so [`prepare`] proves that [`publish`] can work.
+
+use crate::error::{Context, Result, diverged, fail, found};
+use crate::prefix::{Checkpoints, Prefix};
+use crate::root::Root;
+use crate::staging::{Label, Occupant, hidden_name, occupant};
+use crate::syncs::{Syncs, folder_of};
+use offshoot_os::{file_identity, file_mode, path_bytes, read_at};
+use std::fs::{self, File, Metadata};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+/// Stands in a hidden name for the one file that tries a rename out.
+const PROBE: u64 = u64::MAX;
+/// A staged file has to be read and synced.
+const OWNER_USE: u32 = 0o600;
+
+/// A file on its way to its place.
+pub struct Placing<'a> {
+    pub root: &'a Root,
+    pub staged: &'a Path,
+    pub path: &'a Path,
+    /// The sink, or the item of a sink, that writes it.
+    pub owner: u64,
+    pub mode: Mode,
+}
+
+/// The mode that a file asks for.
+#[derive(Clone, Copy)]
+pub enum Mode {
+    /// That of the file that it replaces, or else that of any new file.
+    Usual,
+    /// This one, as far as the umask or the file that it replaces allows.
+    AtMost(u32),
+}
+
+impl Mode {
+    fn of_new(self, allowed: u32) -> u32 {
+        match self {
+            Self::Usual => 0o666 & allowed,
+            Self::AtMost(mode) => mode & (allowed | !0o077),
+        }
+    }
+
+    /// Whoever could read the old file may also run the new one.
+    fn after(self, old: u32) -> u32 {
+        match self {
+            Self::Usual => old & 0o777,
+            Self::AtMost(_) => self.of_new(old | (old & 0o044) >> 2),
+        }
+    }
+}
+
+/// What a trial has shown of a folder.
+#[derive(Clone, Copy)]
+pub struct Trial {
+    /// Whether a rename reaches it from the staging folder.
+    is_direct: bool,
+    /// The permission bits that a new file may have there.
+    allowed: u32,
+}
+
+/// The last pair of folders that was tried in this commit.
+#[derive(Default)]
+pub struct Route(Option<(PathBuf, PathBuf, Trial)>);
+
+impl Route {
+    /// Fails if nothing can be made in `to`.
+    pub fn try_out(&mut self, root: &Root, from: &Path, to: &Path) -> Result<Trial> {
+        if let Some((.., trial)) = self.0.as_ref().filter(|last| last.0 == from && last.1 == to) {
+            return Ok(*trial);
+        }
+        let [there, here] = [to, from].map(|folder| folder.join(hidden_name(root.run_id, PROBE)));
+        let allowed = offshoot_os::create_most_open_file(&there);
+        let moved = fs::rename(&there, &here);
+        let removed = fs::remove_file(if moved.is_ok() { &here } else { &there });
+        let allowed = allowed.and_then(|allowed| removed.map(|()| allowed)).cant("write in", to)?;
+        let is_direct = match moved {
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => false,
+            moved => moved.map(|()| true).cant("write in", to)?,
+        };
+        self.0 = Some((from.into(), to.into(), Trial { is_direct, allowed }));
+        Ok(Trial { is_direct, allowed })
+    }
+}
+
+impl Placing<'_> {
+    /// Gets the file ready to replace `old`, which is kept. Its owner can still read and write it.
+    pub fn prepare(&self, old: &Occupant, syncs: &mut Syncs) -> Result<()> {
+        let Self { root, path, mode, .. } = *self;
+        let folder = nearest_folder(path);
+        let Trial { is_direct, allowed } = root.route.lock().try_out(root, folder_of(self.staged), folder)?;
+        let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)? };
+        let metadata = ready.symlink_metadata().cant("read", &ready)?;
+        match old {
+            _ if metadata.is_symlink() => {}
+            Occupant::Foreign(old) if old.is_file() => {
+                let mode = mode.after(file_mode(old)) | OWNER_USE;
+                offshoot_os::pass_access_on(path, old, &ready, mode).cant("set the rights to", path)?;
+            }
+            _ if file_mode(&metadata) == mode.of_new(allowed) | OWNER_USE => {}
+            _ => set_mode(&ready, mode.of_new(allowed) | OWNER_USE).cant("set the mode of", path)?,
+        }
+        if let Occupant::Foreign(old) = old {
+            check_replaceable(path, old)?;
+            if file_identity(old).changed_ns >= root.created_ns && Label::is_of_another_run(root.run_id, path) {
+                root.footprint.suspect_rival();
+            }
+            // An abandoned `append` of this run may have left an empty file.
+            if old.len() > 0 || !matches!(Label::read(root.run_id, path), Ok(Some(_))) {
+                root.areas.keep(path).inspect(|kept| syncs.name(kept));
+            }
+        }
+        if !is_direct {
+            syncs.name(&ready);
+            if !metadata.is_symlink() {
+                syncs.content(&ready);
+            }
+        }
+        Ok(())
+    }
+
+    /// Any part of it may have been done before.
+    pub fn publish(&self, syncs: &mut Syncs) -> Result<()> {
+        let Self { root, staged, path, owner, .. } = *self;
+        if path.symlink_metadata().is_ok_and(|old| old.len() > 0) {
+            root.areas.keep_at_last(path);
+        }
+        match self.rename(staged) {
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+                let folder = folder_of(path);
+                let carried = match root.areas.find(&self.carried_name(folder))? {
+                    Some(carried) => carried,
+                    // Only an earlier version acknowledges a file that it hasn't carried over.
+                    None => self.carry_over(folder).inspect(|_| syncs.content(path))?,
+                };
+                // The original stays until this is durable, which its own file system can't see to.
+                self.rename(&carried).cant("write", path)?;
+            }
+            renamed => renamed.cant("write", path)?,
+        }
+        syncs.name(path);
+        root.footprint.note_written(path, owner)
+    }
+
+    fn rename(&self, ready: &Path) -> std::io::Result<()> {
+        if let Mode::AtMost(mode) = self.mode
+            && mode & OWNER_USE != OWNER_USE
+            && !ready.is_symlink()
+        {
+            set_mode(ready, file_mode(&ready.metadata()?) & (mode | !OWNER_USE))?;
+        }
+        fs::rename(ready, self.path)
+    }
+
+    fn carried_name(&self, folder: &Path) -> PathBuf {
+        folder.join(hidden_name(self.root.run_id, !self.owner))
+    }
+
+    /// Copies it to the file system of a folder that no rename reaches.
+    fn carry_over(&self, folder: &Path) -> Result<PathBuf> {
+        let Self { root, staged, path, owner, .. } = *self;
+        let beside = self.carried_name(folder);
+        if let Some(earlier) = root.areas.find(&beside)? {
+            fs::remove_file(&earlier).cant("remove", &earlier)?;
+        }
+        if staged.is_symlink() {
+            offshoot_os::symlink(&fs::read_link(staged).cant("read", staged)?, &beside).cant("write", path)?;
+            return root.areas.take_in(&beside, &root.unsynced);
+        }
+        let mut copy =
+            offshoot_os::private_file_options().write(true).create_new(true).open(&beside).cant("write", path)?;
+        let carried = root.areas.take_in(&beside, &root.unsynced)?;
+        let mut original = File::open(staged).cant("read", staged)?;
+        std::io::copy(&mut original, &mut copy).cant("write", path)?;
+        let acknowledged = Label::read(root.run_id, staged).ok().flatten().map_or(0, |label| label.acknowledged);
+        Label { owner, acknowledged }.attach(root, &copy);
+        let metadata = original.metadata().cant("read", staged)?;
+        // Some file systems have no times or modes to set.
+        _ = metadata.modified().and_then(|time| copy.set_modified(time));
+        _ = copy.set_permissions(metadata.permissions());
+        Ok(carried)
+    }
+}
+
+/// The nearest above `path` that exists. Those that are missing will be made on its file system.
+pub fn nearest_folder(path: &Path) -> &Path {
+    path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(path)
+}
+
+/// Gives a folder a mode, but opens it to nobody else. A new one starts as open as the umask allows.
+pub fn narrow_folder(path: &Path, mode: u32) -> Result<()> {
+    let now = file_mode(&path.metadata().cant("read", path)?);
+    let mode = Mode::AtMost(mode).of_new(now);
+    if mode == now { Ok(()) } else { set_mode(path, mode).cant("set the mode of", path) }
+}
+
+/// Some file systems have no modes to set.
+fn set_mode(path: &Path, mode: u32) -> std::io::Result<()> {
+    match offshoot_os::set_file_mode(path, mode) {
+        Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+pub fn check_replaceable(path: &Path, old: &Metadata) -> Result<()> {
+    let why = if old.is_dir() { Some("it is a folder") } else { offshoot_os::why_irreplaceable(path, old) };
+    why.map_or(Ok(()), |why| fail(format!("can't write `{}`: {why}", path.display())))
+}
+
+/// What `content` is to replace at `path`, or `None` if this run has already put exactly that there.
+pub fn to_replace(root: &Root, path: &Path, owner: u64, content: Prefix) -> Result<Option<Occupant>> {
+    match occupant(root, path, owner)? {
+        Occupant::Ours(_) if has_content(path, content)? => Ok(None),
+        Occupant::Ours(_) => diverged(path.display()),
+        other => Ok(Some(other)),
+    }
+}
+
+/// The content of a link is its target.
+pub fn has_content(path: &Path, content: Prefix) -> Result<bool> {
+    let Some(metadata) = found(fs::symlink_metadata(path)).cant("read", path)? else { return Ok(false) };
+    if metadata.is_symlink() {
+        return Ok(Prefix::default().then(path_bytes(&fs::read_link(path).cant("read", path)?)) == content);
+    }
+    if !metadata.is_file() || metadata.len() != content.len {
+        return Ok(false);
+    }
+    let file = File::open(path).cant("read", path)?;
+    Checkpoints::default().holds(content, |offset, length| read_at(&file, offset, length).cant("read", path))
+}

@@ -1,0 +1,180 @@
+//! The hidden folders in which a run stages its outputs, and keeps the files that they replace.
+//!
+//! An output appears by a rename, so there is one area on each file system, as far from the outputs as that allows. None
+//! is inside the state folder, whose restoring from a backup must not take acknowledged bytes back.
+
+use crate::encoding::key_of;
+use crate::error::{Context, Result, found};
+use crate::journal::{Entry, Journal};
+use crate::syncs::{Syncs, folder_of};
+use offshoot_filetree::remove_tree;
+use offshoot_os::{file_identity, is_own_file, path_bytes};
+use parking_lot::{Mutex, RwLock};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// The folder for Offshoot's own files in a project.
+const OWN_FOLDER: &str = ".offshoot";
+/// Keeps an area out of a project's commits.
+const IGNORE_FILE: &str = ".gitignore";
+/// With a tag, this fits in the 255 bytes of a name.
+const NAME_CHARS_MAX: usize = 48;
+
+pub struct Areas {
+    run_id: u64,
+    journal: Arc<Journal>,
+    base: PathBuf,
+    /// Those that the journal names, whether or not they have been made.
+    known: Mutex<Vec<PathBuf>>,
+    made: RwLock<Vec<PathBuf>>,
+}
+
+/// A name that every glob passes over.
+pub fn hidden_name(run_id: u64, number: u64) -> String {
+    format!(".offshoot-{run_id:016x}-{number:016x}")
+}
+
+/// The start of a file's name, to make another from.
+pub fn stem_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().chars().take(NAME_CHARS_MAX).collect()
+}
+
+/// The area that a new run prefers: in the `.offshoot` that holds its state, or else beside its state folder.
+pub fn first_area(run_id: u64, state: Option<&Path>, base: &Path) -> PathBuf {
+    let own = |state: &Path| state.ancestors().skip(1).take(2).find(|it| it.ends_with(OWN_FOLDER)).map(Path::to_owned);
+    let folder = state.map_or_else(|| base.join(OWN_FOLDER), |state| own(state).unwrap_or(folder_of(state).into()));
+    folder.join(hidden_name(run_id, 0))
+}
+
+impl Areas {
+    pub fn new(run_id: u64, journal: Arc<Journal>, base: &Path, known: Vec<PathBuf>) -> Self {
+        let areas = Self { run_id, journal, base: base.into(), known: Mutex::new(known), made: RwLock::default() };
+        areas.look_for_made();
+        areas
+    }
+
+    /// An earlier root may have made one, and so may a root with a copy of the state folder.
+    fn look_for_made(&self) {
+        for area in self.known.lock().iter() {
+            if !self.made.read().contains(area) && is_own_folder(area) {
+                self.made.write().push(area.clone());
+            }
+        }
+    }
+
+    /// Where something that was made at `beside` is now, if it is anywhere.
+    pub fn find(&self, beside: &Path) -> Result<Option<PathBuf>> {
+        self.look_for_made();
+        let name = beside.file_name().unwrap_or_default();
+        for place in self.made.read().iter().map(|area| area.join(name)).chain([beside.into()]) {
+            if found(place.symlink_metadata()).cant("read", &place)?.is_some() {
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves a new file or folder from among the outputs to an area, and gives its path. Having been made there, it has
+    /// the group and the ACL that the output should have, and its move shows that it can be moved back. It stays if the
+    /// file system moves nothing between folders.
+    pub fn take_in(&self, beside: &Path, unsynced: &Mutex<Syncs>) -> Result<PathBuf> {
+        let name = beside.file_name().unwrap_or_default();
+        let move_to = |area: &Path| Some(area.join(name)).filter(|place| fs::rename(beside, place).is_ok());
+        if let Some(place) = self.made.read().iter().find_map(|area| move_to(area)) {
+            return Ok(place);
+        }
+        let (mut known, folder) = (self.known.lock(), folder_of(beside));
+        let device_of = |folder: &Path| folder.metadata().map(|it| file_identity(&it).device);
+        let device = device_of(folder).cant("write in", folder)?;
+        let fresh = [&self.base, folder_of(folder), folder].map(|place| place.join(hidden_name(self.run_id, 0)));
+        for area in known.clone().into_iter().chain(fresh) {
+            if device_of(folder_of(&area)).ok() != Some(device) {
+                continue;
+            }
+            if !known.contains(&area) {
+                self.journal.append(&Entry::Area(path_bytes(&area)))?;
+                known.push(area.clone());
+            }
+            if make(&area).is_err() {
+                continue;
+            }
+            let Some(place) = move_to(&area) else {
+                if !self.made.read().contains(&area) {
+                    remove_if_unused(&area);
+                }
+                continue;
+            };
+            unsynced.lock().name(&area);
+            let mut made = self.made.write();
+            if !made.contains(&area) {
+                made.push(area);
+            }
+            return Ok(place);
+        }
+        Ok(beside.into())
+    }
+
+    fn kept_name(path: &Path) -> String {
+        format!("old-{:016x}-{}", key_of(&path_bytes(path)), stem_of(path))
+    }
+
+    /// Where the file that the run has replaced at `path` is kept.
+    pub fn kept(&self, path: &Path) -> Option<PathBuf> {
+        let name = Self::kept_name(path);
+        self.made.read().iter().map(|area| area.join(&name)).find(|place| place.symlink_metadata().is_ok())
+    }
+
+    /// Gives the file at `path` a second name, which lasts until the run succeeds. Not every file can have one.
+    pub fn keep(&self, path: &Path) -> Option<PathBuf> {
+        self.kept(path).inspect(|earlier| _ = fs::remove_file(earlier));
+        self.keep_by(path, |from, to| fs::hard_link(from, to))
+    }
+
+    /// Moves the file away if [`Self::keep`] couldn't keep it. Its replacement must follow at once.
+    pub fn keep_at_last(&self, path: &Path) {
+        if self.kept(path).is_none() {
+            self.keep_by(path, |from, to| fs::rename(from, to));
+        }
+    }
+
+    fn keep_by(&self, path: &Path, name_anew: impl Fn(&Path, &Path) -> io::Result<()>) -> Option<PathBuf> {
+        let name = Self::kept_name(path);
+        self.made.read().iter().map(|area| area.join(&name)).find(|place| name_anew(path, place).is_ok())
+    }
+
+    /// After a success they go with all that they hold, and otherwise only if that is nothing.
+    pub fn close(&self, succeeded: bool) {
+        for area in self.known.lock().iter() {
+            if succeeded { remove(area) } else { remove_if_unused(area) }
+        }
+    }
+}
+
+fn is_own_folder(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_dir() && is_own_file(&it))
+}
+
+/// For this user only, since the outputs' own folder may be.
+fn make(area: &Path) -> io::Result<()> {
+    offshoot_os::create_private_dir(area)?;
+    if !is_own_folder(area) {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    // A full disk is reported by the output that meets it.
+    _ = File::create_new(area.join(IGNORE_FILE)).and_then(|file| offshoot_os::write_at(&file, 0, b"*\n"));
+    Ok(())
+}
+
+fn remove(area: &Path) {
+    _ = remove_tree(area);
+}
+
+fn remove_if_unused(area: &Path) {
+    let is_unused = |mut all: fs::ReadDir| all.all(|entry| entry.is_ok_and(|entry| entry.file_name() == IGNORE_FILE));
+    if area.read_dir().is_ok_and(is_unused) {
+        _ = fs::remove_file(area.join(IGNORE_FILE));
+        _ = fs::remove_dir(area);
+    }
+}
