@@ -14,12 +14,17 @@ last few megabytes were added.
 | Thin LTO, one unit, `"s"`, identical code folded, packed relocations | 10.4 to 10.8 | | Packed relocations also need glibc 2.36 |
 | `MADV_RANDOM` and `MADV_NOHUGEPAGE` on the code | 10.2 to 10.5 | | The same as without: they don't stop fault-around |
 | Listed functions placed together | 9.3 to 9.5 | 11.2 to 11.7 | Names match every copy of a generic function, so 4 MB were placed |
-| ... with one codegen unit, four whole crates, and no argument parser in engines (chosen) | 8.1 to 8.3 | 9.6 to 10.3 | 2.9 MB are placed |
+| ... with one codegen unit, four whole crates, and no argument parser in engines | 8.1 to 8.3 | 9.6 to 10.3 | 2.9 MB are placed |
 
 Splitting the mapping into 16 KiB areas with `madvise` gave 7.8 MiB, since fault-around stops at an area's edge. It was
 rejected. The pages that it leaves unmapped are shared and cached anyway, and a thousand areas cost each engine real
 kernel memory.
 
-The list has no hashes, so it outlasts a rebuild, but it ages as inlining changes. A list from 16 codegen units missed
-138 functions of a build with one, which gave 10.1 MiB. `crates/cli/layout/trace.py` makes it again. Callgrind was tried
-for that first, but `rustix` reads the vDSO's address from the kernel, and crashes under it.
+The list had no hashes, so it outlasted a rebuild, but it aged as inlining changed: a list from 16 codegen units missed
+138 functions of a build with one, which gave 10.1 MiB.
+
+## The list was dropped
+
+It cost 1,170 lines, a tracer and a linker script for one target, and had to be made again after every large change.
+What it saved was about 3 MiB of code pages, which all engines on a machine share and which the kernel has cached
+anyway. An engine's own memory is the same without it. The last commit that has it is `e4f34fd`, in `crates/cli/layout`.
