@@ -60,7 +60,7 @@ impl Treatments<'_> {
         registry
     }
 
-    /// For checking programs, and for engines other than the root.
+    /// For checking programs.
     fn detached(self) -> Registry {
         self.on(Store::detached())
     }

@@ -6,18 +6,21 @@ use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
 use offshoot_core::{Engine, Input, Setup};
 use offshoot_orchestrator::Ticket;
+use offshoot_storage::Store;
 use offshoot_treatment::Registry;
 use std::io;
+use std::sync::Arc;
 
 /// Serves the ticket's run until it is released, and removes its scratch folder. Gives the reason if it stopped
 /// because it was cut off. The process must then exit, which ends any treatment that is still blocked.
-pub fn run_child(ticket: &Ticket, registry: Registry) -> io::Result<Option<String>> {
+/// The registry's sources and sinks must be those of `store`.
+pub fn run_child(ticket: &Ticket, store: Arc<Store>, registry: Registry) -> io::Result<Option<String>> {
     let bootstrap = postcard::from_bytes(&ticket.bootstrap)
         .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))?;
     offshoot_os::lead_own_session();
     let mut process = Process::start()?;
     offshoot_os::create_private_dir(&ticket.scratch)?;
-    let orphaned = serve(&mut process, ticket, bootstrap, registry);
+    let orphaned = serve(&mut process, ticket, bootstrap, store, registry);
     _ = std::fs::remove_dir_all(&ticket.scratch);
     orphaned
 }
@@ -26,10 +29,13 @@ fn serve(
     process: &mut Process,
     ticket: &Ticket,
     bootstrap: Bootstrap,
+    store: Arc<Store>,
     registry: Registry,
 ) -> io::Result<Option<String>> {
     let Bootstrap { root, membership, commands } = bootstrap;
-    let driver = Driver::new(&ticket.scratch);
+    let driver = Driver::new(&ticket.scratch, store.clone());
+    let sender = driver.clone();
+    store.connect_to_root(move |message| sender.send_to_store(root, message));
     let runner = commands::runner(
         process.runtime(),
         &driver,

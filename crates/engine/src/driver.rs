@@ -7,10 +7,12 @@ use crate::root::Ports;
 use crate::spool::Spool;
 use crate::workers::{Task, Workers};
 use crate::{commands, network};
+use bytes::Bytes;
 use offshoot_commands::Runner;
-use offshoot_core::{Action, Engine, Input, Outcome, Reply, Request, Time};
+use offshoot_core::{Action, Engine, Input, Outcome, Peer, Reply, Request, Time};
 use offshoot_graph::Piece;
-use offshoot_link::Network;
+use offshoot_link::{Network, Receiver};
+use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::path::Path;
@@ -47,6 +49,7 @@ struct Shared {
     alarm: Condvar,
     workers: Workers,
     spool: Spool,
+    store: Arc<Store>,
 }
 
 struct State {
@@ -57,13 +60,14 @@ struct State {
 }
 
 impl Driver {
-    pub fn new(scratch: &Path) -> Self {
+    pub fn new(scratch: &Path, store: Arc<Store>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self(Arc::new(Shared {
             state: OnceLock::new(),
             alarm: Condvar::new(),
             workers: Workers::new(cores.max(EAGER_WORKERS_MIN)),
             spool: Spool::new(scratch.join("spool")),
+            store,
         }))
     }
 
@@ -97,6 +101,24 @@ impl Driver {
     pub fn hand_in(&self, inputs: impl IntoIterator<Item = Input>) {
         let tasks = self.advance(&mut self.0.state.wait().lock(), inputs);
         self.submit(tasks);
+    }
+
+    /// Takes a message from another engine's store.
+    pub fn hand_to_store(&self, from: Peer, message: Bytes) {
+        let driver = self.clone();
+        self.submit([Task::new(move || {
+            match driver.0.store.answer(&message) {
+                Ok(answer) => answer.into_iter().for_each(|answer| driver.send_to_store(from, answer)),
+                Err(_) => driver.refused(from.id, network::UNREADABLE.into()),
+            }
+            None
+        })]);
+    }
+
+    pub fn send_to_store(&self, to: Peer, message: Vec<u8>) {
+        if let Some(wiring) = &self.0.state.wait().lock().wiring {
+            network::send_to_store(&wiring.network, to, message);
+        }
     }
 
     /// Fails the run if this is the root. Any other engine stops, since the root may be the one that it can't talk to.

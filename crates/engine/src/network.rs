@@ -1,4 +1,4 @@
-//! Carries the core's messages over the link.
+//! Carries the core's messages over the link, and those between an engine's store and the root's.
 
 use crate::driver::Driver;
 use bytes::Bytes;
@@ -14,6 +14,11 @@ use tokio::runtime::Handle;
 
 /// How long an ending engine waits for its last messages to be taken.
 pub const FLUSH_WAIT_MAX: Duration = Duration::from_secs(1);
+
+pub const UNREADABLE: &str = "it sent a message that can't be read";
+/// A message's last byte says who it is for.
+const FOR_CORE: u8 = 0;
+const FOR_STORE: u8 = 1;
 
 /// What every engine of a run shares. Holding it makes a process a member of the run.
 #[derive(Serialize, Deserialize)]
@@ -68,16 +73,36 @@ fn address_towards(any: IpAddr, other: SocketAddr) -> io::Result<IpAddr> {
 }
 
 pub fn send(network: &Network, to: Peer, message: &Message) {
-    network.send(link_peer(to), if message.is_bulk() { Lane::Bulk } else { Lane::Control }, message.encode());
+    let mut parts = message.encode();
+    parts.push(Bytes::from_static(&[FOR_CORE]));
+    network.send(link_peer(to), if message.is_bulk() { Lane::Bulk } else { Lane::Control }, parts);
+}
+
+pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
+    network.send(link_peer(to), Lane::Control, vec![message.into(), Bytes::from_static(&[FOR_STORE])]);
 }
 
 impl Receiver for Driver {
     fn receive(&self, from: offshoot_link::Peer, messages: Vec<Bytes>) {
-        let input = |bytes| Some(Input::Message { from: core_peer(from), message: Message::decode(bytes)? });
-        match messages.into_iter().map(input).collect::<Option<Vec<_>>>() {
-            Some(inputs) => self.hand_in(inputs),
-            None => self.refused(from.id, "it sent a message that can't be read".into()),
+        let mut inputs = Vec::with_capacity(messages.len());
+        for mut bytes in messages {
+            let addressee = bytes.last().copied();
+            bytes.truncate(bytes.len().saturating_sub(1));
+            let taken = match addressee {
+                Some(FOR_CORE) => {
+                    Message::decode(bytes).map(|message| inputs.push(Input::Message { from: core_peer(from), message }))
+                }
+                Some(FOR_STORE) => {
+                    self.hand_to_store(core_peer(from), bytes);
+                    Some(())
+                }
+                _ => None,
+            };
+            if taken.is_none() {
+                return self.refused(from.id, UNREADABLE.into());
+            }
         }
+        self.hand_in(inputs);
     }
 
     fn refused(&self, peer: EngineId, why: String) {

@@ -1,7 +1,8 @@
 //! Where runs are kept on this machine, and the names in a state folder.
 
+pub use offshoot_storage::{LOCAL_STATE_VARIABLE, local_folder as local};
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// Where a run keeps its record if it isn't told.
 pub const RUNS: &str = ".offshoot/runs";
@@ -16,20 +17,6 @@ pub(crate) const OUTCOME: &str = "outcome.json";
 pub const SCRATCH: &str = "scratch";
 /// What a run overwrites or removes, its store's names first. The events are left out, as the user may name that file.
 const NAMES: [&str; 8] = ["journal", "ledger", "lock", "data", SCRATCH, OUTCOME, LOG, CONTROL];
-
-/// Names the local folder of a run whose state is in object storage.
-pub const LOCAL_STATE_VARIABLE: &str = "OFFSHOOT_LOCAL_STATE";
-
-/// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
-pub fn local(state: &Path) -> PathBuf {
-    let name = offshoot_os::path_bytes(state);
-    if !offshoot_graph::Location::is_object(name) {
-        return state.into();
-    }
-    let digest = blake3::hash(name.strip_suffix(b"/").unwrap_or(name)).to_hex();
-    let default = || Path::new(RUNS).join(&digest[..16]);
-    std::env::var_os(LOCAL_STATE_VARIABLE).map_or_else(default, PathBuf::from)
-}
 
 /// A name in the folder that a new run would need for itself.
 pub fn taken_name(state: &Path) -> Option<&'static str> {

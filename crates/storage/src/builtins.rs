@@ -108,7 +108,7 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
 
 fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     match location(&start)? {
-        Location::Object(url) => remote::objects::read(store, &url, start),
+        Location::Object(url) => remote::download::read(store, &url, start),
         Location::Web(url) => remote::web::read(store, url, start),
         Location::Path(_) => sources::file::start(store, start),
     }

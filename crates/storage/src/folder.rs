@@ -19,7 +19,7 @@ pub const JOURNAL: &str = "journal";
 pub const NEXT_JOURNAL: &str = "journal.next";
 pub const LEDGER: &str = "ledger";
 pub const DATA: &str = "data";
-const LOCK: &str = "lock";
+pub const LOCK: &str = "lock";
 
 pub struct Folder {
     pub path: PathBuf,

@@ -5,6 +5,7 @@ use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
 use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
+use crate::remote::Leftovers;
 use crate::sinks::{Printer, Route, SinkState, Sinks, check_replaceable};
 use crate::sources::{Identities, Intake};
 use crate::staging::{Areas, hidden_name, stem_of};
@@ -35,6 +36,7 @@ pub struct Root {
     pub sinks: Mutex<Sinks>,
     /// New folders, which the next commit makes durable.
     pub unsynced: Mutex<Syncs>,
+    pub leftovers: Leftovers,
     pub stdin: Arc<Intake>,
     pub stdout: Arc<Printer>,
 }
@@ -66,6 +68,7 @@ impl Root {
             sinks: Mutex::new(Sinks::new(&folder.path)),
             folder,
             unsynced: Mutex::default(),
+            leftovers: Leftovers::default(),
             stdin: Arc::default(),
             stdout: Arc::default(),
         }

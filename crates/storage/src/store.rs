@@ -5,7 +5,8 @@ use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::footprint;
 use crate::journal::{self, Entry, Header, Journal};
-use crate::remote::Mirror;
+use crate::remote::registrar::Line;
+use crate::remote::{self, Mirror};
 use crate::root::Root;
 use crate::sinks::{Kind, Sinks};
 use crate::sources::Identities;
@@ -15,7 +16,7 @@ use offshoot_os::{create_private_dir, path_bytes, path_from_bytes, sync_dir};
 use offshoot_treatment::Fault;
 use std::io::{Read, Write};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 /// Paths are as the program gave them.
@@ -43,12 +44,13 @@ pub struct Recovered {
 /// The run's record and its local sources and sinks. `append`, `commit` and `compact` are for one thread.
 pub struct Store {
     root: Option<Root>,
+    pub(crate) line: OnceLock<Line>,
 }
 
 impl Store {
     /// A store with no folder, for checking programs and for engines other than the root.
     pub fn detached() -> Arc<Self> {
-        Arc::new(Self { root: None })
+        Arc::new(Self { root: None, line: OnceLock::new() })
     }
 
     /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
@@ -76,7 +78,7 @@ impl Store {
         // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
         let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
         let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
-        Ok(Arc::new(Self { root: Some(root) }))
+        Ok(Arc::new(Self { root: Some(root), line: OnceLock::new() }))
     }
 
     /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
@@ -107,7 +109,7 @@ impl Store {
         })?;
         let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (*root.identities.lock(), *root.sinks.lock()) = (identities, sinks);
-        let store = Arc::new(Self { root: Some(root) });
+        let store = Arc::new(Self { root: Some(root), line: OnceLock::new() });
         let root = store.root()?;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;
@@ -186,9 +188,20 @@ impl Store {
         let is_final = succeeded && verdict.is_ok() && root.journal.sync().is_ok();
         Sinks::close(root, is_final);
         if is_final {
+            remote::sweep(root);
             root.folder.remove_data();
         }
         if succeeded { verdict } else { Ok(()) }
+    }
+
+    /// Gives the folder up, though steps that are blocked may still refer to this store.
+    pub fn close(&self) {
+        if let Some(root) = &self.root {
+            root.stdin.stop();
+            root.stdout.stop();
+            root.journal.close();
+            root.folder.close();
+        }
     }
 
     pub(crate) fn root(&self) -> Result<&Root> {
@@ -198,12 +211,7 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        if let Some(root) = &self.root {
-            root.stdin.stop();
-            root.stdout.stop();
-            root.journal.close();
-            root.folder.close();
-        }
+        self.close();
     }
 }
 

@@ -10,7 +10,8 @@ pub struct Args {}
 
 pub fn run(treatments: Treatments<'_>) -> Result {
     let ticket = Ticket::receive().map_err(Error::invalid)?;
-    match offshoot_engine::run_child(&ticket, treatments.detached()) {
+    let store = offshoot_storage::Store::detached();
+    match offshoot_engine::run_child(&ticket, store.clone(), treatments.on(store)) {
         Ok(None) => Ok(()),
         Ok(Some(reason)) => Err(Error::failed(format!("engine {} stopped: {reason}", ticket.engine))),
         Err(error) => Err(Error::failed(format!("engine {} cannot start: {error}", ticket.engine))),

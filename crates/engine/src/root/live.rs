@@ -46,7 +46,7 @@ impl Live {
         offshoot_os::create_private_dir(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_spool_quota(settings.limits.spool_bytes);
 
-        let driver = Driver::new(&folder);
+        let driver = Driver::new(&folder, root.store());
         let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
@@ -103,6 +103,9 @@ impl Live {
 
         let (ending, Wiring { network, runner, root: ports, .. }) = driver.run(wiring);
         let (Ending::Finish(mut outcome), Some(ports)) = (ending, ports) else { unreachable!("this is the root") };
+        if outcome.status != Status::Succeeded {
+            offshoot_s3::limits::stop_waiting();
+        }
         let client = ports.into_client();
         let engines = async {
             network.flush(FLUSH_WAIT_MAX).await;

@@ -112,7 +112,9 @@ impl Root {
     pub fn run(mut self, launch: Launch) -> Result<Outcome, String> {
         let scratch = Scratch::prepare(launch.scratch.as_deref(), &self.state);
         let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| scratch.remove())?;
-        Ok(live.run(&mut self, parts, &scratch))
+        let outcome = live.run(&mut self, parts, &scratch);
+        self.store.close();
+        Ok(outcome)
     }
 }
 

@@ -9,7 +9,7 @@ use super::{Queue, Request, check_holds_run};
 use crate::model::{RunStatus, TakeOver};
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, blocking, random_hex};
-use offshoot_storage::notes;
+use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -197,7 +197,7 @@ async fn propose_heir(url: String, heir: Vec<u8>) -> Result<Option<Vec<u8>>> {
 
 async fn in_store<T: Send + 'static>(
     action: &'static str,
-    call: impl FnOnce() -> Result<T, offshoot_storage::Error> + Send + 'static,
+    call: impl FnOnce() -> offshoot_s3::Result<T> + Send + 'static,
 ) -> Result<T> {
     blocking(move || call().map_err(Error::cannot(action))).await
 }

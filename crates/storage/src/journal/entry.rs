@@ -46,6 +46,8 @@ pub enum Entry<'a> {
     Read(Paths<footprint::Read>),
     /// Files that the run has published. Kept in the ledger.
     Written(Paths<footprint::Written>),
+    /// The URL of a folder in object storage that the run may leave something in. Kept in the ledger.
+    UploadsIn(&'a str),
 }
 
 impl Entry<'_> {
@@ -58,6 +60,7 @@ impl Entry<'_> {
                 | Self::Area(_)
                 | Self::Read(_)
                 | Self::Written(_)
+                | Self::UploadsIn(_)
         )
     }
 }
@@ -105,7 +108,7 @@ impl Summary {
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } => {}
-            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) => {}
+            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::UploadsIn(_) => {}
         }
     }
 

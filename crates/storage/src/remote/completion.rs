@@ -1,8 +1,8 @@
 //! The root's half of a sink on object storage: it completes the uploads that an acknowledged state names.
 
-use super::batch::{STAMP, Upload};
-use super::bucket::{Location, UPLOAD_IS_GONE};
-use super::{REQUESTS_MAX, wait, web};
+use super::batch::Staged;
+use super::metadata::{run_of, stamp_of};
+use super::{keeping, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
 use crate::prefix::Prefix;
@@ -10,31 +10,43 @@ use crate::root::Root;
 use crate::sinks::{Publisher, SinkState};
 use crate::syncs::Syncs;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use object_store::Attribute;
-use object_store::multipart::{MultipartStore, PartId};
-use object_store::signer::Method;
-use reqwest::StatusCode;
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{ErrorKind, Head, Object, Upload};
+use offshoot_treatment::Fault;
 use std::path::Path;
 
+/// How much of an object is in memory while it is compared.
+const COMPARED_BYTES_MAX: u64 = 512 << 10;
+
 pub struct Completion {
-    target: Location,
+    target: Object,
 }
 
 impl Completion {
     pub fn new(state: &SinkState) -> Result<Self> {
-        Ok(Self { target: Location::parse(&state.path)? })
+        Ok(Self { target: Object::parse(&state.path)? })
     }
 
-    fn for_each(
-        &self,
-        from: &SinkState,
-        to: &SinkState,
-        work: impl AsyncFn(Location, &Upload) -> Result<()>,
-    ) -> Result<()> {
-        to.uploads.visit(&self.target, from.boundaries / 2, |uploads, _| {
-            let work = stream::iter(uploads).map(async |upload| work(self.target.with_key(&upload.key)?, upload).await);
-            wait(work.buffer_unordered(REQUESTS_MAX).try_collect())
-        })
+    fn for_each(&self, from: &SinkState, to: &SinkState, work: impl AsyncFn(&Staged) -> Result<()>) -> Result<()> {
+        let visited = to.uploads.visit(&self.target, from.files(), |staged, _| {
+            wait(stream::iter(staged).map(|staged| work(staged)).buffer_unordered(REQUESTS_MAX).try_collect())
+        });
+        if visited == Err(Fault::StaleState) { lost(&self.target) } else { visited }
+    }
+
+    /// An upload that has expired must fail the commit before the journal has it.
+    async fn prepare_upload(&self, root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
+        let object = &upload.object;
+        let (head, is_gone) = futures::future::join(look(root, object), upload.is_gone()).await;
+        match head? {
+            Some(head) if is_published(root, object, &head, staged).await? => Ok(()),
+            _ if is_gone => lost(object),
+            Some(head) => {
+                let folder = if object.key() == self.target.key() { &object.parent() } else { &self.target };
+                keeping::keep(root, folder, object, &head).await
+            }
+            None => Ok(()),
+        }
     }
 }
 
@@ -44,33 +56,25 @@ impl Publisher for Completion {
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
-        self.for_each(from, to, async |location, upload| {
-            root.claims.lock().write(Path::new(&location.to_string()), key_of(&(to.id, upload.index)))?;
-            if is_published(root, &location, upload).await? { Ok(()) } else { check_staged(&location, upload).await }
+        self.for_each(from, to, async |staged| {
+            let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
+            let name = upload.object.to_string();
+            let claimed = root.claims.lock().write(Path::new(&name), key_of(&(to.id, staged.index)));
+            keeping::name_in_clash(root, &name, claimed)?;
+            self.prepare_upload(root, staged, upload).await
         })
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
-        self.for_each(from, to, async |location, upload| {
-            if is_published(root, &location, upload).await? {
-                let _ = location.client().abort_multipart(&location.key, &upload.id).await;
-                return Ok(());
-            }
-            let parts = upload.etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
-            match location.client().complete_multipart(&location.key, &upload.id, parts).await {
-                Ok(_) => Ok(()),
-                // The answer to an earlier try may have been lost.
-                Err(_) if stamp_of(&location).await?.as_ref() == Some(&upload.stamp) => Ok(()),
-                Err(error) => Err(location.cant("write", &error)),
-            }
+        self.for_each(from, to, async |staged| match staged.upload(&self.target)? {
+            Some(upload) => publish_upload(root, staged, upload).await.map(|()| root.leftovers.note_published()),
+            None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.folder_metadata()).await?),
         })
     }
 
     fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
         if to.complete {
-            let remove = |_: &[Upload], place: Option<&Location>| {
-                place.map_or(Ok(()), |place| wait(place.remove().then(async |()| Ok(()))))
-            };
+            let remove = |_: &[Staged], place: Option<&Object>| place.map_or(Ok(()), |it| wait(it.remove().map(Ok)));
             let _ = to.uploads.visit(&self.target, 0, remove);
         }
     }
@@ -78,42 +82,52 @@ impl Publisher for Completion {
     fn discard(&mut self, _root: &Root) {}
 }
 
-async fn stamp_of(location: &Location) -> Result<Option<String>> {
-    let head = location.head().await?;
-    Ok(head.and_then(|head| Some(head.attributes.get(&Attribute::Metadata(STAMP.into()))?.to_string())))
+async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
+    let object = upload.object.clone();
+    if root.incarnation > 1
+        && let Some(head) = object.head().await?
+        && is_published(root, &object, &head, staged).await?
+    {
+        upload.abort().await;
+        return Ok(());
+    }
+    // Amazon dates an upload from its start, so an object that was put since then wins over it, with no error.
+    let completed = upload.complete(&staged.parts).await;
+    match (completed, look(root, &object).await) {
+        // The answer to an earlier try may have been lost.
+        (_, Ok(Some(head))) if stamp_of(&head.metadata) == Some(&staged.stamp) => Ok(()),
+        (Ok(etag), Ok(Some(head))) if !head.has_etag(etag.as_deref()) => {
+            fail(format!("can't write `{object}`: something else wrote it at the same time, and the store kept that"))
+        }
+        (Ok(_), looked) => looked.map(drop),
+        (Err(error), _) => Err(error.into()),
+    }
 }
 
-/// Whether an earlier root of this run has published the same bytes. It fails if that published others.
-async fn is_published(root: &Root, location: &Location, upload: &Upload) -> Result<bool> {
-    if root.incarnation == 1 {
-        return Ok(false);
+/// A first root can do without the right to read.
+async fn look(root: &Root, object: &Object) -> Result<Option<Head>> {
+    match object.head().await {
+        Err(error) if error.kind == ErrorKind::Denied && root.incarnation == 1 => Ok(None),
+        head => Ok(head?),
     }
-    let Some(stamp) = stamp_of(location).await? else { return Ok(false) };
-    if stamp == upload.stamp {
+}
+
+/// Whether this run has already published the same bytes. It fails if it has published others.
+async fn is_published(root: &Root, object: &Object, head: &Head, staged: &Staged) -> Result<bool> {
+    if stamp_of(&head.metadata) == Some(&staged.stamp) {
         return Ok(true);
     }
-    if stamp.split('-').next().and_then(|time| time.parse::<i64>().ok()).is_none_or(|time| time < root.created_ns) {
+    if run_of(&head.metadata) != Some(root.run_id) {
         return Ok(false);
     }
-    let Some(object) = location.get(Default::default()).await? else { return Ok(false) };
-    let content = object.into_stream().try_fold(Prefix::default(), async |prefix, data| Ok(prefix.then(&data))).await;
-    if content.map_err(|error| location.cant("read", &error))? == upload.content {
-        Ok(true)
-    } else {
-        diverged(location)
+    let mut content = Prefix::default();
+    while head.len == staged.content.len && content.len < head.len {
+        let range = content.len..head.len.min(content.len + COMPARED_BYTES_MAX);
+        content = content.then(&object.read_range(range, head.etag.clone()).await?.1);
     }
+    if content == staged.content && head.len == content.len { Ok(true) } else { diverged(object) }
 }
 
-/// An upload that has expired must fail the commit before the journal has it. Any other answer is left to the
-/// completion, which retries, and which needs no right to list parts.
-async fn check_staged(location: &Location, upload: &Upload) -> Result<()> {
-    let url = location.signed(Method::GET, [("uploadId", &upload.id), ("max-parts", "1")]).await?;
-    let Ok(answer) = web::client()?.get(url).send().await else { return Ok(()) };
-    let status = answer.status();
-    // Some servers list an upload that is gone as having no parts.
-    let has_no_parts = answer.text().await.is_ok_and(|list| list.contains("</ListParts") && !list.contains("<Part>"));
-    if status == StatusCode::NOT_FOUND || status == StatusCode::OK && has_no_parts {
-        return fail(format!("can't write `{location}`: {UPLOAD_IS_GONE}"));
-    }
-    Ok(())
+fn lost<T>(object: &Object) -> Result<T> {
+    fail(format!("can't write `{object}`: its staged upload has expired or been aborted. `resume` makes it again"))
 }

@@ -3,10 +3,12 @@
 //! Not every server lists keys in the order of their bytes: SeaweedFS gives `a/b` before `a.txt`. So keys pass through
 //! a window that sorts them, and a restart lists from the beginning, since "after this key" could skip some.
 
-use super::bucket::Location;
+use super::download::Download;
+use super::metadata::{header_of, stamp_of};
 use super::mirror::RecordFinder;
-use super::objects::Object;
-use super::{REQUESTS_MAX, wait};
+use super::registrar::{Question, ask};
+use super::search::search;
+use super::wait;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::sources::files::{self, Listing, Match};
@@ -15,46 +17,45 @@ use crate::store::Store;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
-use object_store::{ObjectMeta, ObjectStore};
 use offshoot_filetree::Glob;
-use offshoot_graph::{FileHeader, ObjectUrl};
+use offshoot_graph::{FileKind, ObjectUrl};
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Listed, Metadata, Object, Task};
 use offshoot_treatment::{Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
 use std::sync::Arc;
 
 /// How far out of order a server may list, at about 200 bytes a key.
 const WINDOW_KEYS_MAX: usize = 8192;
+/// How many matches the root is told of at once.
+const REGISTERED_KEYS_MAX: usize = 512;
 
 pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
-    let (bucket, glob) = (&url.bucket, url.key.as_str());
-    let bucket = format!("s3://{bucket}/");
+    let text = if url.key.is_empty() { "**" } else { &url.key };
+    let bucket = format!("s3://{}/", url.bucket);
     let excluded = start.args[1].as_slice().iter().map(|text| text.as_bytes());
-    let excluded =
-        excluded.map(|text| text.slice(if text.starts_with(bucket.as_bytes()) { bucket.len().. } else { 0.. }));
-    let pattern = Pattern::new(if glob.is_empty() { "**" } else { glob }.to_owned().into(), excluded)?;
+    let excluded: Vec<_> = excluded
+        .map(|text| text.slice(if text.starts_with(bucket.as_bytes()) { bucket.len().. } else { 0.. }))
+        .collect();
+    let pattern = Pattern::new(text.to_owned().into(), excluded.clone())?;
     let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
-    let base = Location::parse(format!("{bucket}{base}").as_bytes())?;
-    if let Ok(root) = store.root() {
-        root.claims.lock().read_glob(
-            Path::new(base.to_string().trim_end_matches('/')),
-            key_of(&start.args),
-            glob.clone(),
-        );
-    }
+    let base = Object::parse(format!("{bucket}{base}"))?;
+    wait(ask(store.clone(), Question::Globs { base: base.to_string(), glob: text.to_owned().into(), excluded }))?;
     files::start(&start, |position| {
         Ok(ObjectListing {
-            listed: base.client().list(Some(&base.key)).fuse(),
+            store: store.clone(),
+            listed: search(&base, text).fuse(),
             base,
             glob,
+            origin: key_of(&start.path),
             is_literal: pattern.is_literal(),
             records: RecordFinder::default(),
-            has_any: false,
             window: BTreeMap::new(),
             last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
             after: position.after.clone().unwrap_or_default(),
             buffer_bytes_max: start.value_bytes_max,
+            registered: VecDeque::new(),
             upcoming: VecDeque::new(),
             current: None,
         })
@@ -62,84 +63,135 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
 }
 
 struct ObjectListing {
-    listed: Fuse<BoxStream<'static, object_store::Result<ObjectMeta>>>,
-    base: Location,
+    store: Arc<Store>,
+    listed: Fuse<BoxStream<'static, offshoot_s3::Result<Listed>>>,
+    base: Object,
     glob: Glob,
+    origin: u64,
     is_literal: bool,
     records: RecordFinder,
-    /// Whether anything at all is below the base.
-    has_any: bool,
     /// The ETag and size of each match that is waiting, by path.
     window: BTreeMap<String, (Option<String>, u64)>,
     /// The last path to leave the window, and the last that an earlier attempt gave.
     last: String,
     after: Bytes,
     buffer_bytes_max: usize,
-    /// With their paths. The small ones are being fetched.
-    upcoming: VecDeque<(String, Object)>,
-    current: Option<Object>,
+    /// Matches that the root knows of, with their paths.
+    registered: VecDeque<(String, Download)>,
+    /// Those whose first request is under way.
+    upcoming: VecDeque<Upcoming>,
+    current: Option<Download>,
+}
+
+/// What is really there, if anything.
+type Look = Option<(FileKind, Metadata)>;
+
+struct Upcoming {
+    path: String,
+    download: Download,
+    /// For what is listed as empty.
+    look: Option<Task<Result<Look>>>,
 }
 
 impl ObjectListing {
     async fn fill_window(&mut self) -> Result<()> {
         while self.window.len() < WINDOW_KEYS_MAX
-            && let Some(meta) = self.listed.next().await
+            && let Some(listed) = self.listed.next().await
         {
-            let meta = meta.map_err(|error| self.base.cant("list", &error))?;
-            let key = meta.location.as_ref();
-            let path = key.strip_prefix(self.base.key.as_ref()).unwrap_or(key).trim_start_matches('/');
-            self.has_any = true;
+            let Listed::Object { object, etag, len } = listed? else { continue };
+            let path = object.key().strip_prefix(&self.base.prefix()).unwrap_or_default();
             let is_wanted = path.as_bytes() > &self.after[..] && self.glob.matches(path.as_bytes());
-            if !is_wanted || self.records.is_record(&self.base, key).await? {
+            if !is_wanted || self.records.is_record(&object).await? {
                 continue;
             }
             if path <= self.last.as_str() {
                 // The marker `a/` rightly comes after every `a-1` and `a.txt`.
-                if meta.size == 0 && self.base.below(path)?.head().await?.is_none() {
+                if len == 0 && look_at_empty(object.clone()).await?.is_none() {
                     continue;
                 }
-                return fail(format!("can't read `{}` in order: the server lists `{key}` far too late", self.base));
+                return fail(format!("can't read `{}` in order: the server lists `{object}` far too late", self.base));
             }
             // The marker `a/` is listed as `a`, and mustn't hide an object of that name.
-            if meta.size > 0 || !self.window.contains_key(path) {
-                self.window.insert(path.into(), (meta.e_tag, meta.size));
+            if len > 0 || !self.window.contains_key(path) {
+                self.window.insert(path.into(), (etag, len));
             }
         }
         Ok(())
     }
 
-    async fn next_match(&mut self) -> Result<Option<(String, Object)>> {
-        loop {
+    async fn register_more(&mut self) -> Result<()> {
+        while self.registered.len() < REGISTERED_KEYS_MAX {
             self.fill_window().await?;
             let Some((path, (etag, len))) = self.window.pop_first() else { break };
-            let location = self.base.below(&path)?;
+            let download = Download::new(self.base.below(&path)?, etag, len, self.buffer_bytes_max);
             self.last.clone_from(&path);
-            // A folder's marker is listed without its last `/`, so it looks like an empty object that isn't there.
-            if len > 0 || location.head().await?.is_some() {
-                return Ok(Some((path, Object::new(location, etag, len, self.buffer_bytes_max))));
-            }
+            self.registered.push_back((path, download));
         }
-        if !self.has_any && !self.base.key.is_root() || self.last.is_empty() && self.is_literal {
+        let reads: Vec<_> = self.registered.iter().map(|(_, it)| (it.object.to_string(), it.identity())).collect();
+        if !reads.is_empty() {
+            ask(self.store.clone(), Question::Reads(reads)).await?;
+        } else if self.last.is_empty() && (self.is_literal || !self.has_base().await?) {
             return fail(format!("can't read files in `{}`: there is no such object or folder", self.base));
         }
-        Ok(None)
+        Ok(())
+    }
+
+    async fn has_base(&self) -> Result<bool> {
+        Ok(self.base.key().is_empty() || self.base.list_level("").next().await.transpose()?.is_some())
+    }
+
+    /// An object's time is mostly in its first round trip, so many are begun at once, in half of the memory.
+    fn begin_more(&mut self) -> Result<()> {
+        while self.upcoming.len() < REQUESTS_MAX
+            && self.upcoming.iter().map(|it| it.download.memory_bytes()).sum::<u64>() < self.buffer_bytes_max as u64 / 3
+        {
+            if self.registered.is_empty() {
+                wait(self.register_more())?;
+            }
+            let Some((path, mut download)) = self.registered.pop_front() else { break };
+            download.fetch_ahead(1)?;
+            let look = (download.len == 0).then(|| Task::spawn(look_at_empty(download.object.clone()))).transpose()?;
+            self.upcoming.push_back(Upcoming { path, download, look });
+        }
+        Ok(())
+    }
+}
+
+/// It is an empty file, or an empty folder that a run wrote. Other programs mark full folders too, so theirs are nothing.
+async fn look_at_empty(object: Object) -> Result<Look> {
+    if let Some(head) = object.head().await?.filter(|head| !head.is_folder) {
+        return Ok(Some((FileKind::File, head.metadata)));
+    }
+    let marker = object.folder_marker().await?.filter(|metadata| stamp_of(metadata).is_some());
+    let mut inside = object.list_level("").filter(|it| {
+        let is_itself = matches!(it, Ok(Listed::Object { object: it, .. }) if it.key() == object.key());
+        std::future::ready(!is_itself)
+    });
+    match marker {
+        Some(metadata) if inside.next().await.transpose()?.is_none() => Ok(Some((FileKind::Folder, metadata))),
+        _ => Ok(None),
     }
 }
 
 impl Listing for ObjectListing {
     fn next(&mut self) -> Result<Option<Match>> {
-        while self.upcoming.len() < REQUESTS_MAX
-            && let Some((path, mut object)) = wait(self.next_match())?
-        {
-            object.fetch_if_small()?;
-            self.upcoming.push_back((path, object));
+        loop {
+            self.begin_more()?;
+            let Some(Upcoming { path, download, look }) = self.upcoming.pop_front() else { return Ok(None) };
+            let download = self.current.insert(download);
+            let found = match look {
+                Some(look) => wait(look)?,
+                None => Some((FileKind::File, download.fill()?)),
+            };
+            if let Some((kind, metadata)) = found {
+                let mut header = header_of(path, kind, &metadata);
+                (header.notes.body_bytes, header.notes.origin) = (Some(download.len), self.origin);
+                return Ok(Some(Match { header, identity: download.identity(), len: download.len }));
+            }
         }
-        let Some((path, object)) = self.upcoming.pop_front() else { return Ok(None) };
-        let object = self.current.insert(object);
-        Ok(Some(Match { header: FileHeader::plain(path), identity: object.identity(), len: object.len }))
     }
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
-        self.current.as_mut().map_or(Ok(Bytes::new()), |object| object.read(offset, room))
+        self.current.as_mut().map_or(Ok(Bytes::new()), |download| download.read(offset, room))
     }
 }

@@ -5,24 +5,27 @@
 //! *fence*, so the old root's next sync fails before it can acknowledge anything. For that to hold, a fence and the
 //! newest object are never removed.
 
-use super::bucket::Location;
 use super::wait;
 use crate::encoding::{decode, encode};
 use crate::error::{Context, Result, fail};
-use crate::folder::{DATA, open_private};
+use crate::folder::{DATA, LOCK, open_private};
 use crate::journal::{already_a_run, no_run, read_if_begun};
 use crate::prefix::Prefix;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{GetOptions, ObjectStore, PutMode, PutPayload};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, write_at};
+use offshoot_s3::Object;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::TempDir;
 
 const VERSION: u8 = 1;
+/// Names the local folder of a run whose state is in object storage.
+pub const LOCAL_STATE_VARIABLE: &str = "OFFSHOOT_LOCAL_STATE";
+const COPY_PREFIX: &str = "offshoot-state-";
 const SERIES_NAME: &str = "record";
 const NUMBER_DIGITS: usize = 20;
 /// Enough of an object to hold its header.
@@ -46,7 +49,7 @@ struct Header {
 }
 
 pub struct Mirror {
-    series: Location,
+    series: Object,
     writer: u64,
     pub copy: TempDir,
     state: Mutex<State>,
@@ -59,15 +62,38 @@ struct State {
     objects: Vec<(u64, String)>,
 }
 
+/// Where this machine keeps a run's events, logs and control endpoint: `state` itself, unless that is a URL.
+pub fn local_folder(state: &Path) -> PathBuf {
+    let name = path_bytes(state);
+    if !Location::is_object(name) {
+        return state.into();
+    }
+    let digest = blake3::hash(name.strip_suffix(b"/").unwrap_or(name)).to_hex();
+    let default = || Path::new(".offshoot/runs").join(&digest[..16]);
+    std::env::var_os(LOCAL_STATE_VARIABLE).map_or_else(default, PathBuf::from)
+}
+
 impl Mirror {
-    fn new(url: &Path) -> Result<Self> {
-        let series = Location::parse(path_bytes(url))?.below(SERIES_NAME)?;
-        let copy = tempfile::Builder::new().prefix("offshoot-state-").tempdir().cant("make a local copy of", url)?;
+    /// A root's copy is in the run's local folder, where the next root finds it if this one is killed.
+    fn for_root(url: &Path) -> Result<Self> {
+        let (series, folder) = (series_of(url)?, local_folder(url));
+        create_private_dir(&folder).cant("make", &folder)?;
+        for copy in folder.read_dir().cant("read", &folder)?.flatten() {
+            let is_unused = || std::fs::File::open(copy.path().join(LOCK)).is_ok_and(|lock| lock.try_lock().is_ok());
+            if copy.file_name().to_string_lossy().starts_with(COPY_PREFIX) && is_unused() {
+                _ = std::fs::remove_dir_all(copy.path());
+            }
+        }
+        Self::new(series, &folder)
+    }
+
+    fn new(series: Object, folder: &Path) -> Result<Self> {
+        let copy = tempfile::Builder::new().prefix(COPY_PREFIX).tempdir_in(folder).cant("write in", folder)?;
         Ok(Self { series, writer: fastrand::u64(..), copy, state: Mutex::default() })
     }
 
     pub fn create(url: &Path) -> Result<Self> {
-        let mirror = Self::new(url)?;
+        let mirror = Self::for_root(url)?;
         if !wait(mirror.put(0, "", 0, Bytes::new()))? {
             // A root that died before its first record left nothing to resume.
             let begun = Self::peek(url, false)?.map(|copy| read_if_begun(copy.path(), |_| {})).transpose()?.flatten();
@@ -84,15 +110,15 @@ impl Mirror {
 
     /// Fences any other root, and then fetches the folder.
     pub fn take_over(url: &Path) -> Result<Self> {
-        let mirror = Self::new(url)?;
-        let mut newest = wait(mirror.list())?.pop().map_or_else(|| no_run(url), Ok)?;
+        let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), Ok)?;
+        let mirror = Self::for_root(url)?;
         for _ in 0..TRIES_MAX {
             newest += 1;
             if !wait(mirror.put(newest, "", 0, Bytes::new()))? {
                 continue;
             }
             // The number may have been free only because its object had been removed.
-            let numbers = wait(mirror.list())?;
+            let numbers = wait(list(&mirror.series))?;
             if numbers.last() == Some(&newest) && wait(mirror.fetch(&numbers, true))? {
                 mirror.state.lock().next = newest + 1;
                 return Ok(mirror);
@@ -105,8 +131,8 @@ impl Mirror {
     /// Fetches the journal and the ledger, or the whole folder, and changes nothing.
     pub fn peek(url: &Path, with_data: bool) -> Result<Option<TempDir>> {
         for _ in 0..TRIES_MAX {
-            let mirror = Self::new(url)?;
-            let numbers = wait(mirror.list())?;
+            let mirror = Self::new(series_of(url)?, &std::env::temp_dir())?;
+            let numbers = wait(list(&mirror.series))?;
             if numbers.is_empty() {
                 return Ok(None);
             } else if wait(mirror.fetch(&numbers, with_data))? {
@@ -154,14 +180,12 @@ impl Mirror {
         let mut state = self.state.lock();
         let newest = state.next - 1;
         let unwanted = state.objects.extract_if(.., |(number, file)| *number < newest && is_unwanted(*number, file));
-        let keys: Vec<_> = unwanted.filter_map(|(number, _)| Some(Ok(self.object(number).ok()?.key))).collect();
+        let unwanted: Vec<_> = unwanted.filter_map(|(number, _)| self.object(number).ok()).collect();
         drop(state);
-        let removal = self.series.client().delete_stream(stream::iter(keys).boxed());
-        // What a failure leaves behind only takes up room.
-        let _ = wait(async { Ok(removal.count().await) });
+        _ = wait(self.series.remove_all(unwanted).map(Ok));
     }
 
-    fn object(&self, number: u64) -> Result<Location> {
+    fn object(&self, number: u64) -> Result<Object> {
         numbered(&self.series, number)
     }
 
@@ -173,24 +197,9 @@ impl Mirror {
     async fn put_as(&self, writer: u64, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
         let header = Header { version: VERSION, writer, name: name.into(), offset, crc: seal(name, offset, &data) };
         let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
-        let payload: PutPayload = [header.clone(), data].into_iter().collect();
-        match object.sender().put_opts(&object.key, payload, PutMode::Create.into()).await {
-            Ok(_) => Ok(true),
-            // It may be this same put, whose first answer was lost.
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                Ok(object.content(only_header()).await?.is_some_and(|other| other.starts_with(&header)))
-            }
-            Err(error) => Err(object.cant("write", &error)),
-        }
-    }
-
-    async fn list(&self) -> Result<Vec<u64>> {
-        let listed = self.series.client().list(Some(&self.series.key));
-        let numbers =
-            listed.try_filter_map(async |meta| Ok(meta.location.filename().and_then(|name| name.parse::<u64>().ok())));
-        let mut numbers: Vec<u64> = numbers.try_collect().await.map_err(|error| self.series.cant("list", &error))?;
-        numbers.sort_unstable();
-        Ok(numbers)
+        // What is there may be from this same put, whose first answer was lost.
+        Ok(object.write_if_new([header.clone(), data]).await?
+            || object.read_start(HEADER_BYTES_MAX).await?.is_some_and(|other| other.starts_with(&header)))
     }
 
     /// Replays objects into the local copy. Returns false if one has been removed meanwhile.
@@ -198,12 +207,12 @@ impl Mirror {
         let download = async |number: &u64| {
             let object = self.object(*number)?;
             if !with_data
-                && let Some(start) = object.content(only_header()).await?
+                && let Some(start) = object.read_start(HEADER_BYTES_MAX).await?
                 && decode::<Header>(&start)?.name.starts_with(DATA)
             {
                 return Ok((*number, Some(Bytes::new())));
             }
-            object.content(Default::default()).await.map(|content| (*number, content))
+            Result::<_>::Ok((*number, object.read().await?))
         };
         let mut downloads = stream::iter(numbers).map(download).buffered(DOWNLOADS_MAX);
         self.state.lock().objects.clear();
@@ -247,35 +256,43 @@ pub(super) struct RecordFinder {
 }
 
 impl RecordFinder {
-    pub async fn is_record(&mut self, bucket: &Location, key: &str) -> Result<bool> {
-        let Some((folder, name)) = key.rsplit_once('/') else { return Ok(false) };
+    pub async fn is_record(&mut self, object: &Object) -> Result<bool> {
+        let Some((folder, name)) = object.key().rsplit_once('/') else { return Ok(false) };
         let is_number = name.len() == NUMBER_DIGITS && name.bytes().all(|byte| byte.is_ascii_digit());
         if !is_number || folder.rsplit('/').next() != Some(SERIES_NAME) {
             return Ok(false);
         }
         if self.last.as_ref().is_none_or(|(last, _)| last != folder) {
-            self.last = Some((folder.into(), is_fence(&numbered(&bucket.with_key(folder)?, 0)?).await?));
+            self.last = Some((folder.into(), is_fence(&numbered(&object.parent(), 0)?).await?));
         }
         Ok(matches!(self.last, Some((_, true))))
     }
 }
 
-async fn is_fence(object: &Location) -> Result<bool> {
-    if object.head().await?.is_none_or(|head| head.meta.size > HEADER_BYTES_MAX) {
+async fn is_fence(object: &Object) -> Result<bool> {
+    if object.head().await?.is_none_or(|head| head.len > HEADER_BYTES_MAX) {
         return Ok(false);
     }
-    let content = object.content(Default::default()).await?.unwrap_or_default();
+    let content = object.read().await?.unwrap_or_default();
     Ok(decode::<Header>(&content).is_ok_and(|header| header.crc == seal("", 0, &[])))
 }
 
-fn numbered(series: &Location, number: u64) -> Result<Location> {
-    series.below(&format!("{number:0NUMBER_DIGITS$}"))
+fn numbered(series: &Object, number: u64) -> Result<Object> {
+    Ok(series.below(&format!("{number:0NUMBER_DIGITS$}"))?)
 }
 
 fn seal(name: &str, offset: u64, data: &[u8]) -> u64 {
     Prefix::default().then(&encode(&(name, offset))).then(data).crc
 }
 
-fn only_header() -> GetOptions {
-    GetOptions { range: Some((0..HEADER_BYTES_MAX).into()), ..Default::default() }
+fn series_of(url: &Path) -> Result<Object> {
+    Ok(Object::parse(path_bytes(url))?.below(SERIES_NAME)?)
+}
+
+async fn list(series: &Object) -> Result<Vec<u64>> {
+    let number = |object: Object| object.key().strip_prefix(&series.prefix())?.parse::<u64>().ok();
+    let numbers = series.list_tree("").try_filter_map(async |listed| Ok(number(listed.into_object())));
+    let mut numbers: Vec<u64> = numbers.try_collect().await?;
+    numbers.sort_unstable();
+    Ok(numbers)
 }

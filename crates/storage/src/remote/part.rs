@@ -1,27 +1,18 @@
 //! One part of a multipart upload: how large it is, where it waits, and how it is sent.
 //!
 //! An object's length isn't known ahead, and it can't have over [`PARTS_MAX`] parts. So the last parts grow beyond what
-//! memory holds. Those wait in a scratch file, and are sent without the library, which takes a body only from memory.
+//! memory holds. Those wait in a scratch file.
 
-use super::answers::Refusal;
-use super::bucket::Location;
-use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain};
-use crate::error::{Context, Result, fail};
+use crate::error::{Context, Result};
 use crate::prefix::{Prefix, block_length};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::{Stream, stream};
-use object_store::PutPayloadMut;
-use object_store::multipart::MultipartStore;
-use object_store::signer::Method;
 use offshoot_os::{read_at, write_at};
-use offshoot_treatment::Fault;
-use reqwest::header::{CONTENT_LENGTH, ETAG};
-use reqwest::{Body, Client, StatusCode};
+use offshoot_s3::Upload;
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 /// S3's own limits. It allows parts of 5 GiB.
 pub const PARTS_MAX: usize = 10_000;
@@ -33,11 +24,6 @@ const FIRST_PART_BYTES: u64 = 8 << 20;
 const FIRST_LATE_PART: usize = 5000;
 /// Smaller pieces are copied, so that each needn't be a write of its own.
 const SHARED_PIECE_BYTES_MIN: usize = 32 << 10;
-/// The pause doubles after each, so they span about half a minute.
-const TRIES_MAX: u32 = 9;
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-/// A file that is sent more slowly than this is sent again.
-const BYTES_A_SECOND_MIN: u64 = 256 << 10;
 
 pub struct Part {
     index: usize,
@@ -47,7 +33,8 @@ pub struct Part {
 }
 
 enum Content {
-    Memory(PutPayloadMut),
+    /// With the small pieces that follow the others, joined.
+    Memory(Vec<Bytes>, BytesMut),
     File(File, Prefix),
 }
 
@@ -61,7 +48,7 @@ impl Part {
     pub fn new(index: usize, buffer_bytes_max: u64, scratch: &Path) -> Result<Self> {
         let capacity = capacity(index, buffer_bytes_max / 3);
         let content = if capacity <= buffer_bytes_max && index < FIRST_LATE_PART {
-            Content::Memory(PutPayloadMut::new())
+            Content::Memory(Vec::new(), BytesMut::new())
         } else {
             Content::File(tempfile::tempfile_in(scratch).cant("write in", scratch)?, Prefix::default())
         };
@@ -69,7 +56,7 @@ impl Part {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        if matches!(self.content, Content::Memory(_)) { self.len } else { 0 }
+        if matches!(self.content, Content::Memory(..)) { self.len } else { 0 }
     }
 
     /// Takes as much of `data` as fits.
@@ -77,8 +64,18 @@ impl Part {
         let taken = data.split_to((self.capacity - self.len).min(data.len() as u64) as usize);
         self.len += taken.len() as u64;
         match &mut self.content {
-            Content::Memory(payload) if taken.len() < SHARED_PIECE_BYTES_MIN => payload.extend_from_slice(&taken),
-            Content::Memory(payload) => payload.push(taken),
+            Content::Memory(pieces, small) => {
+                let is_small = taken.len() < SHARED_PIECE_BYTES_MIN;
+                if is_small {
+                    small.extend_from_slice(&taken);
+                }
+                if !small.is_empty() && (!is_small || small.len() >= SHARED_PIECE_BYTES_MIN) {
+                    // A copy has no spare capacity, which nothing would count.
+                    pieces.push(Bytes::copy_from_slice(small));
+                    small.clear();
+                }
+                pieces.extend((!is_small).then_some(taken));
+            }
             Content::File(file, written) => {
                 write_at(file, written.len, &taken).cant("write in", scratch)?;
                 *written = written.then(&taken);
@@ -88,65 +85,21 @@ impl Part {
     }
 
     /// Gives its ETag.
-    pub async fn send(self, location: &Location, upload: &String) -> Result<String> {
+    pub async fn send(self, upload: &Upload) -> offshoot_s3::Result<String> {
         match self.content {
-            Content::Memory(payload) => {
-                let sent = location.sender().put_part(&location.key, upload, self.index, payload.freeze()).await;
-                sent.map(|part| part.content_id).map_err(|error| location.cant("write", &error))
+            Content::Memory(pieces, small) => {
+                upload.put_part(self.index, pieces.into_iter().chain((!small.is_empty()).then(|| small.freeze()))).await
             }
-            Content::File(file, written) => send_file(location, upload, self.index, Arc::new(file), written).await,
+            Content::File(file, written) => {
+                let file = Arc::new(file);
+                upload.stream_part(self.index, written.len, || blocks(file.clone(), written)).await
+            }
         }
     }
-}
-
-async fn send_file(
-    location: &Location,
-    upload: &str,
-    index: usize,
-    file: Arc<File>,
-    written: Prefix,
-) -> Result<String> {
-    let mut tries = 1;
-    loop {
-        match try_file(location, upload, index, file.clone(), written).await? {
-            Ok(etag) => return Ok(etag),
-            Err(refusal) if refusal.is_passing && tries < TRIES_MAX => {
-                tokio::time::sleep(FIRST_PAUSE * (1 << (tries - 1))).await;
-            }
-            Err(refusal) => return fail(format!("can't write `{location}`: {}", refusal.reason)),
-        }
-        tries += 1;
-    }
-}
-
-async fn try_file(
-    location: &Location,
-    upload: &str,
-    index: usize,
-    file: Arc<File>,
-    written: Prefix,
-) -> Result<Result<String, Refusal>> {
-    static CLIENT: LazyLock<reqwest::Result<Client>> = LazyLock::new(|| {
-        Client::builder().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_TIMEOUT).build()
-    });
-    let client = CLIENT.as_ref().map_err(|error| Fault::Failed(explain(error)))?;
-    let url = location.signed(Method::PUT, [("partNumber", &(index + 1).to_string()), ("uploadId", upload)]).await?;
-    let request = client.put(url).header(CONTENT_LENGTH, written.len).body(Body::wrap_stream(blocks(file, written)));
-    let answer = match request.timeout(SILENCE_MAX + Duration::from_secs(written.len / BYTES_A_SECOND_MIN)).send().await
-    {
-        Ok(answer) => answer,
-        Err(error) => return Ok(Err(Refusal { reason: explain(&error.without_url()), is_passing: true })),
-    };
-    let status = answer.status();
-    if let (StatusCode::OK, Some(Ok(etag))) = (status, answer.headers().get(ETAG).map(|etag| etag.to_str())) {
-        return Ok(Ok(etag.into()));
-    }
-    let refusal = Refusal::read(status, &answer.text().await.unwrap_or_default());
-    Ok(Err(Refusal { reason: format!("the server answers {status}: {}", refusal.reason), ..refusal }))
 }
 
 /// The last block is held back if the file isn't what was written, so that the server drops the part.
-fn blocks(file: Arc<File>, written: Prefix) -> impl Stream<Item = io::Result<Vec<u8>>> {
+fn blocks(file: Arc<File>, written: Prefix) -> impl Stream<Item = io::Result<Bytes>> {
     let next = move |sent: Prefix| {
         let length = block_length(sent.len, written.len);
         let block = read_at(&file, sent.len, length)?;
@@ -154,7 +107,7 @@ fn blocks(file: Arc<File>, written: Prefix) -> impl Stream<Item = io::Result<Vec
         if block.len() < length || sent.len == written.len && sent != written {
             return Err(io::Error::other("a scratch file is damaged"));
         }
-        Ok((length > 0).then_some((block, sent)))
+        Ok((length > 0).then_some((block.into(), sent)))
     };
     stream::try_unfold(Prefix::default(), move |sent| {
         let next = next.clone();
@@ -183,7 +136,10 @@ mod tests {
         part.fill(&mut data.clone(), scratch.path()).unwrap();
         let Content::File(file, written) = part.content else { panic!("it is in memory") };
         let file = Arc::new(file);
-        let read = || crate::remote::wait(async { Ok(blocks(file.clone(), written).try_concat().await) }).unwrap();
+        let read = || {
+            crate::remote::wait(async { Ok(blocks(file.clone(), written).map_ok(Vec::from).try_concat().await) })
+                .unwrap()
+        };
         assert!(read().unwrap() == data);
         write_at(&file, 7, b"!").unwrap();
         assert!(read().is_err());

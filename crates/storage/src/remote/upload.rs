@@ -4,22 +4,24 @@
 //! state in the middle of a file. Nor is there one while a request is under way, since a state must be all that a new
 //! attempt needs.
 
-use super::batch::{STAMP, Upload};
-use super::bucket::Location;
+use super::batch::Staged;
+use super::metadata::{describe, new_stamp};
 use super::part::{PARTS_MAX, Part};
-use super::{REQUESTS_MAX, Task, runtime, wait};
+use super::registrar::{Question, ask};
+use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::sinks::{Kind, SinkState};
-use crate::store::{Store, now_ns};
+use crate::store::Store;
 use bytes::Bytes;
-use object_store::multipart::MultipartStore;
-use object_store::{Attribute, Attributes};
-use offshoot_graph::{FileForm, FileHeader, FileKind, ObjectUrl, Piece, Value};
+use futures::{StreamExt, TryStreamExt, stream};
+use offshoot_graph::{FileForm, FileHeader, FileKind, FileLayout, ObjectUrl, Piece, Value};
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Metadata, Object, Task, Upload};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 /// Whole parts that are sent at once, memory allowing.
@@ -31,8 +33,8 @@ const UNSAVED_TIME_MAX: Duration = Duration::from_millis(500);
 pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let url = start.args[0].as_bytes();
     let (target, is_tree) = match kind {
-        Kind::File => (Location::parse_object(place.to_string().as_bytes())?, false),
-        Kind::Tree => (Location::parse(url)?, true),
+        Kind::File => (Object::exactly_at(place)?, false),
+        Kind::Tree => (Object::at(place)?, true),
         _ => return fail(format!("`{}` can't grow as it is written. Use `write`", start.args[0].to_text())),
     };
     let first = SinkState::new(key_of(&start.path), Kind::Uploads, url.clone());
@@ -40,16 +42,22 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
     if state.first() != first {
         return Err(Fault::StaleState);
     }
+    let folder = if is_tree { target.clone() } else { target.parent() };
+    let run_id = wait(ask(store.clone(), Question::Stages { folder: folder.to_string() }))?;
+    check_staged(store, &target, &state)?;
     Ok(Box::new(Uploader {
         store: store.clone(),
+        run_id,
         target,
+        folder,
         is_tree,
         form: FileForm::of_arguments(start.args),
         buffer_bytes_max: start.value_bytes_max as u64,
         scratch: start.scratch.into(),
         state,
         unsaved: Vec::new(),
-        is_open: false,
+        open: None,
+        layout: FileLayout::default(),
         parts: 0,
         filling: None,
         requests: VecDeque::new(),
@@ -58,19 +66,40 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
     }))
 }
 
+/// A state is stale if the store has lost an upload that it names, so that an earlier one makes that again.
+fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Result<()> {
+    if state.is_first() {
+        return Ok(());
+    }
+    let acknowledged = || ask(store.clone(), Question::Acknowledged(state.first().into()));
+    let check = async |staged: &Staged| match staged.upload(target)? {
+        // The root may have completed it just now.
+        Some(upload) if upload.is_gone().await && staged.index >= acknowledged().await? => Err(Fault::StaleState),
+        _ => Ok(()),
+    };
+    state.uploads.visit(target, wait(acknowledged())?, |staged, _| {
+        wait(stream::iter(staged).map(check).buffer_unordered(REQUESTS_MAX).try_collect())
+    })
+}
+
 struct Uploader {
     store: Arc<Store>,
-    target: Location,
+    run_id: u64,
+    target: Object,
+    /// Where its hidden objects go.
+    folder: Object,
     is_tree: bool,
     form: FileForm,
     buffer_bytes_max: u64,
     scratch: PathBuf,
     state: SinkState,
     /// Uploads that aren't in the state yet.
-    unsaved: Vec<Upload>,
-    /// Whether the last of those has more to come, and how many of its parts have been sent.
-    is_open: bool,
+    unsaved: Vec<Staged>,
+    /// The metadata of the last of those if it has more to come, and how many of its parts have been sent.
+    open: Option<Metadata>,
     parts: usize,
+    /// An object has no holes, so those of the open file are sent as zeros.
+    layout: FileLayout,
     filling: Option<Part>,
     requests: VecDeque<Request>,
     saved_at: Option<Instant>,
@@ -83,27 +112,36 @@ struct Request {
     bytes: u64,
     memory_bytes: u64,
     /// Gives the upload's id and the part's ETag.
-    task: Task<(String, String)>,
+    task: Task<Result<(String, String)>>,
 }
 
 impl Uploader {
-    fn open(&mut self, location: &Location) {
-        let (index, stamp) = (self.state.boundaries / 2, format!("{}-{:x}", now_ns(), fastrand::u64(..)));
-        self.unsaved.push(Upload { index, key: location.key.to_string(), stamp, ..Upload::default() });
-        (self.is_open, self.parts) = (true, 0);
+    fn open(&mut self, object: &Object, header: Option<&FileHeader>) {
+        let (index, stamp) = (self.state.boundaries / 2, new_stamp(self.run_id));
+        let metadata = describe(&stamp, header);
+        let mut staged = Staged { index, key: object.key().into(), stamp, ..Staged::default() };
+        if header.is_some_and(|header| header.kind == FileKind::Folder) {
+            staged.set_folder_metadata(&metadata);
+        } else {
+            (self.open, self.parts) = (Some(metadata), 0);
+        }
+        self.unsaved.push(staged);
     }
 
     fn open_in_tree(&mut self, header: FileHeader) -> Result<()> {
         offshoot_filetree::check_relative(&header.path).map_err(Fault::Failed)?;
         let (shown, target) = (String::from_utf8_lossy(&header.path), &self.target);
         match (header.kind, std::str::from_utf8(&header.path)) {
-            (FileKind::File, Ok(path)) => self.open(&target.below(path)?),
-            (FileKind::Folder, _) => {}
-            (FileKind::File, Err(_)) => {
+            (FileKind::File, _) if header.lacks_content() => {
+                return fail(format!("can't write the hard link `{shown}` in `{target}`. Use `tar`"));
+            }
+            (FileKind::File | FileKind::Folder, Ok(path)) => self.open(&target.below(path)?, Some(&header)),
+            (FileKind::File | FileKind::Folder, Err(_)) => {
                 return fail(format!("can't write `{shown}` in `{target}`: its name isn't UTF-8"));
             }
             (FileKind::Symlink, _) => return fail(format!("can't write the link `{shown}` in `{target}`. Use `tar`")),
         }
+        self.layout = header.layout;
         Ok(())
     }
 
@@ -116,8 +154,21 @@ impl Uploader {
         }
     }
 
+    /// Adds the next of the body, with the holes before, within and right after it.
+    fn add_body(&mut self, mut body: Bytes) -> Result<()> {
+        static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 256 << 10].into());
+        loop {
+            let offset = self.unsaved.last().map_or(0, |upload| upload.content.len);
+            match self.layout.run_at(offset) {
+                (true, len) => self.add(ZEROS.slice(..len.min(ZEROS.len() as u64) as usize))?,
+                _ if body.is_empty() => return Ok(()),
+                (false, len) => self.add(body.split_to(len.min(body.len() as u64) as usize))?,
+            }
+        }
+    }
+
     fn add(&mut self, mut data: Bytes) -> Result<()> {
-        let Some(upload) = self.unsaved.last_mut().filter(|_| self.is_open) else {
+        let Some(upload) = self.unsaved.last_mut().filter(|_| self.open.is_some()) else {
             return fail("a folder can't have a body");
         };
         upload.content = upload.content.then(&data);
@@ -136,13 +187,20 @@ impl Uploader {
     /// Sends a part, and waits until there is room to fill another.
     fn send(&mut self, part: Part) -> Result<()> {
         let index = self.unsaved.len() - 1;
-        let location = self.target.with_key(&self.unsaved[index].key)?;
-        if self.is_open && self.parts == 0 {
-            self.unsaved[index].id = wait(create(&location, &self.unsaved[index].stamp))?;
-        }
-        let Upload { id, stamp, .. } = &self.unsaved[index];
+        let object = self.target.with_key(&self.unsaved[index].key)?;
+        let begin = begin(self.store.clone(), object, self.open.clone().unwrap_or_default());
         let (bytes, memory_bytes, capacity) = (part.len, part.memory_bytes(), part.capacity);
-        let task = Task::spawn(put_part(location, id.clone(), stamp.clone(), part))?;
+        let send = async move |upload: Upload| Ok((upload.id.clone(), part.send(&upload).await?));
+        let task = match self.unsaved[index].upload(&self.target)? {
+            Some(upload) => Task::spawn(send(upload))?,
+            // Only later parts need the id, so a file of one part doesn't wait for it.
+            None if bytes < capacity => Task::spawn(async { send(begin.await?).await })?,
+            None => {
+                let upload = wait(begin)?;
+                self.unsaved[index].id.clone_from(&upload.id);
+                Task::spawn(send(upload))?
+            }
+        };
         self.requests.push_back(Request { upload: index, bytes, memory_bytes, task });
         self.parts += 1;
         let room = self.buffer_bytes_max.saturating_sub(capacity);
@@ -159,18 +217,17 @@ impl Uploader {
         if let Some(Request { upload, task, .. }) = self.requests.pop_front() {
             let (id, etag) = wait(task)?;
             self.unsaved[upload].id = id;
-            self.unsaved[upload].etags.push(etag);
+            self.unsaved[upload].parts.push(etag);
         }
         Ok(())
     }
 
     fn close(&mut self) -> Result<()> {
-        let has_more = self.parts == 0 || self.filling.is_some();
-        if std::mem::take(&mut self.is_open) && has_more {
-            self.take_part().and_then(|part| self.send(part))
-        } else {
-            Ok(())
+        if self.open.is_some() && (self.parts == 0 || self.filling.is_some()) {
+            self.take_part().and_then(|part| self.send(part))?;
         }
+        self.open = None;
+        Ok(())
     }
 
     /// Moves all uploads to the state.
@@ -178,10 +235,8 @@ impl Uploader {
         while !self.requests.is_empty() {
             self.await_request()?;
         }
-        self.state.uploads.uploads.append(&mut self.unsaved);
-        let key = self.target.key.as_ref();
-        let folder = if self.is_tree { key } else { key.rsplit_once('/').map_or("", |(folder, _)| folder) };
-        self.state.uploads.shrink(&self.target.with_key(folder)?)?;
+        self.state.uploads.staged.append(&mut self.unsaved);
+        self.state.uploads.shrink(&self.folder, self.run_id)?;
         self.saved_at = Some(Instant::now());
         Ok(())
     }
@@ -189,8 +244,9 @@ impl Uploader {
     fn take(&mut self, piece: Piece) -> Result<()> {
         match &piece {
             Piece::FileStart(header) => self.open_in_tree(FileHeader::decode(header))?,
-            Piece::Data(data) => self.add(data.clone())?,
+            Piece::Data(data) => self.add_body(data.clone())?,
             Piece::FileEnd => {
+                self.add_body(Bytes::new())?;
                 self.close()?;
                 let is_due = self.saved_at.is_none_or(|time| time.elapsed() >= UNSAVED_TIME_MAX);
                 if is_due || self.unsaved.len() >= UNSAVED_FILES_MAX {
@@ -206,17 +262,9 @@ impl Uploader {
     }
 }
 
-async fn create(location: &Location, stamp: &str) -> Result<String> {
-    let attributes = Attributes::from_iter([(Attribute::Metadata(STAMP.into()), stamp.to_owned())]);
-    let created = location.client().create_multipart_opts(&location.key, attributes.into()).await;
-    created.map_err(|error| location.cant("write", &error))
-}
-
-/// With no `id`, this is the only part, and the upload is made here too.
-async fn put_part(location: Location, id: String, stamp: String, part: Part) -> Result<(String, String)> {
-    let id = if id.is_empty() { create(&location, &stamp).await? } else { id };
-    let etag = part.send(&location, &id).await?;
-    Ok((id, etag))
+async fn begin(store: Arc<Store>, object: Object, metadata: Metadata) -> Result<Upload> {
+    ask(store, Question::Uploads { object: object.to_string() }).await?;
+    Ok(object.begin_upload(&metadata).await?)
 }
 
 impl Treatment for Uploader {
@@ -225,8 +273,8 @@ impl Treatment for Uploader {
     }
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<()> {
-        if !self.is_tree && !self.is_open && !self.state.complete {
-            self.open(&self.target.clone());
+        if !self.is_tree && self.open.is_none() && !self.state.complete {
+            self.open(&self.target.clone(), None);
         }
         match input {
             Input::Piece(piece) => return self.take(piece),
@@ -246,10 +294,7 @@ impl Treatment for Uploader {
 impl Drop for Uploader {
     /// No state names these uploads, so they can never be completed.
     fn drop(&mut self) {
-        for Upload { key, id, .. } in self.unsaved.drain(..).filter(|upload| !upload.id.is_empty()) {
-            if let (Ok(location), Ok(runtime)) = (self.target.with_key(&key), runtime()) {
-                runtime.spawn(async move { location.client().abort_multipart(&location.key, &id).await });
-            }
-        }
+        let uploads = self.unsaved.iter().filter_map(|staged| staged.upload(&self.target).ok()?);
+        uploads.for_each(|upload| Task::detach(upload.abort()));
     }
 }

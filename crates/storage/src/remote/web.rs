@@ -2,17 +2,24 @@
 //!
 //! It carries on after a break with a range request that names the first answer's ETag. From a server without those,
 //! or whose range is of no use, it reads again from the start, and compares the part that it has already given.
+//!
+//! Other steps, and later roots, must get the same content. So the root keeps whatever the server says of its version,
+//! and the CRC of the whole once any step has read to the end.
 
-use super::{CONNECT_TIMEOUT, SILENCE_MAX, explain, is_passing, wait};
+use super::registrar::{Question, ask};
+use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
 use crate::sources::changed;
 use crate::store::Store;
+use backon::Retryable;
 use bytes::{Buf, Bytes};
+use offshoot_s3::explain;
+use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, PAUSES, is_passing};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use reqwest::header::{
-    ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
+    ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
@@ -20,12 +27,11 @@ use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
-/// Tries in a row that bring no new byte. The pause doubles after each.
-const TRIES_MAX: u32 = 6;
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// In a row that bring no new byte. Fewer than for object storage, since each may download much again.
+const RETRIES_MAX: usize = 6;
 const REDIRECTS_MAX: usize = 10;
 
-pub(super) fn client() -> Result<&'static Client> {
+fn client() -> Result<&'static Client> {
     static CLIENT: LazyLock<reqwest::Result<Client>> = LazyLock::new(|| {
         let redirects = Policy::custom(|next| {
             let was_secure = next.previous().iter().any(|url| url.scheme() == "https");
@@ -38,7 +44,7 @@ pub(super) fn client() -> Result<&'static Client> {
         let builder =
             Client::builder().user_agent("offshoot").redirect(redirects).no_gzip().no_brotli().no_zstd().no_deflate();
         // A `Referer` would show the query, which may be a secret, to whichever server it is redirected to.
-        builder.referer(false).connect_timeout(CONNECT_TIMEOUT).read_timeout(SILENCE_MAX).build()
+        builder.referer(false).connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX).build()
     });
     CLIENT.as_ref().map_err(|error| Fault::Failed(format!("can't make web requests: {}", explain(error))))
 }
@@ -127,7 +133,7 @@ impl Download {
         match (answer.status(), range) {
             (StatusCode::OK, _) => {
                 self.check_framing(&answer)?;
-                self.pin(Edition { etag, len: answer.content_length() })?;
+                self.pin(Edition { etag, len: answer.content_length() }, weak_tags(&answer)).await?;
                 if self.skip(&mut answer, self.state.given.len).await? != self.state.given {
                     changed(&self.name)?;
                 }
@@ -137,7 +143,7 @@ impl Download {
                     self.asks_for_ranges = false;
                     return Err(Trouble::Passing("the server gives another range".into(), None));
                 };
-                self.pin(Edition { etag, len: Some(len) })?;
+                self.pin(Edition { etag, len: Some(len) }, Vec::new()).await?;
                 self.skip(&mut answer, 1).await?;
             }
             (StatusCode::PRECONDITION_FAILED, Some(_)) => changed(&self.name)?,
@@ -163,22 +169,27 @@ impl Download {
         fail(format!("can't read `{}`: {fault}", self.name))
     }
 
-    fn pin(&mut self, edition: Edition) -> Result<()> {
-        let is_same = match &mut self.state.version {
-            Some(first) => first.absorb(&edition),
-            None => true,
-        };
-        let edition = self.state.version.get_or_insert(edition).clone();
-        if is_same && self.agrees_with_journal(&edition)? { Ok(()) } else { changed(&self.name) }
+    async fn pin(&mut self, edition: Edition, weak_tags: Vec<(&str, u64)>) -> Result<()> {
+        if self.state.version.as_mut().is_some_and(|first| !first.absorb(&edition)) {
+            return changed(&self.name);
+        }
+        // A strong ETag is enough for the root. It may hold the edition with or without its length.
+        let edition = self.state.version.get_or_insert(edition);
+        let [with_len, without] = [edition.len, None].map(|len| key_of(&(&edition.etag, len)));
+        let (key, value) = (key_of(&self.url.as_str()), if edition.etag.is_some() { without } else { with_len });
+        if ![with_len, without].contains(&ask(self.store.clone(), Question::FirstSeen { key, value }).await?) {
+            return changed(&self.name);
+        }
+        for (what, value) in weak_tags {
+            self.agree(what, value).await?;
+        }
+        Ok(())
     }
 
-    /// A strong ETag is enough for the journal. It may hold the edition with or without its length.
-    fn agrees_with_journal(&self, edition: &Edition) -> Result<bool> {
-        let Ok(root) = self.store.root() else { return Ok(true) };
-        let [with_len, without] = [edition.len, None].map(|len| key_of(&(&edition.etag, len)));
-        let own = if edition.etag.is_some() { without } else { with_len };
-        let first = root.identities.lock().first_seen(&root.journal, key_of(&self.url.as_str()), own)?;
-        Ok(first == with_len || first == without)
+    /// Fails if the run has seen another value for this URL.
+    async fn agree(&self, what: &str, value: u64) -> Result<()> {
+        let first = ask(self.store.clone(), Question::FirstSeen { key: key_of(&(self.url.as_str(), what)), value });
+        if first.await? == value { Ok(()) } else { changed(&self.name) }
     }
 
     /// Reads up to `count` bytes, and holds what came with the last of them.
@@ -203,11 +214,10 @@ impl Download {
             let Some(chunk) = answer.chunk().await? else {
                 let len = self.state.version.as_ref().and_then(|edition| edition.len);
                 self.state.has_ended = len.is_none_or(|len| len == self.state.given.len);
-                return if self.state.has_ended {
-                    Ok(())
-                } else {
-                    Err(Trouble::Passing("the answer is too short".into(), None))
-                };
+                if !self.state.has_ended {
+                    return Err(Trouble::Passing("the answer is too short".into(), None));
+                }
+                return Ok(self.agree("content", key_of(&self.state.given)).await?);
             };
             self.held = chunk;
         }
@@ -216,22 +226,25 @@ impl Download {
     }
 
     async fn fill_with_retries(&mut self) -> Result<()> {
-        let mut tries = 1;
-        loop {
-            match self.fill().await {
-                Ok(()) => return Ok(()),
-                Err(Trouble::Final(fault)) => return Err(fault),
-                Err(Trouble::Passing(why, _)) if tries == TRIES_MAX => {
-                    return fail(format!("can't read `{}`: {why}", self.name));
-                }
-                Err(Trouble::Passing(_, asked)) => {
-                    let asked = asked.unwrap_or_default().min(SILENCE_MAX);
-                    tokio::time::sleep(asked.max(FIRST_PAUSE * (1 << (tries - 1)))).await;
-                }
-            }
-            tries += 1;
-        }
+        let pause = |trouble: &Trouble, usual: Option<Duration>| match trouble {
+            Trouble::Passing(_, asked) => usual.map(|usual| usual.max(asked.unwrap_or_default().min(LAST_SILENCE_MAX))),
+            Trouble::Final(_) => None,
+        };
+        let download = futures::lock::Mutex::new(&mut *self);
+        let fill = || async { download.lock().await.fill().await };
+        fill.retry(PAUSES.with_max_times(RETRIES_MAX)).adjust(pause).await.or_else(|trouble| match trouble {
+            Trouble::Final(fault) => Err(fault),
+            Trouble::Passing(why, _) => fail(format!("can't read `{}`: {why}", self.name)),
+        })
     }
+}
+
+/// What stands for the version when there is no strong ETag.
+fn weak_tags(answer: &Response) -> Vec<(&'static str, u64)> {
+    let etag = header(answer, ETAG);
+    let tags = [("weak ETag", etag), ("date", header(answer, LAST_MODIFIED).filter(|_| etag.is_none()))];
+    let tags = tags.into_iter().filter_map(|(name, text)| Some((name, key_of(&text?))));
+    tags.filter(|_| etag.is_none_or(|etag| !etag.starts_with('"'))).collect()
 }
 
 fn header(answer: &Response, name: HeaderName) -> Option<&str> {

@@ -106,6 +106,10 @@ impl Sink {
         Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination: None, staging: None }))
     }
 
+    pub fn acknowledged(&self) -> &SinkState {
+        &self.acknowledged
+    }
+
     pub fn check_generation(&self, generation: u64) -> Result<()> {
         if generation < self.generation { fail("a newer attempt has taken this sink over") } else { Ok(()) }
     }

@@ -59,6 +59,11 @@ impl SinkState {
         (self.received.len, self.boundaries, self.complete)
     }
 
+    /// How many files have ended. A stream of bytes is one.
+    pub fn files(&self) -> u64 {
+        (self.boundaries / 2).max(self.complete.into())
+    }
+
     pub fn is_first(&self) -> bool {
         self.position() == (0, 0, false)
     }

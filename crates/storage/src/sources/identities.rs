@@ -45,6 +45,10 @@ impl Identities {
         Ok(self.files.get(key)?.is_some())
     }
 
+    pub fn get(&self, key: u64) -> Result<Option<u64>> {
+        self.files.get(key)
+    }
+
     /// Whether the source is as it was.
     pub fn is_unchanged(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<bool> {
         Ok(self.first_seen(journal, key, identity)? == identity)

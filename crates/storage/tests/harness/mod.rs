@@ -50,6 +50,21 @@ impl Engine {
         Self::with(Store::detached(), Arc::default())
     }
 
+    /// Another engine of this root's run.
+    pub fn child(&self) -> Self {
+        let child = Self::detached();
+        let (root, own) = (Arc::downgrade(&self.store), Arc::downgrade(&child.store));
+        child.store.connect_to_root(move |question| {
+            let (root, own) = (root.upgrade().unwrap(), own.upgrade().unwrap());
+            std::thread::spawn(move || {
+                let answer = root.answer(&question).unwrap().unwrap();
+                drop(root);
+                own.answer(&answer).unwrap()
+            });
+        });
+        child
+    }
+
     fn with(store: Arc<Store>, events: Arc<Mutex<Vec<OutputEvent>>>) -> Self {
         let mut registry = Registry::default();
         register(&mut registry, store.clone());
@@ -134,10 +149,15 @@ impl Running {
     }
 }
 
+/// Headers lose their notes, which may differ between attempts.
 pub fn joined(pieces: Vec<Piece>) -> Vec<Piece> {
     let runs = pieces.chunk_by(|a, b| matches!((a, b), (Piece::Data(_), Piece::Data(_))));
-    runs.map(|run| if matches!(run[0], Piece::Data(_)) { Piece::Data(bytes_of(run).into()) } else { run[0].clone() })
-        .collect()
+    let join = |run: &[Piece]| match &run[0] {
+        Piece::Data(_) => Piece::Data(bytes_of(run).into()),
+        Piece::FileStart(header) => FileHeader { notes: Default::default(), ..FileHeader::decode(header) }.to_piece(),
+        Piece::FileEnd => Piece::FileEnd,
+    };
+    runs.map(join).collect()
 }
 
 pub fn bytes_of(pieces: &[Piece]) -> Vec<u8> {

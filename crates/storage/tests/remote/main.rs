@@ -25,7 +25,8 @@ fn in_own_process<T>(set_up: impl FnOnce() -> (T, Vec<(&'static str, String)>), 
     let name = std::thread::current().name().unwrap().to_owned();
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args([&name, "--exact", "--include-ignored"]).env_clear().env(INSIDE, "1").envs(settings);
-    let output = command.output().unwrap();
+    let local = tempfile::tempdir().unwrap();
+    let output = command.env(offshoot_storage::LOCAL_STATE_VARIABLE, local.path()).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && report.contains("1 passed"), "{report}");
     Some(servers)

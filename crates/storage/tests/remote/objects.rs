@@ -14,7 +14,8 @@ use tempfile::tempdir;
 fn an_object_appears_when_the_root_acknowledges_one_attempt() {
     with_bucket(|| {
         let base = tempdir().unwrap();
-        let (root, engine, url) = (Engine::create(base.path()), Engine::detached(), "s3://test/one/é a+b%20#?.bin");
+        let root = Engine::create(base.path());
+        let (engine, url) = (root.child(), "s3://test/one/é a+b%20#?.bin");
         let (content, other) = (random(1, 21 << 20), random(2, 21 << 20));
         put("one/é a+b%20#?.bin", b"from before the run");
         let mut zombie = engine.start("write", 1, &[url], None).unwrap();
@@ -33,6 +34,7 @@ fn an_object_appears_when_the_root_acknowledges_one_attempt() {
         assert!(outputs(&base.path().join("state")).unwrap()[0].complete);
 
         root.commit(&engine.stage("write", 3, "s3://test/one/empty", &[]).unwrap()).unwrap();
+        let engine = Engine::detached();
         assert_eq!(engine.read("read", &["s3://test/one/empty"]), Ok(Vec::new()));
         assert!(bytes_of(&engine.read("read", &[url]).unwrap()) == content);
     });
@@ -43,7 +45,8 @@ fn an_object_appears_when_the_root_acknowledges_one_attempt() {
 fn a_tree_is_acknowledged_in_parts_and_read_back() {
     with_bucket(|| {
         let base = tempdir().unwrap();
-        let (root, engine) = (Engine::create(base.path()), Engine::detached());
+        let root = Engine::create(base.path());
+        let engine = root.child();
         let size = |index| if index == 7 { 11 << 20 } else { index as usize };
         let files: Vec<_> =
             (0..60).map(|index| file(&format!("{}/{index:02}", index / 25), &random(index, size(index)))).collect();
@@ -57,6 +60,7 @@ fn a_tree_is_acknowledged_in_parts_and_read_back() {
         sink.feed(&files[1..].concat()).unwrap();
         let complete = sink.end().unwrap();
         assert!(complete.len() < 2500);
+        let engine = Engine::detached();
         assert_eq!(engine.read("read_files", &["s3://test/tree/**"]), Ok(files[0].clone()));
         root.commit(&complete).unwrap();
         assert_eq!(keys("tree").len(), 60);
@@ -114,12 +118,12 @@ fn a_replaced_object_is_noticed() {
 fn a_resumed_root_finishes_its_commit_and_replaces_nothing_that_the_run_published() {
     with_bucket(|| {
         let base = tempdir().unwrap();
-        let (state, backup, engine) = (base.path().join("state"), base.path().join("backup"), Engine::detached());
-        let stage = |content: &[u8]| engine.stage("write", 1, "s3://test/resumed", &data(content)).unwrap();
-        Engine::create_at(&base.path().join("earlier"), base.path()).commit(&stage(b"an earlier run")).unwrap();
+        let (state, backup) = (base.path().join("state"), base.path().join("backup"));
+        let save = |root: &Engine, content: &[u8]| root.save("write", 1, "s3://test/resumed", &data(content));
+        save(&Engine::create_at(&base.path().join("earlier"), base.path()), b"an earlier run").unwrap();
         drop(Engine::create(base.path()));
         copy_folder(&state, &backup);
-        Engine::resume(base.path()).0.commit(&stage(b"first")).unwrap();
+        save(&Engine::resume(base.path()).0, b"first").unwrap();
 
         let journal = fs::read(state.join("journal")).unwrap();
         fs::write(state.join("journal"), &journal[..journal.len() - 1]).unwrap();
@@ -127,8 +131,8 @@ fn a_resumed_root_finishes_its_commit_and_replaces_nothing_that_the_run_publishe
         assert_eq!(root.events.lock().unwrap().len(), 1, "it didn't publish again");
 
         let (restored, _) = Engine::resume_at(&backup).unwrap();
-        assert_fails(restored.commit(&stage(b"other")), "Diverged");
-        restored.commit(&stage(b"first")).unwrap();
+        assert_fails(save(&restored, b"other"), "Diverged");
+        save(&restored, b"first").unwrap();
         assert_eq!(get("resumed").unwrap(), b"first");
     });
 }

@@ -2,7 +2,8 @@
 
 use crate::harness::*;
 use crate::in_own_process;
-use offshoot_storage::{Store, notes};
+use offshoot_s3::notes;
+use offshoot_storage::Store;
 use std::fmt::Display;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -41,12 +42,13 @@ fn upload_begins() -> Option<Reply> {
     reply(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 }
 
-/// Gives these replies in order, each to a request with that method.
+/// Gives these replies in order, each to a request with that method. Any other `HEAD` finds nothing.
 fn with_replies<const N: usize>(replies: [(&'static str, Option<Reply>); N], test: impl FnOnce()) {
-    let mut replies = replies.into_iter();
-    let answer = move |request: &str, _| match replies.next() {
-        Some((method, reply)) if request.starts_with(method) => reply,
-        _ => error(403, "OffScript"),
+    let mut replies = replies.into_iter().peekable();
+    let answer = move |request: &str, _| match replies.next_if(|(method, _)| request.starts_with(method)) {
+        Some((_, reply)) => reply,
+        None if request.starts_with("HEAD") => reply(404, ""),
+        None => error(403, "OffScript"),
     };
     with_script(answer, test);
 }
@@ -205,7 +207,7 @@ fn a_completion_that_breaks_after_its_status_is_repeated() {
         ("POST", cut(upload_begins())),
         ("POST", upload_begins()),
         ("PUT", reply(200, "")),
-        ("GET", error(200, "InternalError")),
+        ("GET", error(403, "AccessDenied")),
         ("POST", cut(reply(200, "   "))),
         ("POST", reply(200, " <CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>")),
     ];

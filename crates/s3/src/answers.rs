@@ -1,0 +1,107 @@
+//! Reads S3's answers before the library does, where Amazon asks for more than the library checks.
+//!
+//! The library takes any XML after a status of 200 for a listing, takes some passing refusals as final, and quotes a
+//! refusal whole, which shows the session token.
+
+use crate::limits::is_passing;
+use bytes::Bytes;
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, Method, Response, StatusCode};
+
+/// These may come with a status that otherwise means a lasting refusal, or with 200.
+const PASSING_CODES: [&str; 7] = [
+    "ConditionalRequestConflict",
+    "InternalError",
+    "OperationAborted",
+    "PriorRequestNotComplete",
+    "RequestTimeout",
+    "ServiceUnavailable",
+    "SlowDown",
+];
+/// Stands for the body of a lasting refusal that has none, as after a `HEAD`.
+pub const NO_REASON: &str = "it gives no reason";
+pub const COPY_SOURCE: &str = "x-amz-copy-source";
+
+/// Why one try has no answer to give.
+pub enum Trouble {
+    /// The same request may get a better answer later.
+    Passing(String),
+    Silence,
+    Lasting(String),
+}
+
+/// Gives a success, or a lasting refusal whose body is its reason.
+pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>, Trouble> {
+    let (mut head, body) = answer.into_parts();
+    drop_foreign_text(&mut head.headers);
+    let expected = expected_document(request);
+    if head.status.is_success() && expected.is_none() {
+        return Ok(Response::from_parts(head, body));
+    }
+    let region = head.headers.get("x-amz-bucket-region").and_then(|region| region.to_str().ok());
+    if let (StatusCode::MOVED_PERMANENTLY, Some(region)) = (head.status, region) {
+        return Err(Trouble::Lasting(format!(
+            "the bucket is in the region {region:.100}, so AWS_REGION must name that"
+        )));
+    }
+    let text = String::from_utf8_lossy(&body);
+    if let Some(name) = expected.filter(|_| head.status.is_success() && !text.contains("<Error")) {
+        check_whole(&text, name)?;
+        return Ok(Response::from_parts(head, body));
+    }
+    // The other elements may quote the session token or the signed request.
+    let code = element(&text, "Code");
+    let reason = match (code, element(&text, "Message")) {
+        (Some(code), Some(message)) => format!("{code:.100}: {message:.300}"),
+        (Some(code), None) => format!("{code:.100}"),
+        (None, _) => NO_REASON.into(),
+    };
+    if is_passing(head.status) || code.is_some_and(|code| PASSING_CODES.contains(&code)) {
+        return Err(Trouble::Passing(format!("the server answers {}: {reason}", head.status)));
+    }
+    if head.status.is_success() {
+        // The library goes by the status alone.
+        head.status = StatusCode::BAD_REQUEST;
+    }
+    Ok(Response::from_parts(head, reason.into()))
+}
+
+/// The text of the first element of that name. A `<` in a key or a message is always escaped.
+pub fn element<'a>(document: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = document.split_once(&format!("<{name}>"))?;
+    Some(rest.split_once('<')?.0.trim()).filter(|text| !text.is_empty())
+}
+
+/// The outermost element of a successful answer, for the requests whose status isn't the last word.
+pub fn expected_document(request: &Parts) -> Option<&'static str> {
+    let has = |name| request.uri.query().unwrap_or("").split('&').any(|pair| pair.split('=').next() == Some(name));
+    let is_copy = request.headers.contains_key(COPY_SOURCE);
+    match request.method {
+        Method::GET if has("list-type") => Some("ListBucketResult"),
+        Method::POST if has("uploads") => Some("InitiateMultipartUploadResult"),
+        Method::POST if has("uploadId") => Some("CompleteMultipartUploadResult"),
+        Method::PUT if is_copy && has("uploadId") => Some("CopyPartResult"),
+        Method::PUT if is_copy => Some("CopyObjectResult"),
+        _ => None,
+    }
+}
+
+fn check_whole(document: &str, name: &str) -> Result<(), Trouble> {
+    if !document.contains(&format!("</{name}>")) {
+        Err(Trouble::Passing(format!("the answer is cut short, or isn't a {name}")))
+    } else if element(document, "IsTruncated") == Some("true") && element(document, "NextContinuationToken").is_none() {
+        Err(Trouble::Lasting(
+            "the server lists only some keys, and doesn't say how to go on: it must support ListObjectsV2".into(),
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+/// The library refuses an object whose metadata isn't ASCII, such as a file name in `Content-Disposition`.
+fn drop_foreign_text(headers: &mut HeaderMap) {
+    let foreign = headers.iter().filter(|(_, value)| value.to_str().is_err());
+    for name in foreign.map(|(name, _)| name.clone()).collect::<Vec<HeaderName>>() {
+        headers.remove(name);
+    }
+}

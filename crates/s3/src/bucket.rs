@@ -1,0 +1,103 @@
+//! The client of one bucket, and the few requests that the library has no call for.
+
+use crate::error::{Error, ErrorKind, Result, explain};
+use crate::exchange::{Connector, exchange};
+use crate::settings::Settings;
+use bytes::Bytes;
+use futures::{Stream, stream};
+use http::{Method, Response, StatusCode};
+use object_store::RetryConfig;
+use object_store::aws::{AmazonS3, AwsAuthorizer};
+use object_store::client::HttpRequestBody;
+use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+/// What a signature wants escaped, in a query and in a path.
+const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+
+pub struct Bucket {
+    pub name: String,
+    pub client: AmazonS3,
+    pub settings: Settings,
+}
+
+/// A request that is made without the library.
+#[derive(Default)]
+pub struct Request<'a> {
+    pub method: Method,
+    pub key: &'a str,
+    pub query: &'a [(&'a str, &'a str)],
+    pub headers: Vec<(String, String)>,
+}
+
+impl Bucket {
+    pub fn named(name: &str) -> Result<Arc<Self>> {
+        static BUCKETS: Mutex<BTreeMap<String, Arc<Bucket>>> = Mutex::new(BTreeMap::new());
+        let mut buckets = BUCKETS.lock();
+        if !buckets.contains_key(name) {
+            let bucket = Self::connect(name).map_err(|why| Error::other(format!("can't use `s3://{name}`: {why}")))?;
+            buckets.insert(name.into(), Arc::new(bucket));
+        }
+        Ok(buckets[name].clone())
+    }
+
+    fn connect(name: &str) -> Result<Self, String> {
+        let settings = Settings::from_environment().map_err(|error| error.message)?;
+        let builder = settings.builder.clone().with_bucket_name(name).with_http_connector(Connector);
+        let client = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build();
+        Ok(Self { name: name.into(), client: client.map_err(|error| explain(&error))?, settings })
+    }
+
+    pub fn path_of(&self, key: &str) -> String {
+        format!("{}/{}", self.name, utf8_percent_encode(key, IN_PATH))
+    }
+
+    /// The error says only why.
+    pub async fn send(&self, request: Request<'_>) -> Result<Response<Bytes>> {
+        self.send_with(request, 0, stream::empty).await
+    }
+
+    /// `body` gives `len` bytes, anew for each try.
+    pub async fn send_with<S>(&self, request: Request<'_>, len: u64, body: impl Fn() -> S) -> Result<Response<Bytes>>
+    where
+        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+    {
+        let pair = |(name, value): &(&str, &str)| format!("{name}={}", utf8_percent_encode(value, IN_QUERY));
+        let query = request.query.iter().map(pair).collect::<Vec<_>>().join("&");
+        let url = format!("{}/{}?{query}", self.settings.endpoint, self.path_of(request.key));
+        let builder = http::Request::builder().method(request.method).uri(url.trim_end_matches('?'));
+        let builder = request.headers.into_iter().fold(builder, |builder, (name, value)| builder.header(name, value));
+        let mut signed = builder.body(HttpRequestBody::empty()).map_err(|error| Error::other(error.to_string()))?;
+        let keys = self.client.credentials().get_credential().await?;
+        let signer = AwsAuthorizer::new(&keys, "s3", &self.settings.region).with_sign_payload(len == 0);
+        signer.try_authorize(&mut signed, None)?;
+
+        let answer = exchange(&signed.into_parts().0, len, body).await.map_err(Error::other)?;
+        let kind = match answer.status() {
+            status if status.is_success() => return Ok(answer),
+            StatusCode::NOT_FOUND => ErrorKind::Missing,
+            StatusCode::PRECONDITION_FAILED => ErrorKind::Changed,
+            StatusCode::FORBIDDEN | StatusCode::UNAUTHORIZED => ErrorKind::Denied,
+            _ => ErrorKind::Other,
+        };
+        let reason = String::from_utf8_lossy(answer.body());
+        Err(Error { kind, message: format!("the server answers {}: {reason}", answer.status()) })
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
+        let kind = match error {
+            NotFound { .. } => ErrorKind::Missing,
+            Precondition { .. } => ErrorKind::Changed,
+            PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::Denied,
+            _ => ErrorKind::Other,
+        };
+        Self { kind, message: explain(&error) }
+    }
+}

@@ -1,0 +1,148 @@
+//! Sends one signed request until it has a whole answer.
+//!
+//! Every request here may be repeated after it has arrived. Whoever makes a conditional put or completes an upload
+//! looks at the object if that is refused.
+
+use crate::answers::{Trouble, expected_document, judge};
+use crate::error::explain;
+use crate::limits::{self, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
+use backon::Retryable;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http::header::CONTENT_LENGTH;
+use http::request::Parts;
+use http::{Method, Response};
+use http_body_util::BodyExt;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+use parking_lot::Mutex;
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+/// A page of a thousand keys, each of the greatest length and all in escapes, is under half of this.
+const DOCUMENT_BYTES_MAX: usize = 16 << 20;
+/// A body is handed over in pieces of this size, each of which counts as progress.
+const PIECE_BYTES_MAX: usize = 256 << 10;
+/// The last of a body drains from the socket unseen. It is taken to go at least this fast.
+const SOCKET_BYTES_MAX: u64 = 4 << 20;
+const BYTES_A_SECOND_MIN: u64 = 256 << 10;
+/// How soon a wait notices that the process is ending.
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// `body` gives `len` bytes, anew for each try. A lasting refusal is an answer, whose body is its reason.
+pub async fn exchange<S>(request: &Parts, len: u64, body: impl Fn() -> S) -> Result<Response<Bytes>, String>
+where
+    S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+{
+    let silences = AtomicU32::new(0);
+    let once = || try_once(request, len, body(), FIRST_SILENCE_MAX * (1 << silences.load(Relaxed)));
+    let is_worth_another = |trouble: &Trouble| match trouble {
+        _ if limits::is_ending() => false,
+        Trouble::Passing(_) => true,
+        Trouble::Silence => silences.fetch_add(1, Relaxed) + 1 < SILENCES_MAX,
+        Trouble::Lasting(_) => false,
+    };
+    once.retry(PAUSES).when(is_worth_another).await.map_err(|trouble| match trouble {
+        Trouble::Passing(why) | Trouble::Lasting(why) => why,
+        Trouble::Silence => "the server doesn't answer".into(),
+    })
+}
+
+async fn try_once(
+    request: &Parts,
+    len: u64,
+    body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    silence: Duration,
+) -> Result<Response<Bytes>, Trouble> {
+    let progress = Progress::default();
+    let mut builder = client()?.request(request.method.clone(), request.uri.to_string());
+    if len > 0 {
+        let progress = progress.clone();
+        builder = builder.body(reqwest::Body::wrap_stream(body.inspect(move |_| progress.note())));
+    }
+    let mut headers = request.headers.clone();
+    if len > 0 || matches!(request.method, Method::PUT | Method::POST) {
+        headers.insert(CONTENT_LENGTH, len.into());
+    }
+    let draining = Duration::from_secs(len.min(SOCKET_BYTES_MAX) / BYTES_A_SECOND_MIN);
+    let mut answer = progress.watch(builder.headers(headers).send(), silence + draining).await?;
+
+    let is_content = answer.status().is_success() && expected_document(request).is_none();
+    let mut content = Vec::with_capacity((answer.content_length().unwrap_or(0) as usize).min(DOCUMENT_BYTES_MAX));
+    while let Some(chunk) = progress.watch(answer.chunk(), silence).await? {
+        content.extend_from_slice(&chunk);
+        if !is_content && content.len() > DOCUMENT_BYTES_MAX {
+            return Err(Trouble::Lasting(format!("the answer is over {} MiB", DOCUMENT_BYTES_MAX >> 20)));
+        }
+    }
+    judge(request, Response::from(answer).map(|_| content.into()))
+}
+
+/// When a request last moved.
+#[derive(Clone)]
+struct Progress(Arc<Mutex<Instant>>);
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+}
+
+impl Progress {
+    fn note(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
+    async fn watch<T>(&self, work: impl Future<Output = reqwest::Result<T>>, silence: Duration) -> Result<T, Trouble> {
+        let mut work = std::pin::pin!(work);
+        self.note();
+        loop {
+            match timeout(CHECK_PERIOD, &mut work).await {
+                Ok(result) => return result.map_err(|error| Trouble::Passing(explain(&error.without_url()))),
+                Err(_) if self.0.lock().elapsed() >= limits::silence_max(silence) => return Err(Trouble::Silence),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+fn client() -> Result<&'static reqwest::Client, Trouble> {
+    static CLIENT: LazyLock<reqwest::Result<reqwest::Client>> = LazyLock::new(|| {
+        let builder = reqwest::Client::builder().user_agent("offshoot").redirect(reqwest::redirect::Policy::none());
+        // Over HTTP/2 all transfers would share one connection.
+        builder.http1_only().no_gzip().no_brotli().no_zstd().no_deflate().build()
+    });
+    CLIENT.as_ref().map_err(|error| Trouble::Lasting(explain(error)))
+}
+
+/// Takes the library's requests.
+#[derive(Debug)]
+pub struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Self))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Connector {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (request, body) = request.into_parts();
+        let whole = || body.clone().into_data_stream().map_err(io::Error::other);
+        let answer = exchange(&request, body.content_length() as u64, || whole().map_ok(pieces).try_flatten()).await;
+        let answer = answer.map_err(|why| HttpError::new_boxed(HttpErrorKind::Unknown, why.into()))?;
+        Ok(answer.map(Into::into))
+    }
+}
+
+fn pieces(mut data: Bytes) -> impl Stream<Item = io::Result<Bytes>> {
+    stream::iter(std::iter::from_fn(move || {
+        (!data.is_empty()).then(|| Ok(data.split_to(data.len().min(PIECE_BYTES_MAX))))
+    }))
+}

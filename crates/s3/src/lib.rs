@@ -1,0 +1,23 @@
+//! The client for object storage: [`Object`]s, their multipart [`Upload`]s, listings and small [`notes`].
+//!
+//! `object_store` writes and signs the requests, and finds the keys. Every request then goes through one `exchange`,
+//! which owns the time [`limits`] and the retries. Nothing is set up before the first URL is used.
+
+mod answers;
+mod bucket;
+mod error;
+mod exchange;
+pub mod limits;
+mod listing;
+pub mod notes;
+mod object;
+mod profile;
+mod runtime;
+mod settings;
+mod upload;
+
+pub use error::{Error, ErrorKind, Result, explain};
+pub use listing::Listed;
+pub use object::{Head, Metadata, Object};
+pub use runtime::{Task, wait};
+pub use upload::Upload;

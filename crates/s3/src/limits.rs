@@ -1,0 +1,51 @@
+//! How long any server is waited for, and how often it is asked again.
+//!
+//! No request has a limit on its whole time, since its size and the link's speed vary. What is limited is silence.
+
+use backon::ExponentialBuilder;
+use http::StatusCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+/// A request that makes no progress for this long is sent again. Each further try waits twice as long, in case the
+/// server is only slow.
+pub const FIRST_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// So a server that never answers is given up after 150 s.
+pub const SILENCES_MAX: u32 = 4;
+/// For a stream that can't cheaply be asked for again.
+pub const LAST_SILENCE_MAX: Duration = FIRST_SILENCE_MAX.saturating_mul(1 << (SILENCES_MAX - 1));
+/// Once the run has failed, so that a silent store can't hold its end up.
+const FINAL_SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// The pauses between tries. They add up to half a minute, which outlasts a server's restart or a `SlowDown`.
+pub const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(Duration::from_secs(2))
+    .with_jitter()
+    .without_max_times()
+    .with_total_delay(Some(Duration::from_secs(30)));
+
+/// How many requests for small objects one step has under way.
+pub const REQUESTS_MAX: usize = 32;
+
+static IS_ENDING: AtomicBool = AtomicBool::new(false);
+
+/// From now on this process tries nothing again, and bears only a short silence.
+pub fn stop_waiting() {
+    IS_ENDING.store(true, Relaxed);
+}
+
+pub(crate) fn is_ending() -> bool {
+    IS_ENDING.load(Relaxed)
+}
+
+pub(crate) fn silence_max(wanted: Duration) -> Duration {
+    if is_ending() { FINAL_SILENCE_MAX } else { wanted }
+}
+
+/// Whether the same request may get a better answer later.
+pub fn is_passing(status: StatusCode) -> bool {
+    let is_lasting = status == StatusCode::NOT_IMPLEMENTED;
+    status.is_server_error() && !is_lasting
+        || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
+}

@@ -1,0 +1,65 @@
+//! What is in a folder, a page at a time. Not every server lists in the order of bytes.
+
+use crate::error::Result;
+use crate::object::Object;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+
+pub enum Listed {
+    /// The marker of a folder looks like an empty object, with no `/` at its end.
+    Object {
+        object: Object,
+        etag: Option<String>,
+        len: u64,
+    },
+    Folder(Object),
+}
+
+impl Listed {
+    pub fn into_object(self) -> Object {
+        let (Self::Object { object, .. } | Self::Folder(object)) = self;
+        object
+    }
+}
+
+impl Object {
+    /// The objects at any depth whose paths below this folder start with `start`.
+    pub fn list_tree(&self, start: &str) -> BoxStream<'static, Result<Listed>> {
+        self.list(start, None)
+    }
+
+    /// The objects and folders right in this folder whose names start with `start`.
+    pub fn list_level(&self, start: &str) -> BoxStream<'static, Result<Listed>> {
+        self.list(start, Some("/"))
+    }
+
+    fn list(&self, start: &str, delimiter: Option<&'static str>) -> BoxStream<'static, Result<Listed>> {
+        let (folder, prefix) = (self.clone(), self.prefix() + start);
+        let first = PaginatedListOptions { delimiter: delimiter.map(Into::into), ..Default::default() };
+        let pages = stream::try_unfold(Some(first), move |options| {
+            let (folder, prefix) = (folder.clone(), prefix.clone());
+            async move {
+                let Some(options) = options else { return Result::<_>::Ok(None) };
+                let prefix = Some(&*prefix).filter(|prefix| !prefix.is_empty());
+                let page = folder.bucket.client.list_paginated(prefix, options.clone()).await;
+                let page = page.map_err(|error| folder.cant("list", error))?;
+                let at = |key| Object { bucket: folder.bucket.clone(), key };
+                let objects = page.result.objects.into_iter();
+                let objects =
+                    objects.map(|it| Listed::Object { object: at(it.location), etag: it.e_tag, len: it.size });
+                let folders = page.result.common_prefixes.into_iter().map(|key| Listed::Folder(at(key)));
+                let next = page.page_token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
+                let mut entries: Vec<_> = objects.chain(folders).collect();
+                if delimiter.is_some() {
+                    entries.sort_by_cached_key(|entry| match entry {
+                        Listed::Object { object, .. } => object.key().to_owned(),
+                        Listed::Folder(folder) => folder.prefix(),
+                    });
+                }
+                Ok(Some((stream::iter(entries).map(Result::<_>::Ok), next)))
+            }
+        });
+        pages.try_flatten().fuse().boxed()
+    }
+}

@@ -1,0 +1,31 @@
+//! Small objects through which processes on different machines tell each other things. Every call blocks.
+
+use crate::{Object, Result, wait};
+use futures::TryStreamExt;
+
+pub fn read(url: &str) -> Result<Option<Vec<u8>>> {
+    Ok(wait(Object::parse(url)?.read())?.map(Vec::from))
+}
+
+pub fn write(url: &str, content: Vec<u8>) -> Result<()> {
+    wait(Object::parse(url)?.write([content.into()]))
+}
+
+/// Leaves a note that exists as it is.
+pub fn write_if_new(url: &str, content: Vec<u8>) -> Result<()> {
+    wait(Object::parse(url)?.write_if_new([content.into()])).map(drop)
+}
+
+/// A note that can't be removed is left.
+pub fn remove(url: &str) -> Result<()> {
+    wait(async {
+        Object::parse(url)?.remove().await;
+        Ok(())
+    })
+}
+
+/// The last part of the name of each note below a prefix.
+pub fn list(prefix: &str) -> Result<Vec<String>> {
+    let listed = Object::parse(prefix)?.list_tree("");
+    wait(listed.map_ok(|note| note.into_object().key.filename().unwrap_or_default().to_owned()).try_collect())
+}

@@ -1,0 +1,208 @@
+//! One object, or a prefix that stands for a folder.
+
+use crate::answers::NO_REASON;
+use crate::bucket::{Bucket, Request};
+use crate::error::{Error, ErrorKind, Result, unless};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http::Method;
+use object_store::path::Path;
+use object_store::{Attribute, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode};
+use offshoot_graph::{Location, ObjectUrl};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+const FOLDER_TYPE: &str = "application/x-directory";
+const METADATA_PREFIX: &str = "x-amz-meta-";
+
+/// An object's own headers, by their names in lower case. Names and values are ASCII.
+pub type Metadata = BTreeMap<String, String>;
+
+#[derive(Clone)]
+pub struct Object {
+    pub(crate) bucket: Arc<Bucket>,
+    pub(crate) key: Path,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Head {
+    pub etag: Option<String>,
+    pub len: u64,
+    /// Whether the bucket keeps this content when the object is replaced.
+    pub is_versioned: bool,
+    /// Some servers answer for the marker of a folder under the name without its `/`.
+    pub is_folder: bool,
+    pub metadata: Metadata,
+}
+
+impl Object {
+    /// A `/` at the end of the key is dropped.
+    pub fn at(url: &ObjectUrl) -> Result<Self> {
+        Self { bucket: Bucket::named(&url.bucket)?, key: Path::default() }.with_key(&url.key)
+    }
+
+    /// For a URL that must name one object, and not a folder.
+    pub fn exactly_at(url: &ObjectUrl) -> Result<Self> {
+        if url.key.is_empty() || url.key.ends_with('/') {
+            return Err(Error::other(format!("`{url}` isn't the name of an object")));
+        }
+        Self::at(url)
+    }
+
+    pub fn parse(url: impl AsRef<[u8]>) -> Result<Self> {
+        match Location::parse(url.as_ref()).map_err(Error::other)? {
+            Location::Object(url) => Self::at(&url),
+            _ => Err(Error::other(format!("`{}` must be `s3://BUCKET/KEY`", String::from_utf8_lossy(url.as_ref())))),
+        }
+    }
+
+    pub fn key(&self) -> &str {
+        self.key.as_ref()
+    }
+
+    /// Another object in the same bucket.
+    pub fn with_key(&self, key: &str) -> Result<Self> {
+        match Path::parse(key) {
+            Ok(key) => Ok(Self { bucket: self.bucket.clone(), key }),
+            Err(error) => Err(Error::other(format!("`s3://{}/{key}` can't name an object: {error}", self.bucket.name))),
+        }
+    }
+
+    pub fn below(&self, path: &str) -> Result<Self> {
+        self.with_key(&format!("{}{path}", self.prefix()))
+    }
+
+    /// The folder that it is in.
+    pub fn parent(&self) -> Self {
+        Self { bucket: self.bucket.clone(), key: self.key.parent().unwrap_or_default() }
+    }
+
+    /// What every key below it starts with.
+    pub fn prefix(&self) -> String {
+        if self.key.is_root() { String::new() } else { format!("{}/", self.key) }
+    }
+
+    /// Says what was being done to which object.
+    pub(crate) fn cant(&self, verb: &str, error: impl Into<Error>) -> Error {
+        let Error { kind, message } = error.into();
+        let (kind, cause) = match kind {
+            ErrorKind::Missing if message.contains("NoSuchUpload") => {
+                (ErrorKind::UploadLost, "its staged upload has expired or been aborted")
+            }
+            ErrorKind::Missing => (kind, "there is no such object or bucket"),
+            _ => (kind, &*message),
+        };
+        Error { kind, message: format!("can't {verb} `{self}`: {cause}") }
+    }
+
+    async fn get(&self, options: GetOptions) -> Result<GetResult> {
+        self.bucket.client.get_opts(&self.key, options).await.map_err(|error| self.cant("read", error))
+    }
+
+    /// `None` if there is no such object.
+    pub async fn head(&self) -> Result<Option<Head>> {
+        let answer = self.get(GetOptions { head: true, ..Default::default() }).await;
+        Ok(unless(ErrorKind::Missing, answer)?.as_ref().map(Head::of))
+    }
+
+    /// The refusal of a `HEAD` has no body, so only another request tells expired keys from a missing right.
+    pub async fn head_or_reason(&self) -> Result<Option<Head>> {
+        match self.head().await {
+            Err(error) if error.message.contains(NO_REASON) => self.read_range(0..1, None).await.and(Err(error)),
+            head => head,
+        }
+    }
+
+    /// All of it, in memory. `None` if there is no such object.
+    pub async fn read(&self) -> Result<Option<Bytes>> {
+        Ok(unless(ErrorKind::Missing, self.read_with(GetOptions::default()).await)?.map(|(_, content)| content))
+    }
+
+    /// Up to `len` bytes from its start. `None` if there is no such object.
+    pub async fn read_start(&self, len: u64) -> Result<Option<Bytes>> {
+        Ok(unless(ErrorKind::Missing, self.read_range(0..len, None).await)?.map(|(_, content)| content))
+    }
+
+    /// With an `etag`, it fails if the object has another.
+    pub async fn read_range(&self, range: Range<u64>, etag: Option<String>) -> Result<(Head, Bytes)> {
+        self.read_with(GetOptions { if_match: etag, range: Some(range.into()), ..Default::default() }).await
+    }
+
+    async fn read_with(&self, options: GetOptions) -> Result<(Head, Bytes)> {
+        let answer = self.get(options).await?;
+        Ok((Head::of(&answer), answer.bytes().await.map_err(|error| self.cant("read", error))?))
+    }
+
+    /// The pieces, joined, become its content.
+    pub async fn write(&self, pieces: impl IntoIterator<Item = Bytes>) -> Result<()> {
+        let written = self.bucket.client.put(&self.key, pieces.into_iter().collect()).await;
+        written.map(drop).map_err(|error| self.cant("write", error))
+    }
+
+    /// Gives false if it exists. That may be because of this same call, if an answer was lost.
+    pub async fn write_if_new(&self, pieces: impl IntoIterator<Item = Bytes>) -> Result<bool> {
+        match self.bucket.client.put_opts(&self.key, pieces.into_iter().collect(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.cant("write", error)),
+        }
+    }
+
+    /// What a failure leaves behind only takes up room, so it isn't reported.
+    pub async fn remove(&self) {
+        self.remove_all([self.clone()]).await;
+    }
+
+    /// The same for many objects in this one's bucket.
+    pub async fn remove_all(&self, objects: impl IntoIterator<Item = Self>) {
+        let keys: Vec<_> = objects.into_iter().map(|object| Ok(object.key)).collect();
+        self.bucket.client.delete_stream(stream::iter(keys).boxed()).count().await;
+    }
+
+    /// Makes the empty object `KEY/`, which by custom stands for a folder. The library can't name it.
+    pub async fn mark_folder(&self, metadata: &Metadata) -> Result<()> {
+        let own = metadata.iter().map(|(name, value)| (format!("{METADATA_PREFIX}{name}"), value.clone()));
+        let encryption = self.bucket.settings.encryption.iter().map(|(name, value)| (name.to_string(), value.clone()));
+        let kind = ("content-type".into(), FOLDER_TYPE.into());
+        let (key, headers) = (&self.prefix(), own.chain(encryption).chain([kind]).collect());
+        let marked = self.bucket.send(Request { method: Method::PUT, key, headers, query: &[] }).await;
+        marked.map(drop).map_err(|error| self.cant("write", error))
+    }
+
+    /// The metadata of that object, if it is there.
+    pub async fn folder_marker(&self) -> Result<Option<Metadata>> {
+        let answer =
+            self.bucket.send(Request { method: Method::HEAD, key: &self.prefix(), ..Default::default() }).await;
+        let answer = unless(ErrorKind::Missing, answer).map_err(|error| self.cant("read", error))?;
+        let entry = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
+            Some((name.as_str().strip_prefix(METADATA_PREFIX)?.into(), value.to_str().ok()?.into()))
+        };
+        Ok(answer.map(|answer| answer.headers().iter().filter_map(entry).collect()))
+    }
+}
+
+impl Head {
+    /// In doubt, it has. Servers quote an ETag in some answers and not in others.
+    pub fn has_etag(&self, etag: Option<&str>) -> bool {
+        self.etag.as_deref().zip(etag).is_none_or(|(own, other)| own.trim_matches('"') == other.trim_matches('"'))
+    }
+
+    fn of(answer: &GetResult) -> Self {
+        let metadata = answer.attributes.iter().filter_map(|(name, value)| match name {
+            Attribute::Metadata(name) => Some((name.to_string(), value.to_string())),
+            _ => None,
+        });
+        let is_versioned = answer.meta.version.as_ref().is_some_and(|version| !matches!(&**version, "" | "null"));
+        let is_folder = answer.attributes.get(&Attribute::ContentType).is_some_and(|kind| **kind == *FOLDER_TYPE);
+        let (etag, len) = (answer.meta.e_tag.clone(), answer.meta.size);
+        Self { etag, len, is_versioned, is_folder, metadata: metadata.collect() }
+    }
+}
+
+impl fmt::Display for Object {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "s3://{}/{}", self.bucket.name, self.key)
+    }
+}

@@ -1,0 +1,128 @@
+//! A profile in Amazon's shared files, which the library doesn't read: its keys, or a command that prints them.
+
+use crate::error::{Error, Result};
+use crate::settings::variable;
+use object_store::CredentialProvider;
+use object_store::aws::AwsCredential;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::Mutex;
+
+/// Keys are fetched again after this long. Tools that hand out temporary ones renew them at least ten minutes ahead.
+const KEYS_AGE_MAX: Duration = Duration::from_secs(60);
+
+type Entries = BTreeMap<String, String>;
+
+pub struct Profile {
+    name: String,
+    entries: Entries,
+    keys: Mutex<Option<(Instant, Arc<AwsCredential>)>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct PrintedKeys {
+    access_key_id: String,
+    secret_access_key: String,
+    session_token: Option<String>,
+}
+
+impl Profile {
+    pub fn open(name: String) -> Result<Self> {
+        let entries = read_entries(&name).map_err(Error::other)?;
+        Ok(Self { name, entries, keys: Mutex::default() })
+    }
+
+    pub fn setting(&self, name: &str) -> Option<String> {
+        self.entries.get(name).cloned()
+    }
+}
+
+impl std::fmt::Debug for Profile {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "profile {}", self.name)
+    }
+}
+
+#[async_trait::async_trait]
+impl CredentialProvider for Profile {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let mut known = self.keys.lock().await;
+        if let Some((_, keys)) = known.as_ref().filter(|(fetched, _)| fetched.elapsed() < KEYS_AGE_MAX) {
+            return Ok(keys.clone());
+        }
+        let name = self.name.clone();
+        let keys = tokio::task::spawn_blocking(move || fetch_keys(&name)).await?;
+        let keys = keys.map_err(|why| object_store::Error::Generic { store: "S3", source: why.into() })?;
+        Ok(known.insert((Instant::now(), Arc::new(keys))).1.clone())
+    }
+}
+
+fn fetch_keys(name: &str) -> Result<AwsCredential, String> {
+    let mut entries = read_entries(name)?;
+    let mut take = |name: &str| entries.remove(name);
+    match (take("role_arn"), take("aws_access_key_id").zip(take("aws_secret_access_key")), take("credential_process")) {
+        (None, Some((key_id, secret_key)), _) => {
+            Ok(AwsCredential { key_id, secret_key, token: take("aws_session_token") })
+        }
+        (None, None, Some(command)) => {
+            run_for_keys(&command).map_err(|why| format!("the `credential_process` of the profile `{name}` {why}"))
+        }
+        _ => Err(format!(
+            "the profile `{name}` must hold keys, and no `role_arn`. For a role or a single sign-on, use another with \
+             `credential_process = aws configure export-credentials --profile {name}`"
+        )),
+    }
+}
+
+fn run_for_keys(command: &str) -> Result<AwsCredential, String> {
+    let [shell, flag] = if cfg!(windows) { ["cmd", "/C"] } else { ["sh", "-c"] };
+    let output = Command::new(shell).args([flag, command]).stdin(Stdio::null()).stderr(Stdio::inherit()).output();
+    let output = output.map_err(|error| format!("can't be started: {error}"))?;
+    if !output.status.success() {
+        return Err(format!("has failed ({})", output.status));
+    }
+    // The parser's message might quote a key.
+    let keys: PrintedKeys = serde_json::from_slice(&output.stdout).map_err(|_| "doesn't print keys in JSON")?;
+    Ok(AwsCredential { key_id: keys.access_key_id, secret_key: keys.secret_access_key, token: keys.session_token })
+}
+
+/// The file of keys overrides the file of settings.
+fn read_entries(name: &str) -> Result<Entries, String> {
+    let in_config = if name == "default" { name.into() } else { format!("profile {name}") };
+    let files = [("AWS_CONFIG_FILE", "config", &*in_config), ("AWS_SHARED_CREDENTIALS_FILE", "credentials", name)];
+    let mut entries = Entries::new();
+    for (setting, default, section) in files {
+        let path = variable(setting).map(PathBuf::from);
+        let Some(path) = path.or_else(|| Some(std::env::home_dir()?.join(".aws").join(default))) else { continue };
+        match std::fs::read(&path) {
+            Ok(text) => entries.extend(section_of(&String::from_utf8_lossy(&text), section)),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            Err(error) => return Err(format!("can't read `{}`: {error}", path.display())),
+        }
+    }
+    if entries.is_empty() {
+        Err(format!("AWS_PROFILE names `{name}`, and there is no such profile"))
+    } else {
+        Ok(entries)
+    }
+}
+
+fn section_of(text: &str, wanted: &str) -> Entries {
+    let (mut is_inside, mut entries) = (false, Entries::new());
+    for line in text.trim_start_matches('\u{feff}').lines().map(str::trim) {
+        if let Some((section, _)) = line.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
+            is_inside = section.split_whitespace().eq(wanted.split_whitespace());
+        } else if let Some((name, value)) = line.split_once('=').filter(|_| is_inside && !line.starts_with(['#', ';']))
+        {
+            entries.insert(name.trim().to_ascii_lowercase(), value.trim().into());
+        }
+    }
+    entries
+}

@@ -1,0 +1,160 @@
+//! Multipart uploads, which nobody can see until they are completed, and copies inside the store.
+
+use crate::answers::{COPY_SOURCE, element};
+use crate::bucket::Request;
+use crate::error::{Error, ErrorKind, Result};
+use crate::limits::REQUESTS_MAX;
+use crate::object::{Head, Metadata, Object};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http::Method;
+use http::header::ETAG;
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::{Attribute, Attributes, ObjectStoreExt};
+use serde::Deserialize;
+use std::io;
+
+/// A server may be silent while it copies, so a larger object goes in parts. Ten thousand of them make 5 TiB.
+const COPY_BYTES_MAX: u64 = 526 << 20;
+
+#[derive(Clone)]
+pub struct Upload {
+    pub object: Object,
+    pub id: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "PascalCase", default)]
+struct UploadsPage {
+    upload: Vec<ListedUpload>,
+    is_truncated: bool,
+    next_key_marker: String,
+    next_upload_id_marker: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListedUpload {
+    key: String,
+    upload_id: String,
+}
+
+impl Object {
+    /// The content type follows from the key's extension.
+    pub async fn begin_upload(&self, metadata: &Metadata) -> Result<Upload> {
+        let own = metadata.iter().map(|(name, value)| (Attribute::Metadata(name.clone().into()), value.clone()));
+        let attributes = Attributes::from_iter(own.chain([(Attribute::ContentType, content_type(self.key()).into())]));
+        let id = self.bucket.client.create_multipart_opts(&self.key, attributes.into()).await;
+        Ok(Upload { object: self.clone(), id: id.map_err(|error| self.cant("write", error))? })
+    }
+
+    /// Aborts the chosen ones among the unfinished uploads below this folder, whoever began them.
+    pub async fn abort_uploads(&self, is_chosen: impl Fn(&Self) -> bool) -> Result<()> {
+        let (prefix, mut page) = (self.prefix(), UploadsPage::default());
+        loop {
+            let after = [("key-marker", &*page.next_key_marker), ("upload-id-marker", &page.next_upload_id_marker)];
+            let after = after.into_iter().filter(|(_, marker)| !marker.is_empty());
+            let query: Vec<_> = after.chain([("prefix", &*prefix), ("uploads", "")]).collect();
+            let answer = self.bucket.send(Request { query: &query, ..Default::default() }).await;
+            let answer = answer.map_err(|error| self.cant("list the uploads in", error))?;
+            let next: UploadsPage = quick_xml::de::from_reader(&answer.body()[..])
+                .map_err(|error| self.cant("list the uploads in", Error::other(error.to_string())))?;
+            let upload =
+                |it: &ListedUpload| Some(Upload { object: self.with_key(&it.key).ok()?, id: it.upload_id.clone() });
+            let chosen = next.upload.iter().filter_map(upload).filter(|upload| is_chosen(&upload.object));
+            stream::iter(chosen).for_each_concurrent(REQUESTS_MAX, Upload::abort).await;
+            let markers = |page: &UploadsPage| (page.next_key_marker.clone(), page.next_upload_id_marker.clone());
+            if !next.is_truncated || markers(&next) == markers(&page) {
+                return Ok(());
+            }
+            page = next;
+        }
+    }
+
+    /// No byte passes through this machine. `head` is this object's.
+    pub async fn copy_to(&self, copy: &Self, head: &Head) -> Result<()> {
+        if head.len <= COPY_BYTES_MAX {
+            return self.bucket.client.copy(&self.key, &copy.key).await.map_err(|error| self.cant("copy", error));
+        }
+        let upload = copy.begin_upload(&head.metadata).await?;
+        let part = async |index: u64| {
+            let (first, end) = (index * COPY_BYTES_MAX, head.len.min((index + 1) * COPY_BYTES_MAX));
+            let range = (format!("{COPY_SOURCE}-range"), format!("bytes={first}-{}", end - 1));
+            let source = [(COPY_SOURCE.into(), self.bucket.path_of(self.key())), range];
+            let same = head.etag.clone().map(|etag| (format!("{COPY_SOURCE}-if-match"), etag));
+            let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", &upload.id)];
+            let headers = source.into_iter().chain(same).collect();
+            let answer = self.bucket.send(Request { method: Method::PUT, key: copy.key(), query, headers }).await?;
+            let text = String::from_utf8_lossy(answer.body());
+            let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
+            etag.map(String::from).ok_or_else(no_etag)
+        };
+        let parts = stream::iter(0..head.len.div_ceil(COPY_BYTES_MAX)).map(part).buffered(REQUESTS_MAX);
+        match parts.try_collect::<Vec<_>>().await {
+            Ok(etags) => upload.complete(&etags).await.map(drop),
+            Err(error) => {
+                upload.clone().abort().await;
+                Err(self.cant("copy", error))
+            }
+        }
+    }
+}
+
+impl Upload {
+    /// Parts count from 0. Gives the ETag.
+    pub async fn put_part(&self, index: usize, pieces: impl IntoIterator<Item = Bytes>) -> Result<String> {
+        let Object { bucket, key } = &self.object;
+        let sent = bucket.client.put_part(key, &self.id, index, pieces.into_iter().collect()).await;
+        sent.map(|part| part.content_id).map_err(|error| self.object.cant("write", error))
+    }
+
+    /// The same for a part that isn't in memory. `body` gives its `len` bytes, anew for each try.
+    pub async fn stream_part<S>(&self, index: usize, len: u64, body: impl Fn() -> S) -> Result<String>
+    where
+        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+    {
+        let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", &self.id)];
+        let request = Request { method: Method::PUT, key: self.object.key(), query, headers: Vec::new() };
+        let answer = self.object.bucket.send_with(request, len, body).await;
+        let etag = answer.and_then(|it| Ok(it.headers().get(ETAG).ok_or_else(no_etag)?.to_str().unwrap_or("").into()));
+        etag.map_err(|error| self.object.cant("write", error))
+    }
+
+    /// Whether the store says that it no longer has it, as after a completion too. In doubt it doesn't, since an
+    /// upload can be completed without the right to ask.
+    pub async fn is_gone(&self) -> bool {
+        let query = &[("max-parts", "1"), ("uploadId", &*self.id)];
+        match self.object.bucket.send(Request { key: self.object.key(), query, ..Default::default() }).await {
+            Err(error) => error.kind == ErrorKind::Missing,
+            // Some servers list an upload that is gone as having no parts.
+            Ok(answer) => {
+                str::from_utf8(answer.body()).is_ok_and(|it| it.contains("</ListParts") && !it.contains("<Part>"))
+            }
+        }
+    }
+
+    /// Gives the object's ETag.
+    pub async fn complete(&self, etags: &[String]) -> Result<Option<String>> {
+        let parts = etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
+        let completed = self.object.bucket.client.complete_multipart(&self.object.key, &self.id, parts).await;
+        completed.map(|object| object.e_tag).map_err(|error| self.object.cant("write", error))
+    }
+
+    /// What a failure leaves behind only takes up room, so it isn't reported.
+    pub async fn abort(self) {
+        _ = self.object.bucket.client.abort_multipart(&self.object.key, &self.id).await;
+    }
+}
+
+fn no_etag() -> Error {
+    Error::other("the server gives no ETag for a part")
+}
+
+fn content_type(key: &str) -> &'static str {
+    // Players of HLS go by the registered types, and the library's table has older ones.
+    match key.rsplit_once('.') {
+        Some((_, "ts")) => "video/mp2t",
+        Some((_, "m3u8")) => "application/vnd.apple.mpegurl",
+        _ => mime_guess::from_path(key).first_raw().unwrap_or("application/octet-stream"),
+    }
+}

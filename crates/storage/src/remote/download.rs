@@ -1,0 +1,124 @@
+//! `read` on object storage. Every request names the ETag that the first one saw.
+
+use super::registrar::{Question, ask};
+use super::wait;
+use crate::encoding::{decode_state, encode, key_of};
+use crate::error::{Result, fail};
+use crate::sources::{READ_BYTES_MAX, changed};
+use crate::store::Store;
+use bytes::{Buf, Bytes};
+use offshoot_graph::ObjectUrl;
+use offshoot_s3::{ErrorKind, Metadata, Object, Task};
+use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// One connection is slow, so several ranges are fetched at once.
+const RANGE_BYTES_MAX: usize = 4 << 20;
+const RANGES_AHEAD: usize = 4;
+
+pub(super) struct Download {
+    pub object: Object,
+    etag: Option<String>,
+    pub len: u64,
+    range_bytes: u64,
+    /// What `held` and `ahead` cover.
+    asked: Range<u64>,
+    held: Bytes,
+    ahead: VecDeque<Task<Result<(Metadata, Bytes)>>>,
+}
+
+impl Download {
+    /// It takes at most half of `buffer_bytes_max`.
+    pub fn new(object: Object, etag: Option<String>, len: u64, buffer_bytes_max: usize) -> Self {
+        let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
+        let (held, ahead) = Default::default();
+        Self { object, etag, len, range_bytes, asked: 0..0, held, ahead }
+    }
+
+    /// Servers quote an ETag in some answers and not in others.
+    pub fn identity(&self) -> u64 {
+        key_of(&(self.etag.as_ref().map(|etag| etag.trim_matches('"')), self.len))
+    }
+
+    /// What it holds, or has asked for.
+    pub fn memory_bytes(&self) -> u64 {
+        self.asked.end - self.asked.start
+    }
+
+    pub fn fetch_ahead(&mut self, ranges: usize) -> Result<()> {
+        while self.ahead.len() < ranges && self.asked.end < self.len {
+            let range = self.asked.end..self.len.min(self.asked.end + self.range_bytes);
+            self.asked.end = range.end;
+            self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), range))?);
+        }
+        Ok(())
+    }
+
+    /// Waits for the next range, with which the object's metadata comes.
+    pub fn fill(&mut self) -> Result<Metadata> {
+        self.fetch_ahead(RANGES_AHEAD)?;
+        let metadata;
+        (metadata, self.held) = self.ahead.pop_front().map(wait).transpose()?.unwrap_or_default();
+        Ok(metadata)
+    }
+
+    pub fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
+        if offset != self.asked.start {
+            (self.asked, self.held, self.ahead) = (offset..offset, Bytes::new(), VecDeque::new());
+        }
+        if self.held.is_empty() {
+            self.fill()?;
+        }
+        // A slice would keep its whole range in memory for as long as it is queued.
+        let data = Bytes::copy_from_slice(&self.held[..self.held.len().min(room).min(READ_BYTES_MAX)]);
+        self.held.advance(data.len());
+        self.asked.start += data.len() as u64;
+        Ok(data)
+    }
+}
+
+async fn fetch(object: Object, etag: Option<String>, range: Range<u64>) -> Result<(Metadata, Bytes)> {
+    match object.read_range(range.clone(), etag).await {
+        Ok((head, data)) if data.len() as u64 == range.end - range.start => Ok((head.metadata, data)),
+        Err(error) if !matches!(error.kind, ErrorKind::Missing | ErrorKind::Changed) => Err(error.into()),
+        _ => changed(object),
+    }
+}
+
+pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
+    let object = Object::exactly_at(url)?;
+    let Some(head) = offshoot_s3::wait(object.head_or_reason())? else {
+        return fail(format!("can't read `{object}`: there is no such object or bucket"));
+    };
+    let download = Download::new(object, head.etag, head.len, start.value_bytes_max);
+    wait(ask(store.clone(), Question::Reads(vec![(download.object.to_string(), download.identity())])))?;
+    let (identity, offset) = decode_state(start.state)?.unwrap_or((download.identity(), 0));
+    if identity != download.identity() {
+        return changed(download.object);
+    }
+    Ok(Box::new(Reader { download, offset }))
+}
+
+struct Reader {
+    download: Download,
+    offset: u64,
+}
+
+impl Treatment for Reader {
+    fn wants(&self) -> Want {
+        if self.offset < self.download.len { Want::Room } else { Want::Nothing }
+    }
+
+    fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
+        let data = self.download.read(self.offset, out.room())?;
+        self.offset += data.len() as u64;
+        out.data(data);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(encode(&(self.download.identity(), self.offset)))
+    }
+}

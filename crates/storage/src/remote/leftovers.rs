@@ -1,0 +1,94 @@
+//! Removes what a successful run has left in object storage: the uploads and lists of attempts that were lost, and the
+//! copies of the objects that it replaced.
+//!
+//! A lost engine can't say what it had begun, and a listing of uploads doesn't say whose they are. So the root notes
+//! each object before its upload begins, and aborts only uploads to those.
+
+use super::wait;
+use crate::encoding::key_of;
+use crate::error::Result;
+use crate::journal::{self, Entry};
+use crate::root::Root;
+use futures::{StreamExt, stream};
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Listed, Object};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+
+/// As many as one request can remove.
+const REMOVALS_MAX: usize = 1000;
+
+/// Spares a run that has lost nothing the search.
+#[derive(Default)]
+pub struct Leftovers {
+    /// Uploads that have begun and haven't been published.
+    unfinished: AtomicI64,
+    has_copies: AtomicBool,
+}
+
+impl Leftovers {
+    pub(super) fn note_published(&self) {
+        self.unfinished.fetch_sub(1, Relaxed);
+    }
+
+    pub(super) fn note_copy(&self) {
+        self.has_copies.store(true, Relaxed);
+    }
+}
+
+/// The name of one of a run's hidden objects or folders. Globs pass over it.
+pub(super) fn hidden_name(run_id: u64, number: u64) -> String {
+    format!("{}{number:016x}", hidden_start(run_id))
+}
+
+fn hidden_start(run_id: u64) -> String {
+    format!(".offshoot-{run_id:016x}-")
+}
+
+pub(super) fn note_folder(root: &Root, folder: &str) -> Result<()> {
+    let (mut identities, key) = (root.identities.lock(), key_of(&("staging folder", folder)));
+    if identities.get(key)?.is_none() {
+        root.journal.append(&Entry::UploadsIn(folder))?;
+        identities.first_seen(&root.journal, key, 0)?;
+    }
+    Ok(())
+}
+
+pub(super) fn note_upload(root: &Root, object: &str) -> Result<()> {
+    root.leftovers.unfinished.fetch_add(1, Relaxed);
+    root.identities.lock().first_seen(&root.journal, upload_key(object), 0).map(drop)
+}
+
+fn upload_key(object: &str) -> u64 {
+    key_of(&("upload", object))
+}
+
+/// What can't be removed only takes up room, so no failure is reported.
+pub fn sweep(root: &Root) {
+    let has_lost_some = root.incarnation > 1 || root.leftovers.unfinished.load(Relaxed) != 0;
+    if !has_lost_some && !root.leftovers.has_copies.load(Relaxed) {
+        return;
+    }
+    let mut folders = BTreeSet::new();
+    _ = journal::read(&root.folder.path, |entry| {
+        if let Entry::UploadsIn(folder) = entry {
+            folders.insert(folder.to_string());
+        }
+    });
+    let is_ours = |object: &Object| matches!(root.identities.lock().get(upload_key(&object.to_string())), Ok(Some(_)));
+    let sweep_folder = async |folder: Object| {
+        if has_lost_some {
+            _ = folder.abort_uploads(is_ours).await;
+        }
+        let hidden = folder.list_tree(&hidden_start(root.run_id)).take_while(|it| std::future::ready(it.is_ok()));
+        let pages = hidden.filter_map(async |it| it.ok().map(Listed::into_object)).chunks(REMOVALS_MAX);
+        pages.for_each(|page| folder.remove_all(page)).await;
+    };
+    if !folders.is_empty() {
+        let folders = stream::iter(folders.iter().filter_map(|folder| Object::parse(folder).ok()));
+        _ = wait(async {
+            folders.for_each_concurrent(REQUESTS_MAX, sweep_folder).await;
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,124 @@
+//! The root's record of what remote sources and sinks read and write, and the line to it from other engines.
+//!
+//! A question may be asked twice, so each is safe to repeat.
+
+use super::keeping;
+use crate::encoding::{decode, encode, key_of};
+use crate::error::{Result, fail};
+use crate::root::Root;
+use crate::sinks::{SinkState, Sinks};
+use crate::sources::changed;
+use crate::sources::pattern::Pattern;
+use crate::store::Store;
+use bytes::Bytes;
+use futures::channel::oneshot;
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// An answer is lost only if the root drops its connection. If it has gone, the lease ends this engine.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Question {
+    /// These objects are read, and have these identities.
+    Reads(Vec<(String, u64)>),
+    /// Whatever this glob could match below `base` is read.
+    Globs { base: String, glob: Bytes, excluded: Vec<Bytes> },
+    /// Gives the first value that was ever offered for the key.
+    FirstSeen { key: u64, value: u64 },
+    /// This sink stages in `folder`. Gives the run's id.
+    Stages { folder: String },
+    /// An upload to this object is about to begin.
+    Uploads { object: String },
+    /// Gives how many of the sink's files are acknowledged.
+    Acknowledged(Box<SinkState>),
+}
+
+/// A refusal says whether it is a matter of a limit.
+type Answer = Result<u64, (bool, String)>;
+
+/// An engine's line to its root.
+pub struct Line {
+    send: Box<dyn Fn(Vec<u8>) + Send + Sync>,
+    next_number: AtomicU64,
+    waiting: Mutex<HashMap<u64, oneshot::Sender<Answer>>>,
+}
+
+impl Store {
+    /// Gives an engine other than the root a way to send to the root's [`Self::answer`].
+    pub fn connect_to_root(&self, send: impl Fn(Vec<u8>) + Send + Sync + 'static) {
+        _ = self.line.set(Line { send: Box::new(send), next_number: 0.into(), waiting: Mutex::default() });
+    }
+
+    /// Takes a message from another engine's store, and gives the reply if there is one. It may block.
+    pub fn answer(&self, message: &[u8]) -> Result<Option<Vec<u8>>> {
+        if let Some(line) = self.line.get() {
+            let (number, answer) = decode::<(u64, Answer)>(message)?;
+            _ = line.waiting.lock().remove(&number).map(|asker| asker.send(answer));
+            return Ok(None);
+        }
+        let (number, question) = decode::<(u64, Question)>(message)?;
+        let answer: Answer = register(self.root()?, question)
+            .map_err(|fault| (matches!(fault, Fault::OverLimit(_)), crate::Error::from(fault).to_string()));
+        Ok(Some(encode(&(number, answer))))
+    }
+}
+
+/// A store that has no root at all, as in a check of a program, records nothing.
+pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
+    let Some(line) = store.line.get() else {
+        return match question {
+            // It may wait for the journal, which may wait for these threads.
+            _ if store.root().is_ok() => tokio::task::spawn_blocking(move || register(store.root()?, question))
+                .await
+                .or_else(|error| fail(error.to_string()))?,
+            Question::FirstSeen { value, .. } => Ok(value),
+            _ => Ok(0),
+        };
+    };
+    let (number, (sender, mut answer)) = (line.next_number.fetch_add(1, Relaxed), oneshot::channel());
+    line.waiting.lock().insert(number, sender);
+    loop {
+        (line.send)(encode(&(number, &question)));
+        match tokio::time::timeout(ASK_AGAIN_AFTER, &mut answer).await {
+            Ok(Ok(Ok(value))) => return Ok(value),
+            Ok(Ok(Err((true, why)))) => return Err(Fault::OverLimit(why)),
+            Ok(Ok(Err((false, why)))) => return fail(why),
+            Ok(Err(_)) => return fail("the line to the root is closed"),
+            Err(_) => {}
+        }
+    }
+}
+
+fn register(root: &Root, question: Question) -> Result<u64> {
+    match question {
+        Question::Reads(objects) => {
+            for (name, identity) in objects {
+                let claimed = root.claims.lock().read(Path::new(&name));
+                keeping::name_in_clash(root, &name, claimed)?;
+                if !root.identities.lock().is_unchanged(&root.journal, key_of(&name), identity)? {
+                    return changed(name);
+                }
+            }
+        }
+        Question::Globs { base, glob, excluded } => {
+            let key = key_of(&(&glob, &excluded));
+            let glob = Pattern::new(glob, excluded)?.to_glob()?;
+            root.claims.lock().read_glob(Path::new(base.trim_end_matches('/')), key, glob);
+        }
+        Question::FirstSeen { key, value } => return root.identities.lock().first_seen(&root.journal, key, value),
+        Question::Stages { folder } => return super::leftovers::note_folder(root, &folder).map(|()| root.run_id),
+        Question::Uploads { object } => super::leftovers::note_upload(root, &object)?,
+        Question::Acknowledged(state) => {
+            let sink = Sinks::find(root, &state.first())?;
+            return Ok(sink.map_or(u64::MAX, |sink| sink.lock().acknowledged().files()));
+        }
+    }
+    Ok(0)
+}

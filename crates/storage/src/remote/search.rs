@@ -1,0 +1,48 @@
+//! Lists only the keys that a glob could match: one folder at a time, by the fixed start of each name.
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use offshoot_filetree::Glob;
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Listed, Object, Result};
+use std::sync::Arc;
+
+type Found = BoxStream<'static, Result<Listed>>;
+
+/// The objects below `base` that `glob` may match, and perhaps others. `base` is the glob's fixed leading folders.
+pub fn search(base: &Object, glob: &str) -> Found {
+    let parts = glob.split('/').filter(|part| !matches!(*part, "" | ".")).map(String::from);
+    let depth = base.prefix().matches('/').count();
+    let below = (glob.ends_with('/') || glob.ends_with("/.")).then(|| "**".into());
+    search_in(base.clone(), parts.chain(below).skip(depth).collect(), 0)
+}
+
+fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
+    let Some(part) = parts.get(at).filter(|part| *part != "**") else { return folder.list_tree("") };
+    let start = &part[..part.find(['*', '?', '[', '\\']).unwrap_or(part.len())];
+    let (is_last, is_literal) = (at + 1 == parts.len(), start == part);
+    if is_literal && !is_last {
+        return folder.below(part).map_or_else(|_| stream::empty().boxed(), |it| search_in(it, parts.clone(), at + 1));
+    }
+    // A last part that only has escapes names a folder too, and takes what is below it.
+    let takes_folders = !is_last || is_literal || part.contains('\\');
+    let (listed, name_glob) = (folder.list_level(start), Glob::new([format!("./{part}")]).ok());
+    let prefix = folder.prefix();
+    let descend = move |entry: Listed| {
+        let name_fits = |inner: &Object| {
+            let name = inner.key().strip_prefix(&prefix).unwrap_or_default();
+            !name.is_empty() && name_glob.as_ref().is_none_or(|glob| glob.matches(name.as_bytes()))
+        };
+        let found = match entry {
+            Listed::Folder(inner) if takes_folders && name_fits(&inner) => search_in(inner, parts.clone(), at + 1),
+            Listed::Object { .. } if is_last => stream::iter([Ok(entry)]).boxed(),
+            _ => stream::empty().boxed(),
+        };
+        // The first pages of several folders are asked for at once.
+        async move {
+            let (first, rest) = found.into_future().await;
+            Ok(stream::iter(first).chain(rest.fuse()))
+        }
+    };
+    listed.map_ok(descend).try_buffered(REQUESTS_MAX).try_flatten().boxed()
+}
