@@ -7,6 +7,7 @@ mod attempt;
 mod guard;
 mod resources;
 mod runner;
+mod script;
 
 pub use guard::guard_main;
 pub use runner::Runner;

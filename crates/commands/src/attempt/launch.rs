@@ -7,6 +7,7 @@ use super::output::Output;
 use super::timeout::Timer;
 use super::{Attempt, KILLED, Step, failure};
 use crate::guard::{Launch, Process};
+use crate::script;
 use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
 use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter};
@@ -19,8 +20,8 @@ const _: () = assert!(NAMED_PIPES_MAX + 4 <= MESSAGE_ENDS_MAX);
 /// More than any system accepts. It keeps what the guard is sent small.
 const ARGUMENT_BYTES_MAX: usize = 8 << 20;
 
-/// All that a command inherits from its engine, together with every `LC_*`.
-const INHERITED: [&str; 15] = [
+/// All that a command inherits from its engine, in either case, together with every `LC_*`.
+const INHERITED: &[&str] = &[
     "PATH",
     "LANG",
     "LANGUAGE",
@@ -31,6 +32,14 @@ const INHERITED: [&str; 15] = [
     "ROCR_VISIBLE_DEVICES",
     "SSL_CERT_FILE",
     "SSL_CERT_DIR",
+    "CURL_CA_BUNDLE",
+    "REQUESTS_CA_BUNDLE",
+    "NODE_EXTRA_CA_CERTS",
+    "HTTP_PROXY",
+    "HTTPS_PROXY",
+    "FTP_PROXY",
+    "ALL_PROXY",
+    "NO_PROXY",
     // Few programs start on Windows without these.
     "SYSTEMROOT",
     "SYSTEMDRIVE",
@@ -47,11 +56,14 @@ pub struct Launched {
     pub timer: Timer,
 }
 
-/// Refuses what could never start, before any files are laid out for it.
-pub fn check(spec: &CommandSpec) -> Result<(), String> {
-    let argvs = || std::iter::once(&spec.argv).chain(&spec.later_steps);
-    let texts = || argvs().flatten().chain(spec.env.iter().map(|(_, value)| value));
-    if argvs().any(|argv| argv.first().is_none_or(Bytes::is_empty)) {
+/// Each step's arguments. It refuses what could never start, before any files are laid out for it.
+pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
+    let steps = std::iter::once(&spec.argv).chain(&spec.later_steps).enumerate();
+    let argvs =
+        steps.map(|(step, argv)| if spec.scripts.contains(&step) { script::argv(&argv[0]) } else { Ok(argv.clone()) });
+    let argvs: Vec<_> = argvs.collect::<Result<_, _>>()?;
+    let texts = || argvs.iter().flatten().chain(spec.env.iter().map(|(_, value)| value));
+    if argvs.iter().any(|argv| argv.first().is_none_or(Bytes::is_empty)) {
         Err("the command names no program".into())
     } else if texts().any(|text| text.contains(&0)) {
         Err("an argument or a value in `env` has a zero byte, which no command can be given".into())
@@ -64,15 +76,15 @@ pub fn check(spec: &CommandSpec) -> Result<(), String> {
     } else if let Some(name) = spec.pipes.iter().find(|name| name.contains('/')) {
         Err(format!("{name:?} can't be the name of a pipe"))
     } else {
-        Ok(())
+        Ok(argvs)
     }
 }
 
-pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize) -> Step<Launched> {
+pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Bytes]) -> Step<Launched> {
     let (spec, work) = (&attempt.spec, folder.work());
-    let argv = step.checked_sub(1).map_or(&spec.argv, |later| &spec.later_steps[later]);
+    let needed = if spec.scripts.contains(&step) { ", which `sh` needs," } else { "" };
     let not_started = |cause: &str| {
-        CommandOutcome::Failed(format!("`{}` could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
+        CommandOutcome::Failed(format!("`{}`{needed} could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
     };
     if argv[0].contains(&b'/') {
         let path = work.join(path_from_bytes(&argv[0]));

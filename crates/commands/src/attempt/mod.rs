@@ -132,21 +132,21 @@ impl Attempt {
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, file_reads] } = inbox;
         let keep = Glob::confined(&self.spec.keep).map_err(CommandOutcome::Failed)?;
-        launch::check(&self.spec).map_err(CommandOutcome::Failed)?;
+        let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         folder.create(self).await?;
         if self.spec.files {
             folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
-        let (mut result, mut tasks) = self.run_step(folder, 0, feeds, &reads).await?;
-        for step in 1..self.exited.len() {
+        let (mut result, mut tasks) = self.run_step(folder, 0, &argvs[0], feeds, &reads).await?;
+        for (step, argv) in argvs.iter().enumerate().skip(1) {
             let Ok(status) = result else { break };
             drain(tasks).await?;
             if self.abandoned.initialized() {
                 return Err(KILLED);
             }
             self.emit(CommandEvent::NextStep(status));
-            (result, tasks) = self.run_step(folder, step, Vec::new(), &reads).await?;
+            (result, tasks) = self.run_step(folder, step, argv, Vec::new(), &reads).await?;
         }
         if self.wants_outputs(&result)
             && self.spec.read[CommandOutput::Files as usize]
@@ -165,10 +165,11 @@ impl Attempt {
         self: &Arc<Self>,
         folder: &Folder,
         step: usize,
+        argv: &[Bytes],
         feeds: Vec<Feeds>,
         reads: &[Arc<Mutex<Reads>>; 2],
     ) -> Step<(Step<i64>, PipeTasks)> {
-        let Launched { process, inputs, outputs, timer } = launch::launch(self, folder, step).await?;
+        let Launched { process, inputs, outputs, timer } = launch::launch(self, folder, step, argv).await?;
         let mut tasks = JoinSet::new();
         for (input, feeds) in inputs.into_iter().zip(feeds) {
             tasks.spawn(input.run(self.clone(), process.clone(), feeds));

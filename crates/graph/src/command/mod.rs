@@ -20,6 +20,8 @@ pub struct Command {
     pub argv: Expr,
     /// For `steps`, the name of each. They run in order in one folder, and the status is a list of theirs.
     pub steps: Vec<String>,
+    /// As in [`CommandSpec::scripts`].
+    pub scripts: Vec<usize>,
     /// Those that are given as anything but their default.
     pub options: BTreeMap<CommandOption, Expr>,
     /// The names in `env` whose value is a `Secret`.
@@ -71,6 +73,7 @@ impl Command {
         let mut spec = CommandSpec {
             argv: Vec::from_value(&argvs[0]),
             later_steps,
+            scripts: self.scripts.clone(),
             kept_form: self.kept_form,
             ..CommandSpec::default()
         };
@@ -120,6 +123,7 @@ mod tests {
         let command = Command {
             argv: Expr::List(vec![Expr::Const(Value::string("make"))]),
             steps: Vec::new(),
+            scripts: Vec::new(),
             options: options.iter().map(|(option, value)| (*option, Expr::Const(value.clone()))).collect(),
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,

@@ -49,6 +49,8 @@ macro_rules! options {
             pub argv: Vec<Bytes>,
             /// Further programs to run in the same folder, each once the one before is accepted. Only the first is fed.
             pub later_steps: Vec<Vec<Bytes>>,
+            /// Which of these, counted from 0, are no list of arguments but one text for the shell.
+            pub scripts: Vec<usize>,
             /// The values that must not reach the log.
             pub secrets: Vec<Bytes>,
             /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
@@ -79,7 +81,7 @@ macro_rules! options {
             /// All that decides its result apart from its inputs and its machine. `env` may hold secrets' values.
             pub fn keyed(&self) -> Self {
                 let mut key = Self { argv: self.argv.clone(), later_steps: self.later_steps.clone(), ..Self::default() };
-                key.kept_form = self.kept_form;
+                (key.scripts, key.kept_form) = (self.scripts.clone(), self.kept_form);
                 $(if $keyed {
                     key.$field.clone_from(&self.$field);
                 })*

@@ -24,16 +24,18 @@ impl Checker<'_> {
         let mut arguments = self.assign(call, &slots, given(call, piped.input))?.into_iter().map(|mut own| own.pop());
 
         let (program, mut steps) = (arguments.next()??, Vec::new());
+        let mut scripts = Vec::from_iter((first == "script").then_some(0));
         let argv = match first {
             "script" => self.script(program),
             "argv" => self.argv(program),
-            _ => self.steps(program, &mut steps),
+            _ => self.steps(program, &mut steps, &mut scripts),
         };
         let written = CommandOption::ALL.iter().zip(arguments).filter_map(|(&option, own)| Some((option, own?)));
         let Options { values, secrets, inputs, blocks } = self.command_options(written.collect(), &steps)?;
         let command = Command {
             argv: argv?,
             steps: steps.clone(),
+            scripts,
             options: values,
             secrets,
             on_failure: OnFailure::EndRun,
@@ -44,8 +46,8 @@ impl Checker<'_> {
         Some(name_statuses(self.emit_at(node, like, piped.place), &steps))
     }
 
-    /// Gives a list of each step's `argv`, and adds their names to `names`.
-    fn steps(&mut self, steps: Given, names: &mut Vec<String>) -> Option<Expr> {
+    /// Gives a list of each step's `argv`, and adds their names to `names`. `scripts` gets the places of the texts.
+    fn steps(&mut self, steps: Given, names: &mut Vec<String>, scripts: &mut Vec<usize>) -> Option<Expr> {
         let Source::Written(ast::Expr { kind: ExprKind::Bundle(parts), .. }) = steps.source else {
             let error = Diagnostic::at(steps.span, "the steps must be written out, each with a name");
             return self.fail(error.help("as in `steps((fetch: '''git pull''', build: [\"make\"]))`"));
@@ -54,7 +56,10 @@ impl Checker<'_> {
             names.push(name.text.to_string());
             let step = Given { name: None, span: part.span, piped: false, source: Source::Written(part) };
             match part.kind {
-                ExprKind::Literal(Value::String(_)) | ExprKind::Interpolate(_) => self.script(step),
+                ExprKind::Literal(Value::String(_)) | ExprKind::Interpolate(_) => {
+                    scripts.push(names.len() - 1);
+                    self.script(step)
+                }
                 _ => self.argv(step),
             }
         }));
@@ -62,13 +67,11 @@ impl Checker<'_> {
     }
 
     fn script(&mut self, script: Given) -> Option<Expr> {
-        let Source::Written(ast::Expr { kind: ExprKind::Literal(text @ Value::String(_)), .. }) = script.source else {
+        let Source::Written(ast::Expr { kind: ExprKind::Literal(Value::String(text)), .. }) = script.source else {
             let help = "values go through `env`, so that they can never be run: `sh('''echo \"$NAME\"''', env: { NAME: name })`";
             return self.fail(Diagnostic::at(script.span, "`sh` takes only literal text").help(help));
         };
-        Some(Expr::List(
-            ["sh", "-e", "-c"].map(Value::string).into_iter().chain([text.clone()]).map(Expr::Const).collect(),
-        ))
+        Some(Expr::List(vec![Expr::Const(Value::string(without_indentation(text)))]))
     }
 
     fn argv(&mut self, argv: Given) -> Option<Expr> {
@@ -84,6 +87,18 @@ impl Checker<'_> {
         };
         self.fail(error)
     }
+}
+
+/// Removes the indentation that a script's lines have in common. Blank lines and the opening one don't count.
+fn without_indentation(script: &[u8]) -> Vec<u8> {
+    fn shared<'t>(one: &'t [u8], other: &[u8]) -> &'t [u8] {
+        &one[..one.iter().zip(other).take_while(|(a, b)| a == b && b" \t".contains(a)).count()]
+    }
+    let mut lines = script.split_inclusive(|&byte| byte == b'\n');
+    let opening = lines.next().unwrap_or_default();
+    let indents = lines.clone().filter(|line| !line.trim_ascii().is_empty()).map(|line| shared(line, line));
+    let common = indents.reduce(shared).unwrap_or_default();
+    [opening].into_iter().chain(lines.map(|line| &line[shared(line, common).len()..])).flatten().copied().collect()
 }
 
 /// In the order of [`offshoot_graph::CommandOutput`].

@@ -48,7 +48,12 @@ fn node(node: &Node) -> String {
                 (name, value) if value == "true" => name.to_string(),
                 (name, value) => format!("{name}={value}"),
             });
-            format!("command {}{}", expr(&c.argv), part(" ", joined(settings, |text| text)))
+            format!(
+                "command {}{}{}",
+                if c.scripts.is_empty() { "" } else { "script " },
+                expr(&c.argv),
+                part(" ", joined(settings, |text| text))
+            )
         }
     };
     let (blocks, inputs) = (part("; waits ", wires(&node.blocks)), part("; reads ", wires(&node.inputs)));

@@ -1,0 +1,51 @@
+//! Turns the text of an `sh` into the arguments that run it.
+//!
+//! A pipeline must fail if any stage does, unless that stage only lost its reader. Bash's `pipefail` makes no such
+//! exception, and no trap can change a pipeline's status afterwards. So each stage but the last is put in a wrapper that
+//! turns SIGPIPE into success. No line moves. See `journal/pipelines.md`.
+
+mod scan;
+
+use bytes::Bytes;
+use scan::{Outline, Stop};
+
+/// Makes `$(a; b)` stop if `a` fails. Bash has had it since 4.4.
+const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
+
+/// The stage runs in the wrapper's background, since `stage || ...` would turn `-e` off inside it. It gets back the
+/// signals, `$_` and `$?` that it would have had. Closing `stderr` keeps all this out of `set -x`.
+const STAGE_START: &str = "{ ( { _sh_status=$? _sh_word=$_; trap - ERR INT QUIT; : \"$_sh_word\"; \
+    ((!_sh_status)) || (exit $_sh_status) && ((1)); } 2>&-; ";
+const STAGE_END: &str = " ) <&0 & { wait $! || exit $(($? == 141 ? 0 : $?)); } 2>&-; } ";
+
+/// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
+/// made a condition false. The trap on returns only makes the other one run.
+const WATCH: &str = "set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]]; } 2>&- \
+    || { trap - DEBUG; echo \"SIGPIPE in a pipeline under eval or source: run that text with bash, or set +o pipefail\" \
+    >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; ";
+
+pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
+    let Outline { early_stages, is_partial } = match scan::outline(script) {
+        Ok(outline) => outline,
+        Err(Stop::Unknown) => Outline { early_stages: Vec::new(), is_partial: script.contains(&b'|') },
+        Err(Stop::Unended(last_line)) => {
+            let last_line = String::from_utf8_lossy(&last_line);
+            return Err(format!(
+                "a here-document never ends: put `{last_line}` alone on a line, indented as little as any in the script"
+            ));
+        }
+    };
+    let edges = early_stages.iter().flat_map(|stage| [(stage.start, STAGE_START), (stage.end, STAGE_END)]);
+    let mut edges: Vec<_> = edges.collect();
+    edges.sort();
+    let mut text = [STRICT_SUBSTITUTIONS, if is_partial { WATCH } else { "" }].concat().into_bytes();
+    let mut copied = 0;
+    for (at, wrapper) in edges.into_iter().chain([(script.len(), "")]) {
+        text.extend([&script[copied..at], wrapper.as_bytes()].concat());
+        copied = at;
+    }
+    Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
+}
+
+#[cfg(all(test, unix))]
+mod tests;

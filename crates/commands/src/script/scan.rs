@@ -1,0 +1,391 @@
+//! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
+
+use std::ops::Range;
+
+/// The scanner recurses. No script that a person wrote comes near this.
+const DEPTH_MAX: usize = 100;
+
+#[derive(Default)]
+pub struct Outline {
+    /// Each stage of a pipeline but its last, up to the `|`. They may nest.
+    pub early_stages: Vec<Range<usize>>,
+    /// Whether it may run pipelines that aren't listed, as through `eval` or `source`.
+    pub is_partial: bool,
+}
+
+pub enum Stop {
+    /// A here-document, with the line that should have ended it.
+    Unended(Vec<u8>),
+    /// A mistake, which is bash's to report, or syntax that isn't known here.
+    Unknown,
+}
+
+type Scanned = Result<(), Stop>;
+
+struct HereDocument {
+    last_line: Vec<u8>,
+    strips_tabs: bool,
+    expands: bool,
+}
+
+struct Scanner<'t> {
+    /// Cut short while a part of the script is scanned alone.
+    text: &'t [u8],
+    at: usize,
+    depth: usize,
+    /// Those whose bodies follow the current line.
+    awaited: Vec<HereDocument>,
+    outline: Outline,
+}
+
+pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
+    let mut scanner = Scanner { text, at: 0, depth: 0, awaited: Vec::new(), outline: Outline::default() };
+    scanner.list("")?;
+    scanner.here_bodies()?;
+    Ok(scanner.outline)
+}
+
+fn ends_word(byte: &u8) -> bool {
+    b" \t\n;&|()<>".contains(byte)
+}
+
+impl<'t> Scanner<'t> {
+    fn rest(&self) -> &'t [u8] {
+        self.text.get(self.at..).unwrap_or_default()
+    }
+
+    fn sees(&self, start: &str) -> bool {
+        self.rest().starts_with(start.as_bytes())
+    }
+
+    fn eat(&mut self, start: &str) -> bool {
+        let seen = self.sees(start);
+        self.at += if seen { start.len() } else { 0 };
+        seen
+    }
+
+    /// The next word, if it could be a keyword.
+    fn keyword(&self) -> &'t str {
+        str::from_utf8(self.rest().split(ends_word).next().unwrap_or_default()).unwrap_or_default()
+    }
+
+    fn eat_keyword(&mut self, word: &str) -> bool {
+        self.keyword() == word && self.eat(word)
+    }
+
+    fn nested(&mut self, scan: impl FnOnce(&mut Self) -> Scanned) -> Scanned {
+        self.depth += 1;
+        let scanned = if self.depth > DEPTH_MAX { Err(Stop::Unknown) } else { scan(self) };
+        self.depth -= 1;
+        scanned
+    }
+
+    /// Scans up to `end` as if the script stopped there. Bash reads such a part only if it runs it.
+    fn part(&mut self, end: usize, scan: impl FnOnce(&mut Self) -> Scanned) {
+        let (whole, awaited, known) = (self.text, std::mem::take(&mut self.awaited), self.outline.early_stages.len());
+        self.text = &whole[..end];
+        if self.nested(scan).is_err() {
+            self.outline.early_stages.truncate(known);
+            self.outline.is_partial = true;
+        }
+        (self.text, self.awaited, self.at) = (whole, awaited, end);
+    }
+
+    fn blanks(&mut self) {
+        while self.eat(" ") || self.eat("\t") || self.eat("\\\n") {}
+    }
+
+    /// Passes blanks, comments, line ends, and the bodies that follow those.
+    fn gaps(&mut self) -> Scanned {
+        loop {
+            self.blanks();
+            if self.sees("#") {
+                self.at += self.rest().iter().take_while(|&&byte| byte != b'\n').count();
+            }
+            if !self.eat("\n") {
+                return Ok(());
+            }
+            self.here_bodies()?;
+        }
+    }
+
+    /// Commands, up to and with `closer`. A branch of a `case` leaves what ends it.
+    fn list(&mut self, closer: &str) -> Scanned {
+        loop {
+            self.gaps()?;
+            let is_over = match closer {
+                "" => self.rest().is_empty(),
+                ")" => self.eat(")"),
+                "esac" => self.sees(";;") || self.sees(";&") || self.keyword() == "esac",
+                _ => self.eat_keyword(closer),
+            };
+            if is_over {
+                return Ok(());
+            } else if self.eat_keyword("time") {
+                self.blanks();
+                self.eat_keyword("-p");
+            } else if !(["then", "elif", "else", "do", "!"].iter().any(|word| self.eat_keyword(word))
+                || self.eat(";")
+                || self.eat("||")
+                || self.eat("&&")
+                || (!self.sees("&>") && self.eat("&")))
+            {
+                self.nested(Self::stage)?;
+            }
+        }
+    }
+
+    fn stage(&mut self) -> Scanned {
+        let (start, first) = (self.at, self.keyword());
+        let is_compound = self.compound()?;
+        self.words(is_compound)?;
+        let stage = start..self.at;
+        if stage.is_empty() {
+            return Err(Stop::Unknown);
+        }
+        self.outline.is_partial |= matches!(first, "eval" | "source" | ".");
+        if !self.sees("||") && (self.eat("|&") || self.eat("|")) {
+            // These report on the shell itself, and would see another from inside a subshell.
+            let looks_at_shell = matches!(first, "jobs" | "trap")
+                || (!is_compound && self.text[stage.clone()].windows(10).any(|word| word == b"PIPESTATUS"));
+            self.outline.early_stages.extend((!looks_at_shell).then_some(stage));
+        }
+        Ok(())
+    }
+
+    /// Scans a compound command, if one is next.
+    fn compound(&mut self) -> Result<bool, Stop> {
+        if self.sees("(") {
+            return self.parentheses().map(|()| true);
+        }
+        let word = self.keyword();
+        let scan: fn(&mut Self) -> Scanned = match word {
+            "{" => |it| it.list("}"),
+            "if" => |it| it.list("fi"),
+            "while" | "until" => |it| it.list("done"),
+            "for" | "select" => |it| it.name().and_then(|()| it.list("done")),
+            "function" => Self::name,
+            "case" => Self::case,
+            "[[" => Self::test,
+            "}" | "fi" | "done" | "esac" | "coproc" => return Err(Stop::Unknown),
+            _ => return Ok(false),
+        };
+        self.at += word.len();
+        scan(self).map(|()| true)
+    }
+
+    fn name(&mut self) -> Scanned {
+        self.blanks();
+        self.word()
+    }
+
+    /// A subshell, a substitution, or arithmetic.
+    fn parentheses(&mut self) -> Scanned {
+        let mut open = 0;
+        let inner_end = self.sees("((").then(|| {
+            self.rest()[1..].iter().position(|&byte| {
+                open += i32::from(byte == b'(') - i32::from(byte == b')');
+                open == 0
+            })
+        });
+        let is_arithmetic = inner_end.flatten().is_some_and(|end| self.rest().get(end + 2) == Some(&b')'));
+        self.at += 1;
+        if is_arithmetic { self.enclosed(b')') } else { self.list(")") }
+    }
+
+    fn case(&mut self) -> Scanned {
+        self.name()?;
+        self.gaps()?;
+        self.eat_keyword("in").then_some(()).ok_or(Stop::Unknown)?;
+        loop {
+            self.gaps()?;
+            if self.eat_keyword("esac") {
+                return Ok(());
+            }
+            self.eat("(");
+            self.enclosed(b')')?;
+            self.list("esac")?;
+            _ = self.eat(";;&") || self.eat(";;") || self.eat(";&");
+        }
+    }
+
+    /// The inside of `[[ ]]`, where `|` and `<` aren't the shell's.
+    fn test(&mut self) -> Scanned {
+        while !self.eat_keyword("]]") {
+            if ends_word(self.rest().first().ok_or(Stop::Unknown)?) { self.at += 1 } else { self.word()? }
+        }
+        Ok(())
+    }
+
+    /// The rest of a command. After a compound one, only redirections belong to it.
+    fn words(&mut self, only_redirections: bool) -> Scanned {
+        loop {
+            self.blanks();
+            let descriptor = self.rest().iter().take_while(|byte| byte.is_ascii_digit()).count();
+            match self.rest()[descriptor..] {
+                [b'<' | b'>', b'(', ..] => self.word()?,
+                [b'<' | b'>', ..] | [b'&', b'>', ..] => {
+                    self.at += descriptor;
+                    self.redirection()?;
+                }
+                [b'(', ..] if self.rest()[1..].trim_ascii_start().starts_with(b")") => {
+                    // A function's name is over, and its body is scanned as the next command.
+                    self.at += 1;
+                    return self.enclosed(b')');
+                }
+                _ if only_redirections || self.sees("#") || self.rest().first().is_none_or(ends_word) => return Ok(()),
+                _ => self.word()?,
+            }
+        }
+    }
+
+    fn redirection(&mut self) -> Scanned {
+        const OPERATORS: [&str; 12] = ["<<<", "<<-", "<<", "&>>", "&>", ">>", ">|", ">&", "<&", "<>", "<", ">"];
+        let operator = OPERATORS.into_iter().find(|operator| self.eat(operator));
+        self.blanks();
+        let start = self.at;
+        self.word()?;
+        let word = &self.text[start..self.at];
+        if word.is_empty() {
+            return Err(Stop::Unknown);
+        } else if let Some("<<" | "<<-") = operator {
+            let last_line: Vec<u8> = word.iter().copied().filter(|byte| !b"'\"\\".contains(byte)).collect();
+            let (strips_tabs, expands) = (operator == Some("<<-"), last_line == word);
+            self.awaited.push(HereDocument { last_line, strips_tabs, expands });
+        }
+        Ok(())
+    }
+
+    fn here_bodies(&mut self) -> Scanned {
+        for HereDocument { last_line, strips_tabs, expands } in std::mem::take(&mut self.awaited) {
+            let mut line_start = self.at;
+            let after = self.rest().split_inclusive(|&byte| byte == b'\n').find_map(|line| {
+                let tabs = line.iter().take_while(|&&byte| strips_tabs && byte == b'\t').count();
+                match line[tabs..].strip_prefix(&last_line[..]) {
+                    Some([] | [b'\n']) => return Some(line_start + line.len()),
+                    // As in `$(cat <<END ... END)`.
+                    Some([b')', ..]) if self.depth > 0 => return Some(line_start + tabs + last_line.len()),
+                    _ => line_start += line.len(),
+                }
+                None
+            });
+            let after = after.ok_or(Stop::Unended(last_line))?;
+            if expands {
+                self.part(line_start, |body| body.expanded(None));
+            }
+            self.at = after;
+        }
+        Ok(())
+    }
+
+    fn word(&mut self) -> Scanned {
+        let start = self.at;
+        loop {
+            match (&self.text[start..self.at], self.rest()) {
+                (_, [b'<' | b'>', b'(', ..]) => {
+                    self.at += 1;
+                    self.substitution()?;
+                }
+                ([.., b'='], [b'(', ..]) => self.array()?,
+                ([.., b'?' | b'*' | b'+' | b'@' | b'!'], [b'(', ..]) => {
+                    self.at += 1;
+                    self.enclosed(b')')?;
+                }
+                ([_, ..], [b'[', index @ ..]) if is_assigned_index(index) => {
+                    self.at += 1;
+                    self.enclosed(b']')?;
+                }
+                (_, rest) if rest.first().is_none_or(ends_word) => return Ok(()),
+                _ => self.unit(false)?,
+            }
+        }
+    }
+
+    fn array(&mut self) -> Scanned {
+        self.at += 1;
+        loop {
+            self.gaps()?;
+            let start = self.at;
+            if self.eat(")") {
+                return Ok(());
+            }
+            self.nested(Self::word)?;
+            (self.at > start).then_some(()).ok_or(Stop::Unknown)?;
+        }
+    }
+
+    /// Up to and with `closer`, where only quotes and expansions mean anything.
+    fn enclosed(&mut self, closer: u8) -> Scanned {
+        let mut open = 1;
+        while open > 0 {
+            let byte = *self.rest().first().ok_or(Stop::Unknown)?;
+            open += i32::from(matches!((byte, closer), (b'(', b')') | (b'[', b']'))) - i32::from(byte == closer);
+            self.nested(|it| it.unit(false))?;
+        }
+        Ok(())
+    }
+
+    /// Text in which single quotes mean nothing, up to and with `closer`.
+    fn expanded(&mut self, closer: Option<u8>) -> Scanned {
+        while self.rest().first().copied() != closer {
+            self.unit(true)?;
+        }
+        self.at += 1;
+        Ok(())
+    }
+
+    /// One byte, escape, quotation or expansion.
+    fn unit(&mut self, quoted: bool) -> Scanned {
+        let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
+            [] => return Err(Stop::Unknown),
+            [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
+            [b'$', b'(', ..] => (1, Self::substitution),
+            [b'$', b'{', ..] => (2, |it| it.enclosed(b'}')),
+            [b'$', b'[', ..] => (2, |it| it.enclosed(b']')),
+            [b'`', ..] => (1, Self::backquoted),
+            [b'$', b'\'', ..] if !quoted => (2, |it| it.find(b'\'', true).map(|end| it.at = end + 1)),
+            [b'\'', ..] if !quoted => (1, |it| it.find(b'\'', false).map(|end| it.at = end + 1)),
+            [b'"', ..] if !quoted => (1, |it| it.expanded(Some(b'"'))),
+            _ => (1, |_| Ok(())),
+        };
+        self.at += length;
+        self.nested(scan)
+    }
+
+    fn substitution(&mut self) -> Scanned {
+        let outer = std::mem::take(&mut self.awaited);
+        self.nested(Self::parentheses)?;
+        self.awaited.splice(..0, outer);
+        Ok(())
+    }
+
+    fn backquoted(&mut self) -> Scanned {
+        let end = self.find(b'`', true)?;
+        let inside = &self.text[self.at..end];
+        // Bash removes these escapes first, which changes what the text means.
+        if inside.windows(2).any(|pair| matches!(pair, [b'\\', b'`' | b'$' | b'\\' | b'"'])) {
+            self.outline.is_partial |= inside.contains(&b'|');
+        } else {
+            self.part(end, |it| it.list(""));
+        }
+        self.at = end + 1;
+        Ok(())
+    }
+
+    fn find(&self, closer: u8, has_escapes: bool) -> Result<usize, Stop> {
+        let mut at = self.at;
+        loop {
+            match *self.text.get(at).ok_or(Stop::Unknown)? {
+                byte if byte == closer => return Ok(at),
+                b'\\' if has_escapes => at += 2,
+                _ => at += 1,
+            }
+        }
+    }
+}
+
+/// Whether this follows the `[` of an assignment such as `bits[1<<4]=on`.
+fn is_assigned_index(text: &[u8]) -> bool {
+    let end = text.iter().position(|byte| b"[]\n".contains(byte)).unwrap_or(text.len());
+    text[end..].starts_with(b"]=") || text[end..].starts_with(b"]+=")
+}

@@ -1,0 +1,131 @@
+use super::argv;
+use std::process::{Command, Output, Stdio};
+
+fn bash(arguments: impl IntoIterator<Item = String>) -> Output {
+    let folder = tempfile::tempdir().unwrap();
+    Command::new("bash").args(arguments).current_dir(&folder).stdin(Stdio::null()).output().unwrap()
+}
+
+fn run(script: &str) -> Output {
+    bash(argv(script.as_bytes()).unwrap()[1..].iter().map(|word| String::from_utf8(word.to_vec()).unwrap()))
+}
+
+/// Its status, and the words that it printed.
+fn result(script: &str) -> (Option<i32>, String) {
+    let Output { status, stdout, .. } = run(script);
+    (status.code(), String::from_utf8(stdout).unwrap().split_whitespace().collect::<Vec<_>>().join(" "))
+}
+
+#[test]
+fn a_pipeline_fails_if_any_stage_does() {
+    for (script, status, printed) in [
+        ("(exit 3) | cat; echo on", 3, ""),
+        ("yes | (exit 4) | cat; echo on", 4, ""),
+        ("{ false; echo on; } | cat", 1, ""),
+        ("f() { false; echo on; }; f | cat", 1, ""),
+        ("x=$(false | cat); echo on", 1, ""),
+        ("x=$(false; echo a); echo on", 1, ""),
+        ("true | sh -c 'kill -PIPE $$'; echo on", 141, ""),
+        ("sh -c 'kill -PIPE $$'; echo on", 141, ""),
+        ("sh -c 'kill -KILL $$' | cat; echo on", 137, ""),
+        ("false | cat || echo caught", 0, "caught"),
+        ("if false | cat; then echo yes; else echo no; fi", 0, "no"),
+        ("set +o pipefail; false | cat; echo on", 0, "on"),
+        ("eval 'false | cat'; echo on", 1, ""),
+    ] {
+        assert_eq!(result(script), (Some(status), printed.into()), "{script}");
+    }
+}
+
+#[test]
+fn a_stage_that_only_lost_its_reader_is_forgiven_anywhere() {
+    for script in [
+        "yes | head -1",
+        "yes | cat | cat |& head -1",
+        "echo \"$(yes | head -1)\"",
+        "x=`yes | head -1`; echo $x",
+        "if yes | grep -q y; then echo y; fi",
+        "if ! yes | grep -q y; then echo n; else echo y; fi",
+        "yes | grep -q y && echo y",
+        "until yes | grep -q y; do exit 1; done; echo y",
+        "f() { yes | grep -q y; }; f && echo y",
+        "function f { yes | head -1; }\nf",
+        "while :; do echo y; done | head -1",
+        "for ((;;)); do echo y; done 2>&1 |\n  head -1",
+        "{ trap : EXIT; yes; } | head -1",
+        "exec yes | head -1",
+        "case a in (b|a) yes | head -1;; esac",
+        "cat <<END\n$(yes | grep -q y && echo y)\nEND",
+        "cat <(yes | grep -q y && echo y)",
+        "yes | head -1 & wait $!",
+        "set -E; trap 'exit 9' ERR; yes | head -1",
+        "set -u; eval 'x=1'; yes | head -1",
+    ] {
+        assert_eq!(result(script), (Some(0), "y".into()), "{script}");
+    }
+}
+
+#[test]
+fn a_pipeline_out_of_sight_never_turns_a_condition_false_in_silence() {
+    for script in [
+        "eval 'yes | grep -q y || echo no'",
+        "echo 'if yes | grep -q y; then echo yes; fi' > lib; . ./lib; echo no",
+        "echo 'f() { yes | grep -q y; }' > lib; source lib; echo $(f || echo no)",
+    ] {
+        let Output { status, stdout, stderr } = run(script);
+        assert!(!status.success() && stdout.is_empty(), "{script}");
+        assert!(String::from_utf8(stderr).unwrap().contains("SIGPIPE"), "{script}");
+    }
+}
+
+#[test]
+fn all_else_is_as_in_plain_bash() {
+    for script in [
+        r#"echo 'a | b' "c | d" e\|f $'g \' | h' ${x:-i|j} | cat # k | l"#,
+        "echo $((1 | 2)) $((1 << 4)) $[1<<2] | cat; ((x = 1 << 2 | 1)); b[1<<1]=c; echo $x ${b[2]}",
+        "[[ b =~ ^(a|b)$ && a < b ]] && echo yes | cat",
+        "shopt -s extglob\ncase b in @(a|b)) echo one;& c | d) echo two;; esac | cat",
+        "a=(one # it's | this\n 'two|'); echo ${#a[@]} | cat >| f; cat f",
+        "cat <<'A' <<-B | tr a-z A-Z\nx | $(y\nA\n\tb | `echo c | cat`\n\tB\necho $LINENO",
+        "x=$(cat <<END | tr a b\na | a\nEND\n); echo \"$x\"; cat <<< 'c|d' | cat",
+        "(exit 3) || echo $? | cat; true | true; echo ${PIPESTATUS[*]} | cat",
+        "mkdir d && echo $_ | cat; (sleep 0.1; echo late) | cat",
+        "sleep 5 & jobs -p | wc -l; kill $!",
+        "((echo a) | cat); echo $( (echo b) | cat) $(case a in a) echo c | cat;; esac)",
+        "f() { echo a | cat; }; export -f f; bash -ec f",
+        "sh -c 'kill -INT $$; echo deaf' | cat || echo $?",
+        "set -x; echo a | tr a b",
+        "eval :; mkdir d && cd $_ && false || echo $? ${PWD##*/}",
+        "echo before\necho 'unclosed | cat",
+    ] {
+        let (ours, plain) = (run(script), bash(["-eo", "pipefail", "-c", script].map(String::from)));
+        assert!(!plain.stdout.is_empty(), "{script}");
+        let lines = |output: &Output| output.stderr.iter().filter(|&&byte| byte == b'\n').count();
+        assert_eq!((ours.status, &ours.stdout, lines(&ours)), (plain.status, &plain.stdout, lines(&plain)), "{script}");
+    }
+}
+
+#[test]
+fn a_here_document_that_never_ends_is_refused() {
+    for script in
+        ["cat <<END", "cat <<END\na\n END\nexit 1", "if true; then\ncat <<-'END'\n  END\nfi", "cat <<END\nEND "]
+    {
+        assert!(argv(script.as_bytes()).unwrap_err().contains("`END`"), "{script}");
+    }
+}
+
+#[test]
+fn any_text_is_scanned_to_its_end() {
+    let parts: Vec<_> =
+        "| a \n ( ) (( $( ${ } { ' \" ` \\ << [[ ]] [ ]= = case in ;; esac if fi # < & 1".split(' ').collect();
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..20_000 {
+        let words =
+            (0..random.usize(..12)).flat_map(|_| [parts[random.usize(..parts.len())], ["", " "][random.usize(..2)]]);
+        let script: String = words.collect();
+        assert!(argv(script.as_bytes()).map_or(true, |argv| argv[5].len() > script.len()));
+    }
+    for opener in ["(", "$(", "\"${", "{ ", "a=("] {
+        assert!(argv(opener.repeat(50_000).as_bytes()).is_ok());
+    }
+}
