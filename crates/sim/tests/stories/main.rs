@@ -5,6 +5,7 @@ mod changed_values;
 mod engines;
 mod repeating;
 mod room;
+mod staging;
 
 use offshoot_sim::Story;
 
