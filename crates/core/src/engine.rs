@@ -1,22 +1,19 @@
-//! An engine's state, and the loop that routes inputs and tasks to the modules that handle them.
+//! An engine: routes each input to the part that owns it, and what the parts give to one another and to the driver.
 
-use crate::agenda::{Agenda, Errand, Task};
-use crate::flow::{Pipe, PipeId, Reader, ReaderId, Spool, Usage};
-use crate::marks::MarkStore;
-use crate::message::{Body, ToRoot};
-use crate::parting::{self, Parting};
-use crate::plan::{Plan, PlanId};
-use crate::root::Root;
-use crate::run::{Flush, Frame, FrameId, Node, NodeId};
-use crate::tree::Family;
-use crate::{Action, EngineId, Input, Message, Outcome, Peer, Settings, Time};
+use crate::checkpoints::MarkStore;
+use crate::coordinator::{Coordinator, Directive};
+use crate::execution::{self, Execution, Plans};
+use crate::validation::Sense;
+use crate::wire::{Body, FromRoot, ToRoot};
+use crate::{Action, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
 use bytes::Bytes;
 use offshoot_graph::{Needs, Program, Value};
 use offshoot_treatment::Registry;
-use slotmap::SlotMap;
 use std::collections::{BTreeMap, VecDeque};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
+
+/// How long after the grace period the last of a log may take to arrive.
+const LOG_DELIVERY_MAX: Time = Time::from_millis(500);
 
 /// What every engine starts with.
 pub struct Setup {
@@ -43,230 +40,288 @@ pub struct Run {
     pub seed: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Life {
+#[derive(Debug, PartialEq)]
+enum Life {
     Running,
     /// It has told the root of a failure, and only keeps its lease.
     Failed,
-    /// The run is over, and it only carries what its stopped commands still print.
-    Parting,
+    /// The run is over, and it only carries what its stopped commands still print. The root then gives the outcome.
+    Parting(Option<Outcome>),
     Over,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Timers {
-    pub stalls: Option<Time>,
-    pub flush: Option<Time>,
-}
-
 pub struct Engine {
-    pub(crate) me: Peer,
-    pub(crate) pid: u32,
-    pub(crate) settings: Settings,
-    pub(crate) registry: Registry,
-    pub(crate) scratch: Arc<Path>,
-    pub(crate) now: Time,
-    pub(crate) life: Life,
-    pub(crate) timers: Timers,
-    pub(crate) agenda: Agenda,
-    pub(crate) actions: VecDeque<Action>,
-    /// What the root has sent to itself.
+    me: Peer,
+    root: Peer,
+    now: Time,
+    life: Life,
+    /// How long stopped commands are heard out, and until when the present ones are.
+    stop_patience: Time,
+    stopping_until: Time,
+    execution: Execution,
+    /// Only the root has one.
+    coordinator: Option<Box<Coordinator>>,
+    /// What it has sent to itself.
     inbox: VecDeque<Body>,
-    pub(crate) last_id: u64,
-
-    pub(crate) plans: BTreeMap<PlanId, Arc<Plan>>,
-    pub(crate) frames: SlotMap<FrameId, Frame>,
-    pub(crate) nodes: SlotMap<NodeId, Node>,
-    /// How many of the nodes are inside items of an `each`.
-    pub(crate) item_nodes: u64,
-    /// The node that each running command belongs to.
-    pub(crate) commands: BTreeMap<u64, NodeId>,
-    /// The frame and group that each commit under way belongs to.
-    pub(crate) commits: BTreeMap<u64, (FrameId, usize)>,
-    pub(crate) marks: MarkStore,
-    pub(crate) flush: Flush,
-
-    pub(crate) pipes: SlotMap<PipeId, Pipe>,
-    pub(crate) readers: SlotMap<ReaderId, Reader>,
-    pub(crate) slots: BTreeMap<u64, ReaderId>,
-    /// The inbound pipe that each open channel fills.
-    pub(crate) channels: BTreeMap<u64, PipeId>,
-    /// Pipes that were full when last asked.
-    pub(crate) blocked: Vec<PipeId>,
-    pub(crate) usage: Usage,
-    pub(crate) spool: Spool,
-    /// The most that one of its connections has carried again.
-    pub(crate) redone: u64,
-    /// Whether it has produced anything since it last told its parent.
-    pub(crate) working: bool,
-
-    pub(crate) family: Family,
-    pub(crate) parting: Parting,
-    pub(crate) refusals: BTreeMap<EngineId, &'static str>,
-    pub(crate) root: Option<Box<Root>>,
+    actions: VecDeque<Action>,
+    refusals: BTreeMap<EngineId, &'static str>,
 }
 
 impl Engine {
     /// The root's id must leave room for the engines that it numbers after itself, and differ in each incarnation.
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
-        let me = setup.me;
-        let mut engine = Self::new(setup, me, now);
-        engine.begin_run(run)?;
+        let ((coordinator, marks), me) = (Coordinator::new(&setup, run, now)?, setup.me);
+        let mut engine = Self::new(setup, me, coordinator.plans().clone(), marks, now);
+        engine.coordinator = Some(Box::new(coordinator));
+        engine.execution.placement_mut().beat(false);
+        engine.route();
         Ok(engine)
     }
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {
-        let mut engine = Self::new(setup, root, now);
-        engine.tell_root(ToRoot::Hello { pid: engine.pid });
+        let pid = setup.pid;
+        let mut engine = Self::new(setup, root, Plans::new(), MarkStore::default(), now);
+        engine.tell_root(ToRoot::Hello { pid });
         engine
     }
 
-    fn new(setup: Setup, root: Peer, now: Time) -> Self {
+    fn new(setup: Setup, root: Peer, plans: Plans, marks: MarkStore, now: Time) -> Self {
         Self {
-            family: Family::new(setup.me, root, now, setup.settings.lease),
             me: setup.me,
-            pid: setup.pid,
-            settings: setup.settings,
-            registry: setup.registry,
-            scratch: setup.scratch.into(),
+            root,
             now,
             life: Life::Running,
-            timers: Timers::default(),
-            agenda: Agenda::default(),
-            actions: VecDeque::new(),
+            // Nobody renews a lease once commands are stopped, so none outlasts one.
+            stop_patience: setup.settings.lease.min(setup.settings.grace + LOG_DELIVERY_MAX),
+            stopping_until: Time::MAX,
+            execution: Execution::new(setup, root, plans, marks, now),
+            coordinator: None,
             inbox: VecDeque::new(),
-            last_id: 0,
-            plans: BTreeMap::new(),
-            frames: SlotMap::default(),
-            nodes: SlotMap::default(),
-            item_nodes: 0,
-            commands: BTreeMap::new(),
-            commits: BTreeMap::new(),
-            marks: MarkStore::default(),
-            flush: Flush::default(),
-            pipes: SlotMap::default(),
-            readers: SlotMap::default(),
-            slots: BTreeMap::new(),
-            channels: BTreeMap::new(),
-            blocked: Vec::new(),
-            usage: Usage::default(),
-            spool: Spool::default(),
-            redone: 0,
-            working: false,
-            parting: Parting::default(),
+            actions: VecDeque::new(),
             refusals: BTreeMap::new(),
-            root: None,
         }
     }
 
     /// Takes one input. Hand in all that are ready before polling.
     pub fn handle(&mut self, now: Time, input: Input) {
         self.now = self.now.max(now);
-        self.agenda.begin_turn();
-        // An engine that wakes after its lease does nothing at all.
-        self.check_own_lease();
+        self.execution.begin_turn(self.now);
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.set_time(self.now));
+        // An engine that wakes after its lease does nothing at all, not even what it had decided on before.
+        if matches!(self.life, Life::Running | Life::Failed) && self.now >= self.execution.placement().own_expiry() {
+            self.actions.clear();
+            self.exit(Some("its lease ran out".into()));
+        }
         if self.life == Life::Over {
             return;
         }
-        let Some(input) = self.handle_parting(input) else { return };
+        if self.stop_deadline().is_some_and(|until| until <= self.now) {
+            self.execution.abandon_stopped_commands();
+            self.coordinator.iter_mut().for_each(|coordinator| coordinator.abandon_departures());
+        }
+        self.dispatch(input);
+        self.route();
+    }
+
+    fn dispatch(&mut self, input: Input) {
+        let is_parting = matches!(self.life, Life::Parting(_));
         match input {
-            Input::Tick => self.tick(),
             Input::Message { from, message } => self.on_message(from, message.0),
-            Input::JobDone(done) => self.on_job_done(done),
-            Input::Command { id, event } => self.on_command_event(id, event),
-            Input::PageWritten { page, saved } => self.on_page_written(page, saved),
-            Input::PageRead { page, pieces } => self.on_page_read(page, pieces),
-            Input::Leave => self.leave(),
-            Input::ShortOfDisk => self.report_short_of_disk(),
-            Input::Notice(notice) => self.on_notice(notice),
-            Input::Journalled { id, result: Ok(()) } | Input::Logged { id } => self.on_saved(id),
-            Input::Journalled { result: Err(fault), .. } | Input::Fault(fault) => self.fail(fault.into()),
-            Input::Request { id, request } => self.on_request(id, request),
+            Input::Command { id, event } => {
+                if let Some(event) = self.execution.on_stopped_command_event(id, event).filter(|_| !is_parting) {
+                    self.execution.on_command_event(id, event);
+                }
+            }
+            Input::Logged { id } => self.coordinator().on_saved(id),
+            Input::Notice(notice) => self.coordinator().on_notice(notice),
+            Input::Request { id, request } => self.coordinator().on_request(id, request),
+            _ if is_parting => {}
+            Input::Tick => self.tick(),
+            Input::JobDone(done) => self.execution.on_job_done(done),
+            Input::PageWritten { page, saved } => self.execution.streams_mut().on_page_written(page, saved),
+            Input::PageRead { page, pieces } => self.execution.streams_mut().on_page_read(page, pieces),
+            Input::Leave => self.execution.placement_mut().leave(),
+            Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
+            Input::Journalled { id, result: Ok(()) } => self.coordinator().on_saved(id),
+            Input::Journalled { result: Err(fault), .. } | Input::Fault(fault) => self.end(fault.into()),
         }
     }
 
     fn on_message(&mut self, from: Peer, body: Body) {
-        let is_unheard = self.life == Life::Parting && !parting::concerns_log(&body);
-        if is_unheard || self.is_fenced_off(from, &body) || !self.screen(from, &body) {
+        let is_unheard = matches!(self.life, Life::Parting(_)) && !body.concerns_log();
+        let is_fenced_off = match &self.coordinator {
+            Some(coordinator) => coordinator.is_fenced_off(from, &body),
+            None => matches!(body, Body::ToRoot(_)),
+        };
+        // What follows a refused message may rest on it. But the root must still be heard, to end the run.
+        let is_shunned = from.id != self.me.id
+            && self.refusals.contains_key(&from.id)
+            && !matches!(body, Body::FromRoot(_) | Body::Lease(_));
+        if is_unheard || is_fenced_off || is_shunned {
             return;
         }
-        self.family.note_peer(from);
+        if let Err(why) = self.screen(from, &body) {
+            return self.refuse(from, why);
+        }
+        self.execution.placement_mut().note_peer(from);
         match body {
-            Body::Lease(message) => self.on_lease(from, message),
-            Body::FromRoot(message) => self.on_root_message(message),
-            Body::ToRoot(message) => self.on_engine_message(from, message),
-            Body::Upstream(message) => self.on_upstream(from, message),
-            Body::Downstream { channel, news } => self.on_downstream(channel, news),
-            Body::ToHost { job, order } => self.on_order(from, job, order),
-            Body::ToOwner { job, news } => self.on_host_news(job, news),
+            Body::FromRoot(FromRoot::Shutdown { orphaned }) => self.exit(orphaned),
+            Body::FromRoot(FromRoot::Part) => {
+                self.stop_commands();
+                self.part(None);
+            }
+            Body::FromRoot(message) => self.execution.on_root_message(message),
+            Body::ToRoot(message) => self.coordinator().on_engine_message(from, message),
+            Body::Lease(message) => self.execution.placement_mut().on_lease(from, message),
+            Body::Upstream(message) => self.execution.streams_mut().on_upstream(from, message),
+            Body::Downstream { channel, news } => self.execution.streams_mut().on_downstream(channel, news),
+            Body::ToHost { job, order } => self.execution.on_order(from, job, order),
+            Body::ToOwner { job, news } => self.execution.on_host_news(job, news),
+        }
+    }
+
+    fn screen(&mut self, from: Peer, body: &Body) -> Sense {
+        match body {
+            Body::Upstream(message) => self.execution.streams().screen_upstream(from, message),
+            Body::Downstream { channel, news } => self.execution.streams().screen_downstream(from, *channel, news),
+            // A false address can join two connections of this engine's own. Nothing else that it tells itself can be wrong.
+            _ if from.id == self.me.id => Ok(()),
+            Body::ToHost { job, order } => self.execution.screen_order(from, *job, order),
+            Body::ToOwner { job, news } => self.execution.screen_host_news(from, *job, news),
+            Body::Lease(message) => self.execution.placement().screen_lease(message),
+            Body::ToRoot(message) => self.coordinator().screen_engine_message(from, message),
+            Body::FromRoot(message) => self.execution.screen_root_message(from, message),
+        }
+    }
+
+    fn refuse(&mut self, sender: Peer, why: &'static str) {
+        if self.refusals.contains_key(&sender.id) {
+            return;
+        }
+        self.refusals.insert(sender.id, why);
+        let reason = format!("it sent engine {} a message that makes no sense: {why}", self.me.id);
+        if sender.id == self.root.id {
+            self.end(Outcome::new(Status::Failed, format!("the root can't be replaced, and {reason}")));
+        } else {
+            self.tell_root(ToRoot::Faulty { engine: sender.id, reason });
         }
     }
 
     fn tick(&mut self) {
-        let now = self.now;
-        self.tick_leases();
-        self.tick_root();
-        if self.timers.stalls.take_if(|&mut due| due <= now).is_some() {
-            self.review_stalls();
+        if self.execution.placement().is_beat_due() {
+            let busy = self.execution.take_progress();
+            self.execution.placement_mut().beat(busy);
+            self.coordinator.iter_mut().for_each(|coordinator| coordinator.shed_if_short());
         }
-        if self.timers.flush.take_if(|&mut due| due <= now).is_some() {
-            self.flush_on_time();
-        }
+        self.execution.placement_mut().expire_leases();
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.tick());
+        self.route();
+        self.execution.tick();
     }
 
     /// Does a bounded amount of work and gives the next action. Call it until it gives `None`.
     pub fn poll_action(&mut self) -> Option<Action> {
-        while self.actions.is_empty() && matches!(self.life, Life::Running | Life::Parting) && self.work() {}
+        while self.actions.is_empty() && matches!(self.life, Life::Running | Life::Parting(_)) {
+            let worked = self.work();
+            self.route();
+            if !worked {
+                break;
+            }
+        }
         self.actions.pop_front()
     }
 
     /// Does one thing, if there is any to do in this turn.
     fn work(&mut self) -> bool {
-        self.follow_ending();
         if let Some(body) = self.inbox.pop_front() {
             self.on_message(self.me, body);
-        } else if self.life == Life::Parting {
-            return self.end_if_parted();
-        } else if let Some(task) = self.agenda.next_task() {
-            match task {
-                Task::Node(node) => self.run_node(node),
-                Task::Pipe(pipe) => self.serve_pipe(pipe),
-                Task::Frame(frame) => self.review_frame(frame),
-            }
-        } else if let Some(errand) = self.agenda.next_errand() {
-            match errand {
-                Errand::Announce(pipe) => self.announce(pipe),
-                Errand::Ship(node) => self.ship(node),
-                Errand::Pool(pool) => self.serve_pool(pool),
-            }
-        } else if self.flush.urgent {
-            self.flush_marks();
-        } else if !self.follow_broker() {
-            self.spill();
+        } else if matches!(self.life, Life::Parting(_)) {
+            self.end_if_parted();
+            return false;
+        } else if !self.execution.work() && !self.coordinator.as_mut().is_some_and(|it| it.follow_broker()) {
+            self.execution.streams_mut().spill();
             return false;
         }
         true
+    }
+
+    /// Carries what each part has given to the part, or the driver, that it is for.
+    fn route(&mut self) {
+        loop {
+            self.execution.catch_up();
+            self.collect_actions();
+            if let Some(directive) = self.coordinator.as_mut().and_then(|it| it.poll_directive()) {
+                self.follow(directive);
+            } else if let Some(event) = self.execution.poll_event() {
+                self.on_event(event);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn collect_actions(&mut self) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.journal_marks(&mut self.execution);
+        }
+        while let Some(action) = self.coordinator.as_mut().and_then(|it| it.poll_action()) {
+            self.act(action);
+        }
+        while let Some(action) = self.execution.poll_action() {
+            self.act(action);
+        }
+    }
+
+    fn on_event(&mut self, event: execution::Event) {
+        match (event, &mut self.coordinator) {
+            (execution::Event::Ended(outcome), _) => self.end(outcome),
+            (execution::Event::Refused(peer, why), _) => self.refuse(peer, why),
+            (_, None) => unreachable!("only the root has the others"),
+            _ if self.life != Life::Running => {}
+            (execution::Event::Commit { origin, id, cut }, Some(coordinator)) => {
+                coordinator.on_commit(&mut self.execution, origin, id, cut);
+            }
+            (execution::Event::Contradicted { sink }, Some(coordinator)) => {
+                coordinator.on_acknowledged_contradicted(&sink);
+            }
+        }
+    }
+
+    fn follow(&mut self, directive: Directive) {
+        match directive {
+            Directive::KeepIdle(peer) => self.execution.placement_mut().keep_idle(peer),
+            Directive::StopKeeping(engine) => self.execution.placement_mut().stop_keeping_idle(engine),
+            Directive::Forget(engine) => self.execution.placement_mut().forget(engine),
+            Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
+            Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
+            Directive::FlushMarks => self.execution.flush_marks(),
+            Directive::StopMain => self.execution.stop_main(),
+            Directive::DropProvisionalMarks => self.execution.drop_provisional_marks(),
+            Directive::StopCommands => self.stop_commands(),
+            Directive::Part(outcome) => {
+                let bytes_redone = outcome.bytes_redone.max(self.execution.streams().redone_bytes());
+                self.part(Some(Outcome { bytes_redone, ..outcome }));
+            }
+        }
     }
 
     /// When it next needs a tick. That may be in the past, if it has more work to do at once.
     pub fn poll_timeout(&self) -> Time {
         match self.life {
             Life::Over => Time::MAX,
-            Life::Parting => self.parting.poll_timeout().unwrap_or(self.now),
-            Life::Running if !self.agenda.is_empty() => self.now,
+            Life::Parting(_) => self.stop_deadline().unwrap_or(self.now),
+            Life::Running if self.execution.has_work() => self.now,
             _ => {
-                let root = self.root.as_ref().and_then(|root| root.poll_timeout());
-                [root, self.parting.poll_timeout(), self.timers.stalls, self.timers.flush]
-                    .into_iter()
-                    .flatten()
-                    .fold(self.family.poll_timeout(), Ord::min)
+                let coordinator = self.coordinator.as_ref().and_then(|coordinator| coordinator.poll_timeout());
+                let timeouts = [coordinator, self.stop_deadline(), self.execution.poll_timeout()];
+                timeouts.into_iter().flatten().fold(self.execution.placement().poll_timeout(), Ord::min)
             }
         }
     }
 
     /// Stream data now in memory, for checking the budget.
     pub fn buffered_bytes(&self) -> u64 {
-        self.pipes.values().map(Pipe::payload_bytes).sum()
+        self.execution.streams().payload_bytes()
     }
 
     /// The engines whose messages made no sense to it, and what was wrong with the first.
@@ -274,40 +329,80 @@ impl Engine {
         &self.refusals
     }
 
-    /// A number that this engine has never used, higher than all that it has.
-    pub(crate) fn new_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+    fn coordinator(&mut self) -> &mut Coordinator {
+        self.coordinator.as_mut().expect("it is the root")
     }
 
-    pub(crate) fn send(&mut self, to: Peer, body: Body) {
-        if to.id == self.me.id {
-            self.inbox.push_back(body);
-        } else {
-            self.family.note_peer(to);
-            self.act(Action::Send { to, message: Message(body) });
+    fn tell_root(&mut self, message: ToRoot) {
+        self.act(Action::Send { to: self.root, message: Message(Body::ToRoot(message)) });
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Send { to, message } if to.id == self.me.id => self.inbox.push_back(message.0),
+            _ if self.life == Life::Over => {}
+            _ if matches!(self.life, Life::Parting(_)) && !serves_log(&action) => {}
+            action => {
+                if let Action::Send { to, .. } = action {
+                    self.execution.placement_mut().note_peer(to);
+                }
+                self.actions.push_back(action);
+            }
         }
     }
 
-    pub(crate) fn act(&mut self, action: Action) {
-        match self.life {
-            Life::Over => {}
-            Life::Parting if !parting::serves_log(&action) => {}
-            _ => self.actions.push_back(action),
-        }
-    }
-
-    pub(crate) fn tell_root(&mut self, message: ToRoot) {
-        self.send(self.family.root, Body::ToRoot(message));
-    }
-
-    /// Ends the run.
-    pub(crate) fn fail(&mut self, outcome: Outcome) {
-        if self.root.is_some() {
-            self.end_run(outcome);
+    /// Ends `main` or `finally`.
+    fn end(&mut self, outcome: Outcome) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.end_run(outcome);
         } else if self.life == Life::Running {
             self.tell_root(ToRoot::Fail(outcome));
             self.life = Life::Failed;
         }
+    }
+
+    fn stop_commands(&mut self) {
+        self.stopping_until = self.execution.placement().own_expiry().min(self.now + self.stop_patience);
+        self.execution.stop_commands();
+    }
+
+    /// When it stops waiting for stopped commands, here and on departing engines, if there are any.
+    fn stop_deadline(&self) -> Option<Time> {
+        let departures = self.coordinator.as_ref().is_some_and(|coordinator| coordinator.awaits_departures());
+        (departures || self.execution.has_stopped_commands()).then_some(self.stopping_until)
+    }
+
+    fn part(&mut self, outcome: Option<Outcome>) {
+        self.collect_actions();
+        self.life = Life::Parting(outcome);
+    }
+
+    fn end_if_parted(&mut self) {
+        match &self.life {
+            _ if self.stop_deadline().is_some() => {}
+            Life::Parting(Some(outcome)) => {
+                self.actions.push_back(Action::Finish(outcome.clone()));
+                self.life = Life::Over;
+            }
+            _ => {
+                self.tell_root(ToRoot::Parted);
+                self.exit(None);
+            }
+        }
+    }
+
+    fn exit(&mut self, orphaned: Option<String>) {
+        self.act(Action::Exit { orphaned });
+        self.life = Life::Over;
+    }
+}
+
+/// Whether an engine that is parting still does this.
+fn serves_log(action: &Action) -> bool {
+    match action {
+        Action::Send { message, .. } => message.0.concerns_log(),
+        Action::Command { order, .. } => matches!(order, CommandOrder::LogSaved),
+        Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
+        _ => false,
     }
 }

@@ -1,30 +1,32 @@
 //! An engine as one state machine, with no I/O or clock. A driver hands it [`Input`]s and carries out its
 //! [`Action`]s, so the simulator runs exactly the code that real engines do.
 //!
-//! | Module | Holds |
-//! |---|---|
-//! | `plan` | Graphs, annotated with what recovery needs to know |
-//! | `run` | Running graphs and their steps: built-ins, commands, scopes, `each` |
-//! | `flow` | Connections, within an engine and between engines; the memory budget and the spool |
-//! | `marks` | The points from which steps start again |
-//! | `tree` | Parents and children: hand-offs, pools, moves and leases |
-//! | `screening` | What becomes of a message that makes no sense |
-//! | `root` | What only the root does: getting engines, acknowledging output, answering the user |
+//! Each part owns its state. Calls go only down this table, and what goes up is an event.
+//!
+//! | Part | Owns | Never knows |
+//! |---|---|---|
+//! | `engine` | Routing, and the engine's own end | Any rule of recovery |
+//! | `coordinator` | On the root only: the roster, the ledger, `once`, the run's end | The root's own nodes |
+//! | `execution` | Frames, built-ins, commands, `each` | Leases, or the journal |
+//! | `placement` | Hand-offs, pools, moves and leases | Stream data, or the inside of a subgraph |
+//! | `streams` | Connections, channels, the memory that they share and the spool | Nodes, frames or pools |
+//! | `checkpoints` | The points from which steps start again | Buffers, or engines |
+//! | `plan` | Graphs, annotated with what could differ between attempts | Anything that runs |
+//! | `wire` | The formats of messages and of the journal | |
 
-mod agenda;
+mod checkpoints;
+mod coordinator;
 mod engine;
-mod flow;
+mod execution;
 mod io;
-mod marks;
-mod message;
-mod parting;
+mod outbox;
+mod placement;
 mod plan;
-mod root;
-mod run;
-mod screening;
-mod tree;
+mod streams;
+mod validation;
+mod wire;
 
 pub use engine::{Engine, Run, Secrets, Setup};
 pub use io::*;
-pub use message::Message;
 pub use offshoot_fleet::EngineId;
+pub use wire::Message;

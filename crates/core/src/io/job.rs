@@ -1,7 +1,7 @@
 //! A few steps of one built-in treatment, packed so that any thread can take them.
 
+use crate::execution::NodeId;
 use crate::plan::Plan;
-use crate::run::NodeId;
 use bytes::Bytes;
 use offshoot_graph::{Op, Piece, Shape, Value};
 use offshoot_treatment::{Builtin, Fault, Input, Output, Start, Treatment, Want, catching};
@@ -82,7 +82,7 @@ impl Unstarted {
     fn start(&self) -> Result<Box<dyn Treatment>, Fault> {
         let node = &self.plan.steps[self.step].node;
         let Op::Builtin { lambdas, .. } = &node.op else { unreachable!("only built-ins have jobs") };
-        let shape = |&wire: &u32| &self.plan.wires[wire as usize].shape;
+        let shape = |&wire: &u32| &*self.plan.wires[wire as usize].shape;
         let inputs: Vec<Shape> = node.inputs.iter().map(shape).cloned().collect();
         let treatment = (self.start.start)(Start {
             name: &self.name,

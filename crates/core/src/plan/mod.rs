@@ -13,9 +13,10 @@ pub(crate) use contents::Contents;
 pub(crate) use rewrite::is_remote_path;
 pub(crate) use specialise::plan;
 
-use crate::marks::digest_of;
+use crate::checkpoints::digest_of;
 use offshoot_graph::{Expr, Node, Op, Shape, WireId};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 pub(crate) type PlanId = u32;
 
@@ -39,7 +40,7 @@ pub(crate) struct Plan {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Wire {
-    pub shape: Shape,
+    pub shape: Arc<Shape>,
     /// Which digests its files have.
     pub file_form: offshoot_graph::FileForm,
     /// Whether anything reads it.

@@ -83,6 +83,7 @@ impl Planner<'_> {
         let file_form = self.file_form;
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
+            let shape = Arc::new(shape);
             Wire { shape, file_form, read, direct, tainted: false, itemised: false, costly: false, retained: false }
         };
         let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
@@ -209,7 +210,7 @@ impl Planner<'_> {
             Op::Each { body, .. } => {
                 context.args += 1;
                 context.blanket |= context.tainted_inputs[0];
-                if wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
+                if *wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
                     context.tainted_inputs.remove(0);
                     context.itemised_inputs.remove(0);
                 }

@@ -1,0 +1,133 @@
+//! Acknowledges output, and keeps the journal from which a run resumes.
+
+use super::{Coordinator, Directive};
+use crate::checkpoints::{Cut, End, Mark, MarkStore, Update, digest_of};
+use crate::execution::Execution;
+use crate::wire::FromRoot;
+use crate::wire::journal::{Entry, decode, encode};
+use crate::{Action, JournalOrder, Outcome, Peer, Status};
+use std::collections::BTreeMap;
+
+/// The journal is rewritten when it has grown by this much, and to twice its size.
+const COMPACT_BYTES_MIN: usize = 4 << 20;
+/// Starting again from what is acknowledged settles a rare race. If it keeps being needed, something else is wrong.
+const RESTARTS_MAX: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// The size of the last rewritten journal, and of what has been added since.
+    compacted_bytes: usize,
+    added_bytes: usize,
+    /// Since the last commit.
+    restarts: u32,
+}
+
+impl Coordinator {
+    /// A digest of the names of all steps by their paths, as far as a fixed depth of recursion.
+    fn layout(&self) -> u64 {
+        let mut digests: BTreeMap<_, u64> = self.plans.keys().map(|&id| (id, 0)).collect();
+        for _ in 0..8 {
+            let digest = |plan: &crate::plan::Plan| {
+                let labels: Vec<&str> = plan.steps.iter().map(|step| step.node.label.as_str()).collect();
+                let bodies: Vec<u64> = plan.bodies().map(|body| digests[&body]).collect();
+                digest_of(&(labels, bodies))
+            };
+            digests = self.plans.iter().map(|(&id, plan)| (id, digest(plan))).collect();
+        }
+        digests[&0]
+    }
+
+    pub(super) fn replay(&mut self, records: &[Vec<u8>]) -> Result<MarkStore, String> {
+        let (layout, mut marks) = (self.layout(), MarkStore::default());
+        for record in records {
+            self.ledger.added_bytes += record.len();
+            for entry in decode(record) {
+                match entry.map_err(|error| format!("the journal is damaged: {error}"))? {
+                    Entry::Layout(found) if found == layout => {}
+                    Entry::Layout(_) => return Err("the journal belongs to a different program".into()),
+                    Entry::Update(update) => {
+                        let sense = self.territory_of(update.path()).screen_update(&update);
+                        sense.map_err(|why| format!("the journal is damaged: it holds {why}"))?;
+                        marks.apply(update);
+                    }
+                    Entry::Claim(path) => _ = self.once.started.insert(path),
+                }
+            }
+        }
+        // What failed is tried again, so nothing that saw the failure stands.
+        let saw_failure = |mark: &Mark| mark.ins.iter().chain(&mark.outs).any(|pos| pos.end == End::Failed);
+        marks.remove(&[], |mark, _| mark.trouble.unfinished || saw_failure(mark));
+        if records.is_empty() {
+            self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
+        }
+        Ok(marks)
+    }
+
+    fn journal(&mut self, order: JournalOrder) {
+        let (JournalOrder::Append { record } | JournalOrder::Commit { record, .. } | JournalOrder::Compact { record }) =
+            &order;
+        self.ledger.added_bytes += record.len();
+        self.outbox.act(Action::Journal(order));
+    }
+
+    /// Journals the marks that have reached the root, and rewrites the journal if that is due.
+    pub fn journal_marks(&mut self, execution: &mut Execution) {
+        self.append(execution.take_unjournalled());
+        if self.ledger.added_bytes > self.ledger.compacted_bytes.max(COMPACT_BYTES_MIN) {
+            let head = [Entry::Layout(self.layout())].into_iter();
+            let updates = execution.marks().export(&[]).into_iter().map(Entry::Update);
+            let record = encode(head.chain(updates).chain(self.once.started.iter().cloned().map(Entry::Claim)));
+            (self.ledger.compacted_bytes, self.ledger.added_bytes) = (record.len(), 0);
+            self.outbox.act(Action::Journal(JournalOrder::Compact { record }));
+        }
+    }
+
+    fn append(&mut self, updates: Vec<Update>) {
+        if !updates.is_empty() {
+            self.journal(JournalOrder::Append { record: encode(updates.into_iter().map(Entry::Update)) });
+        }
+    }
+
+    /// Saves entries for good, acknowledges sinks, and then sends the receipt.
+    pub(super) fn journal_durably(
+        &mut self,
+        entries: Vec<Entry>,
+        acks: Vec<bytes::Bytes>,
+        to: Peer,
+        receipt: FromRoot,
+    ) {
+        let id = self.on_receipt(to, receipt);
+        self.journal(JournalOrder::Commit { id, record: encode(entries), acks });
+    }
+
+    pub fn on_commit(&mut self, execution: &mut Execution, origin: Peer, id: u64, cut: Cut) {
+        if !self.members.contains_key(&origin.id) {
+            return;
+        }
+        let floor = |path| execution.marks().floor(path).map_or(0, |floor| floor.progress());
+        let is_progress = cut.iter().any(|(path, mark)| floor(path) < mark.progress());
+        let Some(cut) = execution.accept_cut(cut) else {
+            return self.tell(origin, FromRoot::Committed { id, accepted: false });
+        };
+        self.append(execution.take_unjournalled());
+        if is_progress {
+            self.ledger.restarts = 0;
+        }
+        cut.iter().for_each(|(path, _)| self.on_stored(path));
+        let acks = cut.iter().filter(|(_, mark)| mark.sink.is_some()).map(|(_, mark)| mark.state.clone()).collect();
+        let entries = cut.into_iter().map(|(path, mark)| Entry::Update(Update::Floor { path, mark })).collect();
+        self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });
+    }
+
+    /// A retraction crossed a commit on its way. What is acknowledged stands, so everything starts again from there.
+    pub fn on_acknowledged_contradicted(&mut self, sink: &str) {
+        self.ledger.restarts += 1;
+        if self.ledger.restarts > RESTARTS_MAX {
+            let message = "what it was given again contradicts acknowledged output";
+            return self.end_run(Outcome::of(sink, Status::Diverged, message));
+        }
+        self.stop_main();
+        self.direct(Directive::DropProvisionalMarks);
+        self.start_main();
+    }
+}

@@ -1,0 +1,228 @@
+//! What only the root does.
+//!
+//! It knows every engine of the run, and ignores any that it has given up. That is the fence: whatever such an engine
+//! still does, it can't reach a sink, the journal or a `once` command.
+
+mod ending;
+mod ledger;
+mod once;
+mod requests;
+mod roster;
+mod validation;
+
+use crate::checkpoints::{MarkStore, Path};
+use crate::execution::Plans;
+use crate::outbox::Outbox;
+use crate::plan::PlanId;
+use crate::wire::{Body, FromRoot, ToRoot};
+use crate::{Action, Event, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
+use bytes::Bytes;
+use ending::Stage;
+use ledger::Ledger;
+use offshoot_fleet::{Broker, EngineId};
+use offshoot_graph::Value;
+use once::OnceCommands;
+use requests::Query;
+use roster::{Attempts, Member};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// What the rest of the root engine must do, in order.
+#[derive(Debug)]
+pub(crate) enum Directive {
+    /// Keep the lease of an engine that has no parent yet.
+    KeepIdle(Peer),
+    StopKeeping(EngineId),
+    /// Drop what the root runs for this engine.
+    DropGuests(EngineId),
+    Forget(EngineId),
+    StartMain {
+        plan: PlanId,
+        path: Path,
+        arguments: Vec<Value>,
+    },
+    FlushMarks,
+    StopMain,
+    /// Forget every mark that could be contradicted.
+    DropProvisionalMarks,
+    /// Stop the root's commands, and hear them out with those of the engines that are departing.
+    StopCommands,
+    /// The run is over, once the last of its log is in.
+    Part(Outcome),
+}
+
+pub(crate) struct Coordinator {
+    settings: Settings,
+    plans: Plans,
+    now: Time,
+    outbox: Outbox,
+    directives: VecDeque<Directive>,
+    broker: Broker,
+    /// Every engine that has arrived and hasn't been let go or given up, the root included.
+    members: BTreeMap<EngineId, Member>,
+    /// The broker's number for each want, by its parent and the parent's number; and the other way round.
+    wants: BTreeMap<(EngineId, u64), u64>,
+    wanters: BTreeMap<u64, (EngineId, u64, String)>,
+    /// Only for subgraphs that have been started more than once.
+    attempts: BTreeMap<String, Attempts>,
+    /// How often each command has started, by a digest of its name.
+    log_attempts: BTreeMap<u64, u32>,
+    arguments: Vec<Value>,
+    secrets: Secrets,
+    stage: Stage,
+    /// When the stage's time is up.
+    deadline: Option<Time>,
+    /// Dismissed engines that have yet to say that their commands are gone.
+    departing: BTreeSet<EngineId>,
+    ledger: Ledger,
+    once: OnceCommands,
+    /// Whom to tell what, once the journal or the log has saved something.
+    receipts: BTreeMap<u64, (Peer, FromRoot)>,
+    queries: BTreeMap<u64, Query>,
+    bytes_redone: u64,
+}
+
+impl Coordinator {
+    /// Plans the run, and gives the marks that its journal holds.
+    pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, MarkStore), String> {
+        let (settings, me) = (setup.settings.clone(), setup.me);
+        let mut broker = Broker::new(settings.policy.clone(), me.id, run.seed);
+        if !settings.single {
+            broker.forecast(now, run.forecast);
+        }
+        let mut coordinator = Self {
+            stage: Stage::Main { has_finally: run.program.finally.is_some() },
+            deadline: settings.timeout.and_then(|timeout| now.checked_add(timeout)),
+            plans: (0..).zip(crate::plan::plan(run.program, &setup.registry, settings.single)).collect(),
+            settings,
+            now,
+            outbox: Outbox::new(me, me),
+            directives: VecDeque::new(),
+            broker,
+            members: BTreeMap::from([(me.id, Member::new(me, setup.pid))]),
+            wants: BTreeMap::new(),
+            wanters: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+            log_attempts: BTreeMap::new(),
+            arguments: run.arguments,
+            secrets: run.secrets,
+            departing: BTreeSet::new(),
+            ledger: Ledger::default(),
+            once: OnceCommands::default(),
+            receipts: BTreeMap::new(),
+            queries: BTreeMap::new(),
+            bytes_redone: 0,
+        };
+        let marks = coordinator.replay(&run.records)?;
+        while coordinator.follow_broker() {}
+        coordinator.start_main();
+        Ok((coordinator, marks))
+    }
+
+    pub fn plans(&self) -> &Plans {
+        &self.plans
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    pub fn poll_directive(&mut self) -> Option<Directive> {
+        self.directives.pop_front()
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.outbox.poll()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.queries.values().map(|query| query.deadline).chain(self.broker.poll_timeout()).chain(self.deadline).min()
+    }
+
+    pub fn tick(&mut self) {
+        self.broker.tick(self.now);
+        self.expire_queries();
+        self.check_deadline();
+    }
+
+    pub fn is_fenced_off(&self, from: Peer, body: &Body) -> bool {
+        let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_)))
+            || self.departing.contains(&from.id) && body.concerns_log();
+        !harmless && !self.members.contains_key(&from.id)
+    }
+
+    fn direct(&mut self, directive: Directive) {
+        self.directives.push_back(directive);
+    }
+
+    fn tell(&mut self, to: Peer, message: FromRoot) {
+        self.outbox.send(to, Body::FromRoot(message));
+    }
+
+    pub fn on_engine_message(&mut self, from: Peer, message: ToRoot) {
+        match message {
+            ToRoot::Hello { pid } => self.on_hello(from, pid),
+            ToRoot::Want(want) => self.on_want(want),
+            ToRoot::Unwant { want } => self.on_unwant(from.id, want),
+            ToRoot::Started { engine, subgraph, items } => {
+                self.broker.working_on(engine, items);
+                self.on_started_on(engine, subgraph);
+            }
+            ToRoot::Advanced { engine, items } => self.broker.working_on(engine, items),
+            ToRoot::Release { engine } => self.release_engine(engine),
+            ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
+            ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),
+            ToRoot::Moved { subgraph, from: engine, reason } => {
+                // Leaving its parent, it has yet to make its first attempt on an engine of its own.
+                self.attempts.entry(subgraph.clone()).or_default().restarts += u32::from(engine != from.id);
+                self.outbox.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
+            }
+            ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
+            ToRoot::Claim { id, path, name } => self.on_claim(from, id, path, &name),
+            ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
+            ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),
+            ToRoot::Secrets { id, places } => {
+                let values = places.iter().map(|place| self.secrets.get(place).cloned()).collect();
+                self.tell(from, FromRoot::Secrets { id, values });
+            }
+            ToRoot::CommandStarted { name } => *self.log_attempt(&name) += 1,
+            ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
+            ToRoot::Parted => self.on_parted(from.id),
+            ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),
+            ToRoot::WhoIsGone(mut engines) => {
+                engines.retain(|engine| !self.members.contains_key(engine));
+                if !engines.is_empty() {
+                    self.tell(from, FromRoot::Gone(engines));
+                }
+            }
+            ToRoot::Fail(outcome) => self.end_run(outcome),
+            ToRoot::Report { query, buffered_bytes, spooled_bytes, parts } => {
+                self.on_report(from.id, query, (buffered_bytes, spooled_bytes), parts);
+            }
+            ToRoot::Moving { query, found } => self.on_moving(from.id, query, found),
+        }
+    }
+
+    /// Numbers something that is being saved, so that `to` gets `receipt` when it is.
+    fn on_receipt(&mut self, to: Peer, receipt: FromRoot) -> u64 {
+        let id = self.outbox.new_id();
+        self.receipts.insert(id, (to, receipt));
+        id
+    }
+
+    pub fn on_saved(&mut self, id: u64) {
+        if let Some((to, receipt)) = self.receipts.remove(&id)
+            && (self.members.contains_key(&to.id) || self.departing.contains(&to.id))
+        {
+            self.tell(to, receipt);
+        }
+    }
+
+    fn log_attempt(&mut self, name: &str) -> &mut u32 {
+        self.log_attempts.entry(crc_fast::crc64_nvme(name.as_bytes())).or_default()
+    }
+
+    fn on_log(&mut self, from: Peer, command: u64, name: String, text: Bytes) {
+        let (id, attempt) = (self.on_receipt(from, FromRoot::Logged { id: command }), *self.log_attempt(&name));
+        self.outbox.act(Action::Log { id, name, attempt, text });
+    }
+}

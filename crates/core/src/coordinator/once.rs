@@ -1,0 +1,72 @@
+//! Lets each `once` command start at most once, and keeps moves from cutting one short.
+
+use super::Coordinator;
+use crate::checkpoints::Path;
+use crate::wire::FromRoot;
+use crate::wire::journal::Entry;
+use crate::{EngineId, Outcome, Peer, Status};
+use std::collections::BTreeSet;
+
+struct Freeze {
+    owner: Peer,
+    id: u64,
+    path: Path,
+    granted: bool,
+    /// Claims that came while it was granted.
+    held: Vec<(Peer, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct OnceCommands {
+    /// Every one that has ever been let start.
+    pub started: BTreeSet<Path>,
+    /// Those of this incarnation whose outputs aren't stored yet.
+    running: BTreeSet<Path>,
+    freezes: Vec<Freeze>,
+}
+
+impl Coordinator {
+    pub(super) fn on_claim(&mut self, from: Peer, id: u64, path: Path, name: &str) {
+        if let Some(freeze) =
+            self.once.freezes.iter_mut().find(|freeze| freeze.granted && path.starts_with(&freeze.path))
+        {
+            return freeze.held.push((from, id));
+        }
+        if !self.once.started.insert(path.clone()) {
+            let message = "this `once` command had started when it was lost, so it can't be run again";
+            return self.end_run(Outcome::of(name, Status::Failed, message));
+        }
+        self.once.running.insert(path.clone());
+        self.broker.pin(from.id);
+        self.journal_durably(vec![Entry::Claim(path)], Vec::new(), from, FromRoot::Claimed { id });
+    }
+
+    /// The step at this path is part of an acknowledged cut.
+    pub(super) fn on_stored(&mut self, path: &Path) {
+        if self.once.running.remove(path) {
+            self.grant_freezes();
+        }
+    }
+
+    pub(super) fn on_freeze(&mut self, owner: Peer, id: u64, path: Path) {
+        self.once.freezes.push(Freeze { owner, id, path, granted: false, held: Vec::new() });
+        self.grant_freezes();
+    }
+
+    fn grant_freezes(&mut self) {
+        let OnceCommands { running, freezes, .. } = &mut self.once;
+        let mut grants = Vec::new();
+        for freeze in freezes.iter_mut().filter(|freeze| !freeze.granted) {
+            freeze.granted = !running.iter().any(|path| path.starts_with(&freeze.path));
+            grants.extend(freeze.granted.then_some((freeze.owner, freeze.id)));
+        }
+        grants.into_iter().for_each(|(owner, id)| self.tell(owner, FromRoot::Frozen { id }));
+    }
+
+    /// Ends the freezes that `ended` picks by owner and number.
+    pub(super) fn unfreeze(&mut self, ended: impl Fn(EngineId, u64) -> bool) {
+        let ended = self.once.freezes.extract_if(.., |freeze| ended(freeze.owner.id, freeze.id));
+        let held = ended.flat_map(|freeze| freeze.held).filter(|(from, _)| self.members.contains_key(&from.id));
+        held.collect::<Vec<_>>().into_iter().for_each(|(from, id)| self.tell(from, FromRoot::ClaimAgain { id }));
+    }
+}

@@ -1,0 +1,224 @@
+//! The run's engines: passes wants to the broker, gives engines to parents, and counts attempts.
+
+use super::{Coordinator, Directive};
+use crate::wire::FromRoot;
+use crate::{Action, Event, Outcome, Peer, Status};
+use offshoot_fleet::{Decision, EngineId, Notice, Order, Want};
+use std::collections::BTreeSet;
+
+pub(super) struct Member {
+    pub peer: Peer,
+    pub pid: u32,
+    /// `None` for the root, and until it is given to a parent.
+    pub parent: Option<EngineId>,
+    pub depth: u32,
+    children: BTreeSet<EngineId>,
+    /// The last that it took.
+    subgraph: Option<String>,
+}
+
+impl Member {
+    pub fn new(peer: Peer, pid: u32) -> Self {
+        Self { peer, pid, parent: None, depth: 0, children: BTreeSet::new(), subgraph: None }
+    }
+}
+
+/// Counted here by name, so that the budget doesn't multiply with depth.
+#[derive(Default)]
+pub(super) struct Attempts {
+    pub restarts: u32,
+    losses: u32,
+}
+
+impl Coordinator {
+    fn attempt(&self, subgraph: &str) -> u32 {
+        1 + self.attempts.get(subgraph).map_or(0, |attempts| attempts.restarts)
+    }
+
+    pub fn on_notice(&mut self, notice: Notice) {
+        // An engine that exits by itself has first seen its messages taken.
+        if let Notice::Exited { engine, .. } = notice {
+            self.on_parted(engine);
+        }
+        if self.is_over() {
+            return;
+        }
+        self.broker.notice(self.now, notice);
+    }
+
+    pub(super) fn on_hello(&mut self, peer: Peer, pid: u32) {
+        if self.broker.arrived(self.now, peer.id) {
+            self.members.insert(peer.id, Member::new(peer, pid));
+            self.direct(Directive::KeepIdle(peer));
+        } else {
+            self.tell(peer, FromRoot::Shutdown { orphaned: None });
+            self.direct(Directive::Forget(peer.id));
+        }
+    }
+
+    pub(super) fn on_want(&mut self, want: Want) {
+        let (id, attempt) = (self.outbox.new_id(), self.attempt(&want.subgraph));
+        let event = Event::EngineRequested { subgraph: want.subgraph.clone(), parent: want.parent, attempt };
+        self.outbox.act(Action::Event(event));
+        self.wants.insert((want.parent, want.id), id);
+        self.wanters.insert(id, (want.parent, want.id, want.subgraph.clone()));
+        self.broker.want(self.now, Want { id, ..want });
+    }
+
+    pub(super) fn on_unwant(&mut self, parent: EngineId, want: u64) {
+        if let Some(id) = self.wants.remove(&(parent, want)) {
+            self.wanters.remove(&id);
+            self.broker.unwant(self.now, id);
+        }
+    }
+
+    /// Carries out one of the broker's decisions, if it has any.
+    pub fn follow_broker(&mut self) -> bool {
+        let Some(decision) = self.broker.poll() else { return false };
+        match decision {
+            Decision::Order(order) => {
+                if let Order::Release { engine, .. } = order {
+                    self.dismiss(engine, None);
+                }
+                self.outbox.act(Action::Order(order));
+            }
+            Decision::Assign { want, engine } => self.assign(want, engine),
+            Decision::Evict { engine } => self.revoke(engine, "it was given back for more urgent work".into(), false),
+            Decision::Exited { engine, reason } => self.revoke(engine, reason, true),
+            Decision::NoEngine { want, message } => {
+                if let Some((_, _, subgraph)) = self.wanters.remove(&want) {
+                    self.end_run(Outcome { subgraph: Some(subgraph), ..Outcome::new(Status::NoEngine, message) });
+                }
+            }
+        }
+        true
+    }
+
+    fn assign(&mut self, id: u64, engine: EngineId) {
+        let Some((parent, want, _)) = self.wanters.remove(&id) else { return self.release_engine(engine) };
+        self.wants.remove(&(parent, want));
+        let owner = self.members.get_mut(&parent).expect("a want goes with its parent");
+        let (to, depth) = (owner.peer, owner.depth + 1);
+        owner.children.insert(engine);
+        let member = self.members.get_mut(&engine).expect("it has arrived");
+        (member.parent, member.depth) = (Some(parent), depth);
+        let engine = member.peer;
+        self.direct(Directive::StopKeeping(engine.id));
+        self.tell(to, FromRoot::Assigned { want, engine });
+    }
+
+    pub(super) fn on_started_on(&mut self, engine: EngineId, subgraph: String) {
+        let attempt = self.attempt(&subgraph);
+        let Some(member) = self.members.get_mut(&engine) else { return };
+        member.subgraph = Some(subgraph.clone());
+        let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);
+        self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt }));
+    }
+
+    pub fn shed_if_short(&mut self) {
+        if self.broker.is_blocked() {
+            let parents = self.members.values().filter(|member| !member.children.is_empty());
+            parents
+                .map(|member| member.peer)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|to| self.tell(to, FromRoot::Shed));
+        }
+    }
+
+    /// The engine, and then all below it.
+    fn subtree(&self, engine: EngineId) -> Vec<EngineId> {
+        let members = &self.members;
+        let (mut engines, mut at) = (Vec::from_iter(members.contains_key(&engine).then_some(engine)), 0);
+        while let Some(next) = engines.get(at) {
+            engines.extend(&members[next].children);
+            at += 1;
+        }
+        engines
+    }
+
+    pub(super) fn release_engine(&mut self, engine: EngineId) {
+        for engine in self.subtree(engine).into_iter().rev() {
+            self.dismiss(engine, None);
+            self.broker.finished(self.now, engine);
+        }
+    }
+
+    /// Gives an engine up on the word of anyone but its parent, and tells its parent.
+    pub(super) fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
+        let members = &self.members;
+        let parent = members.get(&engine).and_then(|member| member.parent).map(|parent| members[&parent].peer);
+        self.give_up(engine, &reason);
+        parent.into_iter().for_each(|to| self.tell(to, FromRoot::Revoked { engine, reason: reason.clone(), charged }));
+    }
+
+    fn give_up(&mut self, engine: EngineId, reason: &str) {
+        let engines = self.subtree(engine);
+        for &lost in &engines {
+            if let Some(subgraph) = self.members[&lost].subgraph.clone().filter(|_| lost != engine) {
+                self.attempts.entry(subgraph).or_default().restarts += 1;
+            }
+            self.dismiss(
+                lost,
+                Some(if lost == engine { reason.into() } else { format!("engine {engine} above it was lost") }),
+            );
+        }
+        if !engines.is_empty() {
+            self.broker.lost(self.now, &engines);
+        }
+    }
+
+    pub(super) fn on_lost(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<String>, charged: bool) {
+        self.give_up(engine, reason);
+        for subgraph in subgraphs {
+            let most = self.settings.attempts;
+            let attempts = self.attempts.entry(subgraph.clone()).or_default();
+            attempts.restarts += 1;
+            attempts.losses += u32::from(charged);
+            if attempts.losses >= most {
+                let message =
+                    format!("it lost {most} engines, which is all that --attempts allows; the last: {reason}");
+                return self.end_run(Outcome::of(&subgraph, Status::Failed, &message));
+            }
+        }
+    }
+
+    /// Drops what the root runs for one engine, and sends it away. With a reason, it is lost.
+    fn dismiss(&mut self, engine: EngineId, lost: Option<String>) {
+        self.direct(Directive::DropGuests(engine));
+        self.send_away(engine, lost);
+    }
+
+    /// Takes an engine off the roster and tells it to stop.
+    fn send_away(&mut self, engine: EngineId, lost: Option<String>) {
+        let Some(member) = self.members.remove(&engine) else { return };
+        member.parent.and_then(|parent| self.members.get_mut(&parent)).map(|parent| parent.children.remove(&engine));
+        let wants: Vec<u64> = self.wants.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, want), _)| want).collect();
+        wants.into_iter().for_each(|want| self.on_unwant(engine, want));
+        self.direct(Directive::StopKeeping(engine));
+        self.unfreeze(|owner, _| owner == engine);
+        if member.subgraph.is_some() || (lost.is_some() && member.parent.is_some()) {
+            self.outbox.act(Action::Event(match lost.clone() {
+                Some(reason) => Event::EngineLost { engine, reason },
+                None => Event::EngineFinished { engine },
+            }));
+        }
+        if self.departing.contains(&engine) {
+            return self.tell(member.peer, FromRoot::Part);
+        }
+        self.tell(member.peer, FromRoot::Shutdown { orphaned: lost });
+        self.direct(Directive::Forget(engine));
+    }
+
+    pub(super) fn dismiss_all(&mut self) {
+        let me = self.outbox.me.id;
+        let others: Vec<EngineId> = self.members.keys().copied().filter(|&engine| engine != me).collect();
+        others.into_iter().rev().for_each(|engine| self.send_away(engine, None));
+        self.broker.release_all(self.now);
+        while let Some(decision) = self.broker.poll() {
+            if let Decision::Order(order @ Order::Release { .. }) = decision {
+                self.outbox.act(Action::Order(order));
+            }
+        }
+    }
+}

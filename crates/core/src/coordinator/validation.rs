@@ -1,0 +1,50 @@
+//! Screens what engines tell the root.
+
+use super::Coordinator;
+use crate::validation::{Sense, require};
+use crate::wire::ToRoot;
+use crate::{EngineId, Peer, Status};
+use offshoot_graph::Op;
+
+impl Coordinator {
+    pub fn screen_engine_message(&self, from: Peer, message: &ToRoot) -> Sense {
+        let is_own_or_gone = |engine: &EngineId| self.members.get(engine).is_none_or(|it| it.parent == Some(from.id));
+        match message {
+            ToRoot::Hello { .. } => require(!self.members.contains_key(&from.id), "a second greeting"),
+            ToRoot::Want(want) => {
+                let is_new = want.parent == from.id && !self.wants.contains_key(&(from.id, want.id));
+                let may_ask = self.members[&from.id].parent.is_some() && !want.needs.is_too_long();
+                require(is_new && may_ask && (want.optional || !want.moves), "an impossible request for an engine")
+            }
+            ToRoot::Started { engine, .. }
+            | ToRoot::Advanced { engine, .. }
+            | ToRoot::Release { engine }
+            | ToRoot::Lost { engine, .. } => require(is_own_or_gone(engine), "word of another engine's child"),
+            ToRoot::Faulty { engine, .. } => require(*engine != self.outbox.me.id, "a request to give up the root"),
+            ToRoot::Claim { path, .. } => {
+                let (_, step) = self.territory_of(path).step(path)?;
+                require(
+                    matches!(&step.node.op, Op::Command(command) if command.has(offshoot_graph::CommandOption::Once)),
+                    "a claim that needs none",
+                )
+            }
+            ToRoot::Freeze { path, .. } => self.territory_of(path).step(path).map(drop),
+            ToRoot::Fail(outcome) => {
+                let is_failure = matches!(outcome.status, Status::Failed | Status::Diverged | Status::OverLimit);
+                require(is_failure, "an ending that only the root decides")
+            }
+            ToRoot::Unwant { .. }
+            | ToRoot::Moved { .. }
+            | ToRoot::Working(_)
+            | ToRoot::Unfreeze { .. }
+            | ToRoot::Secrets { .. }
+            | ToRoot::CommandStarted { .. }
+            | ToRoot::Log { .. }
+            | ToRoot::Parted
+            | ToRoot::Redone(_)
+            | ToRoot::WhoIsGone(_)
+            | ToRoot::Report { .. }
+            | ToRoot::Moving { .. } => Ok(()),
+        }
+    }
+}

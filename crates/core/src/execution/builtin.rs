@@ -1,0 +1,333 @@
+//! Steps a built-in treatment, on this thread or in a job, and marks it as it goes.
+
+use super::recovery::Going;
+use super::{NodeId, State};
+use crate::checkpoints::{self, Cut, End, Mark, Pos};
+use crate::execution::Execution;
+use crate::io::{Stepped, Unstarted, Work};
+use crate::streams::{Next, ReaderId};
+use crate::{Action, Job, JobDone, Time, Wait};
+use offshoot_graph::{Failure, Piece, Value, item};
+use offshoot_treatment::{Cost, Failing, Fault, Input, Output, Role, Treatment, Want};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A heavy treatment takes this much on the engine's own thread in less time than a job takes to change threads.
+const INLINE_BYTES_MAX: u64 = 8 << 10;
+/// How many steps a node takes before others get a turn.
+const STEPS_IN_A_ROW: usize = 4;
+/// A slow stream marks this often.
+const MARK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct BuiltinRun {
+    /// `None` while a job has it.
+    treatment: Option<Box<dyn Treatment>>,
+    /// The job that is under way.
+    job: Option<u64>,
+    started: bool,
+    /// The reader that the present step is fed from, its position before, and its position after each input.
+    feeding: Option<(ReaderId, Pos, Vec<Pos>)>,
+    cost: Cost,
+    role: Role,
+    /// Bytes read and written: in all, and at the last mark.
+    moved: u64,
+    marked: u64,
+    marked_at: Time,
+    /// Whether it couldn't mark where the last item ended, so that later marks don't replace the one before that.
+    missed_boundary: bool,
+}
+
+impl BuiltinRun {
+    /// What its job waits for, if it has one.
+    pub(super) fn job_wait(&self) -> Option<Wait> {
+        self.job.map(|_| match self.role {
+            Role::Pure => Wait::Nothing,
+            Role::Source => Wait::Input,
+            Role::Sink { .. } => Wait::Disk,
+        })
+    }
+}
+
+impl Execution {
+    fn builtin(&mut self, id: NodeId) -> &mut BuiltinRun {
+        let State::Builtin(run) = &mut self.nodes[id].state else { unreachable!("it is a built-in") };
+        run
+    }
+
+    pub(super) fn begin_builtin(&mut self, id: NodeId, name: &str, args: Vec<Value>) -> Result<(), Fault> {
+        let unknown = || Fault::Failed(format!("this engine's binary has no treatment called `{name}`"));
+        let start = self.registry.get(name).ok_or_else(unknown)?.clone();
+        let (cost, role) = (start.cost, start.role);
+        if self.nodes[id].is_sink() {
+            self.on_sink_starting(id);
+            self.raise_to_acknowledged(id);
+        }
+        let (generation, node) = (self.outbox.new_id(), &self.nodes[id]);
+        // Only what touches the world outside needs to know who it is.
+        let known = cost == Cost::Blocking;
+        let unstarted = Unstarted {
+            start,
+            plan: node.plan.clone(),
+            step: node.index,
+            name: if known { self.node_name(id) } else { node.step().node.label.clone() },
+            path: if known { checkpoints::without_keys(&self.node_path(id)) } else { Vec::new() },
+            args,
+            state: node.marks.last().map(|mark| mark.state.clone()),
+            generation,
+            value_bytes_max: self.limits.value_bytes_max as usize,
+            scratch: self.scratch.clone(),
+        };
+        let (treatment, job, feeding, marked_at) = (None, None, None, self.now);
+        let run = BuiltinRun {
+            treatment,
+            job,
+            started: false,
+            feeding,
+            cost,
+            role,
+            moved: 0,
+            marked: 0,
+            marked_at,
+            missed_boundary: false,
+        };
+        self.nodes[id].state = State::Builtin(Box::new(run));
+        self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking)?;
+        self.run_builtin(id)
+    }
+
+    pub(super) fn run_builtin(&mut self, id: NodeId) -> Result<(), Fault> {
+        for _ in 0..STEPS_IN_A_ROW {
+            if !matches!(self.nodes[id].state, State::Builtin(_)) || !self.step_builtin(id)? {
+                return Ok(());
+            }
+        }
+        self.wake(id);
+        Ok(())
+    }
+
+    /// Takes one step if it can, and says whether it might take another at once.
+    fn step_builtin(&mut self, id: NodeId) -> Result<bool, Fault> {
+        let (out, is_sink) = (self.nodes[id].outs[0], self.nodes[id].is_sink());
+        let run = self.builtin(id);
+        let (wants, started, cost, moved) =
+            (run.treatment.as_ref().map(|it| it.wants()), run.started, run.cost, run.moved);
+        if wants == Some(Want::Nothing) {
+            self.finish_builtin(id);
+            return Ok(false);
+        }
+        // While a `try` waits to hear from it, it goes on: how far it got before its readers stopped is down to timing.
+        if started && !is_sink && self.nodes[id].outs.iter().all(|&out| self.streams.is_unwanted(out)) {
+            self.finish(id, End::Short, Default::default(), Cut::new());
+            return Ok(false);
+        }
+        let Some(wants) = wants else { return Ok(false) };
+        if self.is_ahead_of_commit(id) {
+            return Ok(false);
+        }
+        let mut room = self.streams.room(out);
+        let mut small = moved < INLINE_BYTES_MAX;
+        let inputs = match wants {
+            Want::Input(port) => {
+                let reader = self.nodes[id].inputs()[port];
+                let from = self.streams.pos(reader);
+                let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.streams.peek(reader, self.batch_bytes(id, room))
+                {
+                    Next::Wait => return Ok(false),
+                    Next::Boundary => return Ok(self.mark_at_boundary(id)),
+                    Next::End if self.is_cut_short(id, reader) => {
+                        self.pass_news(id, reader, from);
+                        self.give_failure(id, self.streams.pos(reader).end);
+                        return Ok(true);
+                    }
+                    Next::End => (vec![Input::End], vec![self.streams.pos(reader)]),
+                    Next::Pieces(pieces) => pieces.into_iter().map(|(piece, pos)| (Input::Piece(piece), pos)).unzip(),
+                };
+                let to = ends[ends.len() - 1];
+                small = to.offset - from.offset <= INLINE_BYTES_MAX && (small || !to.ended());
+                // A retraction of anything that the step is given must reach it.
+                self.streams.advance_pinned(reader, to);
+                self.pass_news(id, reader, from);
+                self.builtin(id).feeding = Some((reader, from, ends));
+                if cost == Cost::Light && inputs.len() == 1 {
+                    // It will be taken at once, so the treatment may as well own it, and work in place.
+                    self.streams.release(reader, to);
+                }
+                inputs
+            }
+            _ if room == 0 => return Ok(false),
+            _ => vec![Input::Room],
+        };
+        let inline = cost == Cost::Light || (cost == Cost::Heavy && small);
+        if inline && cost == Cost::Heavy {
+            room = room.min(INLINE_BYTES_MAX);
+        }
+        let treatment = self.builtin(id).treatment.take().expect("it isn't in a job");
+        self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize }, inline)?;
+        Ok(inline)
+    }
+
+    fn finish_builtin(&mut self, id: NodeId) {
+        let is_sink = self.nodes[id].is_sink();
+        let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");
+        match treatment.failing() {
+            None => {
+                let state = is_sink.then(|| treatment.save()).flatten();
+                let end = self.nodes[id].inputs().first().map(|&reader| self.streams.pos(reader).end);
+                let end = end.filter(|end| is_sink && end.is_failure()).unwrap_or(End::Full);
+                self.finish(id, end, state.unwrap_or_default().into(), Cut::new());
+            }
+            Some(Failing::Caught { level }) => self.skip(id, End::Caught(level)),
+            Some(Failing::Uncaught(why)) => self.fail_step(id, Failure::new(&self.node_name(id), &why, None), false),
+            Some(Failing::Own(why)) => {
+                let failure = Failure::new(&self.node_name(id), &why, None).to_value();
+                self.streams.produce(self.nodes[id].outs[1], [Piece::Data(item::to_bytes(&failure))]);
+                self.finish_ports(id, |port| [End::Caught(0), End::Full][port], Default::default(), Cut::new());
+            }
+        }
+    }
+
+    /// A live sink may have shown some of a caught stream already. It shows all of it, so that timing doesn't matter.
+    fn is_cut_short(&mut self, id: NodeId, reader: ReaderId) -> bool {
+        match self.streams.pos(reader).end {
+            End::Caught(_) => self.builtin(id).role != Role::Sink { live: true },
+            end => end.is_failure(),
+        }
+    }
+
+    /// The input that it wants has ended in a failure.
+    fn give_failure(&mut self, id: NodeId, end: End) {
+        let (treatment, mut out) = (self.builtin(id).treatment.as_mut().expect("it isn't in a job"), Output::new(1));
+        match end {
+            End::Caught(level) if treatment.take_failure(level, &mut out) => {
+                self.streams.produce(self.nodes[id].outs[0], out.pieces)
+            }
+            _ => self.skip(id, end),
+        }
+    }
+
+    /// How much input to take, given the room for output.
+    fn batch_bytes(&self, id: NodeId, room: u64) -> u64 {
+        // What gives only a block can take all that has arrived.
+        if self.streams.is_block(self.nodes[id].outs[0]) { 4 * self.limits.chunk_bytes_max } else { room }
+    }
+
+    fn perform(&mut self, id: NodeId, work: Work, inline: bool) -> Result<(), Fault> {
+        if inline {
+            return self.take_result(id, work.run());
+        }
+        let job = self.outbox.new_id();
+        self.builtin(id).job = Some(job);
+        self.outbox.act(Action::Run(Job { node: id, id: job, work }));
+        Ok(())
+    }
+
+    pub fn on_job_done(&mut self, done: JobDone) {
+        let id = done.node;
+        // A retraction that came meanwhile voids the job, and whatever fault it met.
+        if self.nodes.contains_key(id) {
+            self.follow_retractions(id);
+        }
+        let Some(State::Builtin(run)) = self.nodes.get_mut(id).map(|node| &mut node.state) else { return };
+        if run.job.take_if(|&mut job| job == done.id).is_some() {
+            let result = self.take_result(id, done.result);
+            self.check(id, result);
+            self.wake(id);
+        }
+    }
+
+    fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
+        let Stepped { treatment, taken, pieces } = match result {
+            Err(Fault::StaleState) => return self.try_earlier_mark(id),
+            result => result?,
+        };
+        let run = self.builtin(id);
+        run.treatment = Some(treatment);
+        if !std::mem::replace(&mut run.started, true) {
+            self.on_started(id);
+            return Ok(());
+        }
+        let mut moved: u64 = pieces.iter().map(|piece| piece.size() as u64).sum();
+        if let Some((reader, from, ends)) = run.feeding.take() {
+            let pos = ends[taken - 1];
+            moved = moved.max(pos.offset - from.offset);
+            self.streams.advance(reader, pos);
+        }
+        self.streams.produce(self.nodes[id].outs[0], pieces);
+        self.has_worked = true;
+        let (now, every) = (self.now, self.limits.mark_every_bytes);
+        // Steps that share an engine with thousands are all slow, and would mark at every turn.
+        let interval = MARK_INTERVAL * (1 + self.nodes.len() / checkpoints::CROWD_STEPS) as u32;
+        let run = self.builtin(id);
+        run.moved += moved;
+        let due = run.moved - run.marked >= every || now >= run.marked_at + interval;
+        if due || run.role == (Role::Sink { live: true }) {
+            self.mark_builtin(id, false);
+        }
+        Ok(())
+    }
+
+    /// A step that has no mark where an item ends goes further back when the next item is lost. Without their output
+    /// at hand, the earlier items would then run again. So its inputs are retained from where it stands, which is a mark.
+    fn keep_items_from_here(&mut self, id: NodeId) {
+        let run = self.builtin(id);
+        if run.missed_boundary || run.treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
+            return;
+        }
+        let node = &self.nodes[id];
+        for (&wire, &reader) in node.step().node.inputs.iter().zip(node.inputs()) {
+            let offset = node.plan.wires[wire as usize].itemised.then_some(self.streams.pos(reader).offset);
+            self.streams.set_rereads_from(reader, offset);
+        }
+    }
+
+    fn on_started(&mut self, id: NodeId) {
+        self.seek_inputs(id);
+        self.keep_items_from_here(id);
+        if self.nodes[id].is_sink() && self.on_sink_started(id) {
+            // The sink has checked its staged data against its last mark alone.
+            let marks = &mut self.nodes[id].marks;
+            marks.iter_mut().rev().skip(1).for_each(|mark| Arc::make_mut(mark).sealed = false);
+            self.note_seal(id);
+        }
+    }
+
+    fn try_earlier_mark(&mut self, id: NodeId) -> Result<(), Fault> {
+        let stale = self.nodes[id].marks.last().ok_or(Fault::StaleState)?.progress();
+        if self.nodes[id].is_sink() && self.acknowledged(id).is_some_and(|floor| floor.progress() >= stale) {
+            return Err(Fault::StaleState);
+        }
+        self.go_back(id, Going::ToReplay, |mark| mark.progress() < stale);
+        Ok(())
+    }
+
+    /// Marks where an item of an `each` ended, and passes the boundary on.
+    fn mark_at_boundary(&mut self, id: NodeId) -> bool {
+        self.builtin(id).missed_boundary = false;
+        if self.mark_builtin(id, true) {
+            self.streams.mark_boundary(self.nodes[id].outs[0]);
+        } else {
+            self.builtin(id).missed_boundary = true;
+        }
+        true
+    }
+
+    fn mark_builtin(&mut self, id: NodeId, at_boundary: bool) -> bool {
+        let now = self.now;
+        let run = self.builtin(id);
+        let treatment = run.treatment.as_ref().filter(|treatment| treatment.wants() != Want::Nothing);
+        let Some(state) = treatment.and_then(|treatment| treatment.save()) else { return false };
+        let is_sink = matches!(run.role, Role::Sink { .. });
+        if state.len() > checkpoints::STATE_BYTES_MAX && !is_sink {
+            run.marked = run.moved;
+            return false;
+        }
+        let bytes = run.moved - std::mem::replace(&mut run.marked, run.moved);
+        run.marked_at = now;
+        let sealed = at_boundary || (is_sink && !self.nodes[id].step().tainted);
+        let mark = Mark { sealed, ..self.mark_here(id, state.into()) };
+        self.add_mark(id, mark);
+        self.note_progress(bytes);
+        self.keep_items_from_here(id);
+        true
+    }
+}

@@ -1,0 +1,320 @@
+//! Connects one attempt at a command to its pipes. A command has no mark but its end.
+
+use super::evaluator::Evaluator;
+use super::recovery::Going;
+use super::{NodeId, State};
+use crate::checkpoints::{Cut, End, Pos};
+use crate::execution::Execution;
+use crate::plan::Contents;
+use crate::streams::Next;
+use crate::wire::ToRoot;
+use crate::{Action, CommandOrder, Outcome, Status};
+use bytes::Bytes;
+use offshoot_graph::{
+    Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, Piece,
+    Value, eval, item,
+};
+use offshoot_treatment::Fault;
+
+const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Feed {
+    Ready,
+    Busy,
+    Over,
+}
+
+pub(crate) struct CommandRun {
+    id: u64,
+    /// Present while it waits for the root: for its secrets, or for leave to start a `once` command.
+    unclaimed: Option<CommandSpec>,
+    feeds: Vec<Feed>,
+    /// Whether a request for each output is outstanding.
+    reading: [bool; 3],
+    /// Whether it is killed when its readers stop.
+    stoppable: bool,
+    retries: i64,
+    on_failure: OnFailure,
+    /// The names of its steps, if it has any, and the statuses of those that have been accepted.
+    steps: Vec<String>,
+    statuses: Vec<Value>,
+    /// Whether a piece of its log is on its way to the root.
+    logging: bool,
+}
+
+fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
+    spec.env.iter_mut().filter(|(name, _)| command.secrets.contains(name)).map(|(_, value)| value)
+}
+
+impl Execution {
+    fn command(&mut self, id: NodeId) -> &mut CommandRun {
+        let State::Command(run) = &mut self.nodes[id].state else { unreachable!("it is a command") };
+        run
+    }
+
+    fn order(&mut self, id: NodeId, order: CommandOrder) {
+        let id = self.command(id).id;
+        self.outbox.act(Action::Command { id, order });
+    }
+
+    fn is_read(&self, id: NodeId, output: CommandOutput) -> bool {
+        let node = &self.nodes[id];
+        node.plan.wires[node.step().node.outputs[output as usize] as usize].read
+    }
+
+    pub(super) fn begin_command(&mut self, id: NodeId, command: &Command, values: &Evaluator) -> Result<(), Fault> {
+        let mut spec = command.specify(|expr| eval(expr, &values.variables, values.value_bytes_max))?;
+        spec.read = STREAMS.map(|output| self.is_read(id, output));
+        let status_read = self.is_read(id, CommandOutput::Status);
+        let retries = spec.retries;
+        spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
+        let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
+        let run = CommandRun {
+            id: self.outbox.new_id(),
+            feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
+            reading: [false; 3],
+            stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
+            retries,
+            on_failure: command.on_failure,
+            steps: command.steps.clone(),
+            statuses: Vec::new(),
+            unclaimed: Some(spec),
+            logging: false,
+        };
+        self.commands.insert(run.id, id);
+        self.nodes[id].state = State::Command(Box::new(run));
+        if places.is_empty() {
+            self.start_command(id, command);
+        } else {
+            let id = self.command(id).id;
+            self.outbox.tell_root(ToRoot::Secrets { id, places });
+        }
+        Ok(())
+    }
+
+    fn start_command(&mut self, id: NodeId, command: &Command) {
+        if command.has(CommandOption::Once) { self.claim(id) } else { self.spawn(id) }
+    }
+
+    pub(super) fn on_secrets(&mut self, command: u64, values: Option<Vec<Bytes>>) {
+        let Some(&id) = self.commands.get(&command) else { return };
+        let Some(values) = values else {
+            return self.check(id, Err(Fault::Failed("it uses a secret that the run wasn't given".into())));
+        };
+        let plan = self.nodes[id].plan.clone();
+        let Op::Command(command) = &plan.steps[self.nodes[id].index].node.op else { unreachable!("it is a command") };
+        let Some(spec) = &mut self.command(id).unclaimed else { return };
+        secret_values(command, spec).zip(&values).for_each(|(place, value)| *place = value.clone());
+        spec.secrets = values;
+        self.start_command(id, command);
+    }
+
+    fn claim(&mut self, id: NodeId) {
+        let claim = ToRoot::Claim { id: self.command(id).id, path: self.node_path(id), name: self.node_name(id) };
+        self.outbox.tell_root(claim);
+    }
+
+    fn spawn(&mut self, id: NodeId) {
+        if self.nodes[id].step().contents.has(Contents::UNREPEATABLE) {
+            (0..self.nodes[id].outs.len()).for_each(|port| self.streams.retract(self.nodes[id].outs[port], Pos::START));
+        }
+        self.seek_inputs(id);
+        let spec = self.command(id).unclaimed.take().expect("it hasn't started");
+        self.begin_log(id);
+        self.order(id, CommandOrder::Spawn(spec));
+        self.wake(id);
+    }
+
+    /// The command's name, with that of the step that it has reached.
+    fn step_name(&mut self, id: NodeId) -> String {
+        let (name, run) = (self.node_name(id), self.command(id));
+        match run.steps.get(run.statuses.len()) {
+            Some(step) => format!("{name}/{step}"),
+            None => name,
+        }
+    }
+
+    fn begin_log(&mut self, id: NodeId) {
+        let name = self.step_name(id);
+        self.outbox.tell_root(ToRoot::CommandStarted { name });
+    }
+
+    fn log(&mut self, id: NodeId, text: Bytes) {
+        let message = ToRoot::Log { id: self.command(id).id, name: self.step_name(id), text };
+        self.outbox.tell_root(message);
+    }
+
+    pub(super) fn on_claimed(&mut self, command: u64) {
+        if let Some(id) = self.commands.get(&command).copied().filter(|&id| self.command(id).unclaimed.is_some()) {
+            self.spawn(id);
+        }
+    }
+
+    pub(super) fn on_logged(&mut self, command: u64) {
+        let running = self.commands.get(&command).copied();
+        let awaited = running.is_some_and(|id| std::mem::take(&mut self.command(id).logging));
+        if awaited || self.stopped_commands.contains_key(&command) {
+            self.outbox.act(Action::Command { id: command, order: CommandOrder::LogSaved });
+        }
+    }
+
+    pub(super) fn on_claim_again(&mut self, command: u64) {
+        self.commands.get(&command).copied().into_iter().for_each(|id| self.claim(id));
+    }
+
+    pub(super) fn halt_command(&mut self, run: &CommandRun) {
+        if self.commands.remove(&run.id).is_some() && run.unclaimed.is_none() {
+            self.outbox.act(Action::Command { id: run.id, order: CommandOrder::Kill });
+        }
+    }
+
+    /// Stops every command, but goes on carrying what they print until they are gone.
+    pub fn stop_commands(&mut self) {
+        for (command, id) in std::mem::take(&mut self.commands) {
+            if self.command(id).unclaimed.is_none() {
+                let name = self.step_name(id);
+                self.stopped_commands.insert(command, name);
+                self.outbox.act(Action::Command { id: command, order: CommandOrder::Stop });
+            }
+        }
+    }
+
+    pub fn has_stopped_commands(&self) -> bool {
+        !self.stopped_commands.is_empty()
+    }
+
+    pub fn abandon_stopped_commands(&mut self) {
+        self.stopped_commands.clear();
+    }
+
+    /// Gives the event back, unless it is of a stopped command.
+    pub fn on_stopped_command_event(&mut self, id: u64, event: CommandEvent) -> Option<CommandEvent> {
+        let Some(name) = self.stopped_commands.get(&id).cloned() else { return Some(event) };
+        match event {
+            CommandEvent::Log(text) => self.outbox.tell_root(ToRoot::Log { id, name, text }),
+            CommandEvent::Finished(_) => drop(self.stopped_commands.remove(&id)),
+            _ => {}
+        }
+        None
+    }
+
+    pub(super) fn run_command(&mut self, id: NodeId) {
+        if self.command(id).unclaimed.is_some() {
+            return;
+        }
+        let read =
+            STREAMS.map(|output| self.is_read(id, output).then_some((output, self.nodes[id].outs[output as usize])));
+        if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.streams.is_unwanted(out)) {
+            let end = |port| if port == CommandOutput::Failures as usize { End::Full } else { End::Short };
+            return self.finish_ports(id, end, Bytes::new(), Cut::new());
+        }
+        for (output, out) in read.into_iter().flatten() {
+            let room = if self.command(id).reading[output as usize] { 0 } else { self.streams.room(out) };
+            if room > 0 {
+                self.command(id).reading[output as usize] = true;
+                self.order(id, CommandOrder::Read { output, bytes_max: room as usize });
+            }
+        }
+        (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
+    }
+
+    fn feed(&mut self, id: NodeId, input: usize) {
+        let reader = self.nodes[id].inputs()[input];
+        while matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] == Feed::Ready) {
+            let from = self.streams.pos(reader);
+            let (feed, order) = match self.streams.peek(reader, 4 * self.limits.chunk_bytes_max) {
+                Next::Wait => return,
+                Next::Boundary => continue,
+                Next::End => (Feed::Over, CommandOrder::EndInput { input }),
+                Next::Pieces(pieces) => {
+                    self.streams.advance_pinned(reader, pieces[pieces.len() - 1].1);
+                    (
+                        Feed::Busy,
+                        CommandOrder::Feed { input, pieces: pieces.into_iter().map(|(piece, _)| piece).collect() },
+                    )
+                }
+            };
+            self.pass_news(id, reader, from);
+            if self.streams.pos(reader).end.is_failure() {
+                return self.skip(id, self.streams.pos(reader).end);
+            }
+            self.command(id).feeds[input] = feed;
+            self.order(id, order);
+        }
+    }
+
+    pub fn on_command_event(&mut self, command: u64, event: CommandEvent) {
+        // A retraction that came meanwhile voids the attempt.
+        self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_retractions(id));
+        let Some(&id) = self.commands.get(&command) else { return };
+        match event {
+            CommandEvent::Fed { input } => {
+                let reader = self.nodes[id].inputs()[input];
+                self.command(id).feeds[input] = Feed::Ready;
+                self.streams.advance(reader, self.streams.pos(reader));
+            }
+            CommandEvent::Closed { input } => {
+                self.command(id).feeds[input] = Feed::Over;
+                self.streams.stop(self.nodes[id].inputs()[input]);
+            }
+            CommandEvent::Output { output, pieces } => {
+                self.command(id).reading[output as usize] = false;
+                self.streams.produce(self.nodes[id].outs[output as usize], pieces);
+            }
+            CommandEvent::Log(text) => {
+                self.command(id).logging = true;
+                return self.log(id, text);
+            }
+            CommandEvent::NextStep(status) => {
+                self.command(id).statuses.push(Value::Int(status));
+                self.begin_log(id);
+            }
+            CommandEvent::Finished(outcome) => {
+                self.commands.remove(&command);
+                return self.on_exit(id, outcome);
+            }
+        }
+        self.wake(id);
+    }
+
+    fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
+        let (code, message) = match outcome {
+            CommandOutcome::Accepted(code) => {
+                let (run, last) = (self.command(id), Value::Int(code));
+                let status = if run.steps.is_empty() {
+                    last
+                } else {
+                    Value::List(run.statuses.drain(..).chain([last]).collect())
+                };
+                return self.give_last(id, CommandOutput::Status, &status);
+            }
+            CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
+            CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
+            CommandOutcome::DiskFull(why) => return self.check(id, Err(Fault::OverLimit(why))),
+            CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
+            CommandOutcome::TimedOut(code) => (code, "the command reached its timeout".into()),
+        };
+        self.nodes[id].failures += 1;
+        if self.nodes[id].failures <= self.command(id).retries {
+            return self.go_back(id, Going::ToReplay, |_| false);
+        }
+        self.fail_command(id, &message, Some(code));
+    }
+
+    fn give_last(&mut self, id: NodeId, output: CommandOutput, value: &Value) {
+        self.streams.produce(self.nodes[id].outs[output as usize], [Piece::Data(item::to_bytes(value))]);
+        self.finish(id, End::Full, Bytes::new(), Cut::new());
+    }
+
+    fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
+        let failure = Failure::new(&self.step_name(id), message, exit_code);
+        match self.command(id).on_failure {
+            OnFailure::EndRun => {
+                self.fail(Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
+            }
+            OnFailure::KeepGoing => self.fail_step(id, failure, true),
+            OnFailure::Catch => self.give_last(id, CommandOutput::Failures, &failure.to_value()),
+        }
+    }
+}

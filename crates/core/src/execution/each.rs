@@ -1,0 +1,330 @@
+//! `each`: splits a stream into items, runs a frame for each, and joins their outputs in order.
+//!
+//! Only the oldest item, the *head*, is joined. Items that wait for a slower one run ahead into the spool, but those
+//! that wait only for a slow reader downstream are held back. The node marks between items and puts a boundary in its
+//! outputs there, so that redoing one item takes nothing downstream further back.
+
+mod joining;
+mod splitting;
+
+use super::{FrameId, NodeId, State};
+use crate::checkpoints::{Cut, End, Mark, Pos, Trouble, Update};
+use crate::execution::Execution;
+use crate::execution::Producer;
+use crate::plan::{Contents, PlanId};
+use crate::streams::{PipeId, ReaderId};
+use crate::{Outcome, Status};
+use bytes::Bytes;
+use offshoot_graph::Value;
+use std::collections::VecDeque;
+
+/// Faults seldom cause this many in a row. An item that can't finish in the spool's quota would go on for ever.
+const REREADS_MAX: u32 = 20;
+
+pub(crate) struct Each {
+    body: PlanId,
+    width: u64,
+    args: Vec<Value>,
+    /// The number of the first of `items`.
+    head: u64,
+    items: VecDeque<Item>,
+    /// How many of `items` aren't done.
+    running: u64,
+    /// The number of the first item that isn't done. Those after it run ahead.
+    front: u64,
+    /// The body of the last item, until all of it has been read.
+    filling: Option<PipeId>,
+    /// Whether no more items will start.
+    exhausted: bool,
+    /// Whether every reader has stopped, so that it only lets running commands end.
+    stopping: bool,
+    /// Where the head item's outputs begin.
+    head_outs: Vec<Pos>,
+    /// Readers that keep the outer connections whole for items that have yet to start.
+    keepers: Vec<ReaderId>,
+    /// The sinks of joined items, which are acknowledged with the node's own group.
+    sinks: Cut,
+    /// The head at the last mark.
+    marked: u64,
+    /// How often an item's body has been read again since an item was last joined.
+    rereads: u32,
+    /// How each output will end. Once a joined item's has failed, those of later items are dropped.
+    ends: Vec<End>,
+    /// Of joined items.
+    trouble: Trouble,
+    /// Whether the stream of items failed inside the last item's body.
+    cut_short: bool,
+}
+
+impl Each {
+    /// Whether a joined item met a failure. Marks don't record that, so there are none from then on.
+    fn has_failed(&self) -> bool {
+        let failed = self.ends.iter().any(|end| end.is_failure()) || !self.trouble.is_none();
+        failed || (self.cut_short && self.items.is_empty())
+    }
+}
+
+struct Item {
+    /// Where it begins in the stream of items.
+    start: Pos,
+    frame: FrameId,
+    body: Option<PipeId>,
+    joins: Vec<Join>,
+    done: Option<Mark>,
+}
+
+struct Join {
+    reader: ReaderId,
+    /// Boundaries inside the item: the position in its output, and in the joined output.
+    boundaries: Vec<(Pos, Pos)>,
+}
+
+impl Execution {
+    fn each(&mut self, id: NodeId) -> &mut Each {
+        let State::Each(each) = &mut self.nodes[id].state else { unreachable!("it is a running each") };
+        each
+    }
+
+    fn items_reader(&self, id: NodeId) -> ReaderId {
+        self.nodes[id].inputs()[0]
+    }
+
+    pub(super) fn begin_each(&mut self, id: NodeId, body: PlanId, width: u64, args: Vec<Value>) {
+        self.seek_inputs(id);
+        // The node's own reader of an outer connection only witnesses what its items saw.
+        let keepers = (1..self.nodes[id].inputs().len()).map(|at| {
+            let witness = self.nodes[id].inputs()[at];
+            self.streams.idle(witness);
+            let keeper = self.streams.add_reader(self.streams.pipe_of(witness));
+            self.streams.seek(keeper, Pos::START);
+            keeper
+        });
+        let keepers = keepers.collect();
+        let node = &mut self.nodes[id];
+        let head = node.marks.last().map_or(0, |mark| u64::from_le_bytes(mark.state[..].try_into().expect("8 bytes")));
+        node.state = State::Each(Box::new(Each {
+            body,
+            width,
+            args,
+            head,
+            items: VecDeque::new(),
+            running: 0,
+            front: head,
+            filling: None,
+            exhausted: false,
+            stopping: false,
+            head_outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
+            keepers,
+            sinks: Cut::new(),
+            marked: head,
+            rereads: 0,
+            ends: vec![End::Full; node.outs.len()],
+            trouble: Trouble::default(),
+            cut_short: false,
+        }));
+        self.run_each(id);
+    }
+
+    pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
+        each.items.into_iter().for_each(|item| self.drop_item(id, item));
+        each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
+    }
+
+    fn drop_item(&mut self, id: NodeId, item: Item) {
+        self.drop_frame(item.frame, Producer::Node(id));
+        for join in item.joins {
+            let pipe = self.streams.pipe_of(join.reader);
+            self.remove_reader(join.reader);
+            self.remove_pipe(pipe);
+        }
+        item.body.into_iter().for_each(|body| self.remove_pipe(body));
+    }
+
+    pub(super) fn run_each(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let contents = node.step().contents;
+        let unwanted = !node.outs.is_empty() && node.outs.iter().all(|&out| self.streams.is_unwanted(out));
+        if unwanted && !contents.has(Contents::SINK) && !contents.has(Contents::ONCE) && !self.each(id).stopping {
+            self.mark_each(id);
+            self.each(id).stopping = true;
+            if !contents.has(Contents::COMMAND) && !self.nodes[id].step().tainted {
+                return self.finish(id, End::Short, Bytes::new(), Cut::new());
+            }
+            self.stop_joining(id);
+        }
+        if !self.join_items(id) {
+            return;
+        }
+        self.split_items(id);
+        let each = self.each(id);
+        if each.exhausted && each.items.is_empty() {
+            self.finish_each(id);
+        } else if each.exhausted {
+            self.limit_pools(id);
+        }
+    }
+
+    fn finish_each(&mut self, id: NodeId) {
+        let read = self.streams.pos(self.items_reader(id)).end;
+        let each = self.each(id);
+        let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
+        self.nodes[id].trouble = std::mem::take(&mut each.trouble);
+        self.finish_ports(id, |port| if stopped { End::Short } else { ends[port].max(read) }, Bytes::new(), sinks);
+    }
+
+    pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Mark>) {
+        let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let each = self.each(id);
+        let item = &mut each.items[(number - each.head) as usize];
+        each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
+        item.done = done;
+        // What a finished item read needn't be kept any longer.
+        if let Some(body) = item.body.filter(|_| !runs_once && each.rereads == 0) {
+            self.streams.set_retained(body, false);
+        }
+        self.move_front(id, number);
+        self.wake(id);
+    }
+
+    /// Finds the first item that isn't done, after a change to this one.
+    fn move_front(&mut self, id: NodeId, changed: u64) {
+        let each = self.each(id);
+        let (before, from) = (each.front, each.front.min(changed).max(each.head));
+        let done = each.items.range((from - each.head) as usize..).take_while(|item| item.done.is_some());
+        let front = from + done.count() as u64;
+        each.front = front;
+        if front != before {
+            self.set_eager(id, before, before > front);
+            self.set_eager(id, front, false);
+        }
+    }
+
+    fn set_eager(&mut self, id: NodeId, number: u64, eager: bool) {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        let item = number.checked_sub(each.head).and_then(|at| each.items.get(at as usize));
+        for join in item.into_iter().flat_map(|item| &item.joins) {
+            self.streams.set_eager(self.streams.pipe_of(join.reader), eager);
+        }
+    }
+
+    /// The pipe that an `each` is copying a file's body to.
+    pub(super) fn body_being_filled(&self, id: NodeId) -> Option<&PipeId> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        each.filling.as_ref()
+    }
+
+    pub(super) fn width_of(&self, id: NodeId) -> u64 {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        each.width
+    }
+
+    /// If no more items will start, how many are running.
+    pub(super) fn last_items(&self, id: NodeId) -> Option<u64> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        each.exhausted.then_some(each.running)
+    }
+
+    /// Where the head item begins in the stream of items.
+    fn head_start(&mut self, id: NodeId) -> Pos {
+        let read = self.streams.pos(self.items_reader(id)).with_end(End::NotYet);
+        self.each(id).items.front().map_or(read, |item| item.start)
+    }
+
+    /// Marks a running `each` before its head item, if it can start there.
+    pub(super) fn mark_each(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let State::Each(each) = &node.state else { return };
+        let outer_tainted =
+            node.inputs()[1..].iter().any(|&reader| self.streams.is_tainted(self.streams.pipe_of(reader)));
+        if each.marked == each.head || each.stopping || outer_tainted || !each.sinks.is_empty() || each.has_failed() {
+            return;
+        }
+        let (state, outs) = (Bytes::copy_from_slice(&each.head.to_le_bytes()), each.head_outs.clone());
+        let (mut mark, items) =
+            (Mark { outs, sealed: node.step().tainted, ..self.mark_here(id, state) }, node.blocks_ended);
+        mark.ins[items] = self.head_start(id);
+        let progress = mark.progress().saturating_sub(self.nodes[id].marks.last().map_or(0, |mark| mark.progress()));
+        let each = self.each(id);
+        each.marked = each.head;
+        self.add_mark(id, mark);
+        self.note_progress(progress / 2);
+    }
+
+    /// Drops the marks inside joined items, unless they record acknowledged work and the items may be gone over again.
+    pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        let below = if each.has_failed() { each.marked } else { each.head };
+        (below > 0 && !self.remembers_items(id)).then(|| Update::ForgetItems { each: self.body_path(id), below })
+    }
+
+    fn remembers_items(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        node.step().acknowledges && (!node.outs.is_empty() || node.step().tainted)
+    }
+
+    /// Ends the run if it must remember more items than the memory limit has room for.
+    fn check_remembered_items(&mut self, id: NodeId) {
+        let most = self.limits.saved_items_max;
+        if self.each(id).head > most && self.remembers_items(id) {
+            let message = format!(
+                "each of its items saves output and must be remembered, and --memory has room for {most}. Resume with \
+                 more memory, or have the items give files to one `write_files`"
+            );
+            self.fail(Outcome::of(&self.node_name(id), Status::OverLimit, &message));
+        }
+    }
+
+    /// Whether a retraction of the stream of items leaves those that were joined alone.
+    pub(super) fn spares_joined_items(&self, id: NodeId, offset: u64) -> bool {
+        let State::Each(each) = &self.nodes[id].state else { return false };
+        let read = self.streams.pos(self.items_reader(id)).with_end(End::NotYet);
+        let joined_cut = each.cut_short && each.items.is_empty();
+        !joined_cut && !each.items.front().map_or(read, |item| item.start).is_past(offset)
+    }
+
+    /// Starts again the items that were read from `offset` on.
+    pub(super) fn retract_items(&mut self, id: NodeId, offset: u64) {
+        let read = self.streams.pos(self.items_reader(id)).with_end(End::NotYet);
+        let each = self.each(id);
+        let ends = each.items.iter().skip(1).map(|item| item.start).chain([read]);
+        let whole = each.items.len() - usize::from(each.filling.is_some() || each.cut_short);
+        let spared = ends.take_while(|end| !end.is_past(offset)).count().min(whole);
+        let number = each.head + spared as u64;
+        self.redo_items(id, number);
+    }
+
+    /// An item needs its body again, which the spool no longer holds.
+    pub(super) fn reread_item(&mut self, id: NodeId, number: u64) {
+        // Starting items again may cut a `once` command short. If the quota is to blame, it is better to say so.
+        let hopeless = self.nodes[id].step().contents.has(Contents::ONCE) && self.streams.is_at_quota();
+        let each = self.each(id);
+        each.rereads += 1;
+        if each.rereads <= REREADS_MAX && !hopeless {
+            return self.redo_items(id, number);
+        }
+        let message = "this item needs its file again, which the spool couldn't keep";
+        self.fail(Outcome::of(&format!("{}[{number}]", self.node_name(id)), Status::OverLimit, message));
+    }
+
+    /// Drops the items from this one on, to read and run them again.
+    fn redo_items(&mut self, id: NodeId, number: u64) {
+        self.flush_marks();
+        let reader = self.items_reader(id);
+        let read = self.streams.pos(reader).with_end(End::NotYet);
+        let each = self.each(id);
+        let dropped = each.items.split_off((number - each.head) as usize);
+        each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
+        (each.exhausted, each.front) = (false, each.front.min(number));
+        if !dropped.is_empty() {
+            (each.filling, each.cut_short) = (None, false);
+        }
+        let head_outs = if number == each.head { each.head_outs.clone() } else { Vec::new() };
+        self.streams.seek(reader, dropped.front().map_or(read, |item| item.start));
+        dropped.into_iter().for_each(|item| self.drop_item(id, item));
+        for (port, pos) in head_outs.into_iter().enumerate() {
+            self.streams.retract(self.nodes[id].outs[port], pos);
+        }
+        self.limit_pools(id);
+        self.wake(id);
+    }
+}

@@ -1,0 +1,162 @@
+//! Reads the stream of items, and starts a frame for each.
+
+use super::{Item, Join};
+use crate::checkpoints::{self, End, Pos};
+use crate::execution::Execution;
+use crate::execution::Producer;
+use crate::execution::{Consumer, NodeId, Parent};
+use crate::plan::Contents;
+use crate::streams::{Next, PipeId, Remaking};
+use offshoot_graph::{FileForm, Piece, Value, file, item};
+
+/// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
+const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
+const ITEM_NODES_MIN: u64 = 1024;
+/// How many times its width an `each` holds for a slow reader, counting the items that are running.
+const BACKLOG_WIDTHS: u64 = 2;
+/// How many items start before other nodes get a turn.
+const STARTS_IN_A_ROW: usize = 64;
+
+impl Execution {
+    pub(super) fn split_items(&mut self, id: NodeId) {
+        for _ in 0..STARTS_IN_A_ROW {
+            let progress = match self.each(id).filling {
+                Some(body) => self.fill_body(id, body),
+                None => self.next_item(id),
+            };
+            if !progress {
+                return;
+            }
+        }
+        self.wake(id);
+    }
+
+    fn has_place(&mut self, id: NodeId) -> bool {
+        let crowded = self.item_nodes >= (self.limits.buffer_bytes / BUFFER_BYTES_A_NODE).max(ITEM_NODES_MIN);
+        let each = self.each(id);
+        let (items, running, width) = (each.items.len() as u64, each.running, each.width);
+        items == 0
+            || (running < width && !crowded && (items < width.saturating_mul(BACKLOG_WIDTHS) || !self.is_held_back(id)))
+    }
+
+    /// Whether a reader downstream is what keeps items from being joined. One that has yet to start may prove fast.
+    fn is_held_back(&self, id: NodeId) -> bool {
+        self.nodes[id].outs.iter().any(|&out| self.streams.held_by(out).is_some() && !self.streams.has_unsought(out))
+    }
+
+    fn next_item(&mut self, id: NodeId) -> bool {
+        let each = self.each(id);
+        each.exhausted |= each.stopping;
+        if each.exhausted {
+            return false;
+        }
+        let (reader, has_place) = (self.items_reader(id), self.has_place(id));
+        let start = self.streams.pos(reader);
+        let piece = match self.streams.peek(reader, has_place.into()) {
+            Next::Wait => return false,
+            Next::Boundary => return true,
+            Next::End => {
+                self.each(id).exhausted = true;
+                return false;
+            }
+            Next::Pieces(mut pieces) => pieces.swap_remove(0).0,
+        };
+        let (value, piece) = match piece {
+            Piece::Data(batch) => {
+                let mut rest = batch.clone();
+                item::take(&mut rest);
+                // A copy, so that a waiting item doesn't hold a whole batch in memory.
+                let own = bytes::Bytes::copy_from_slice(&batch[..batch.len() - rest.len()]);
+                (item::take(&mut own.clone()), Piece::Data(own))
+            }
+            Piece::FileStart(header) => (file::record_of(&header), Piece::FileStart(header)),
+            Piece::FileEnd => unreachable!("a file ends only after it starts"),
+        };
+        self.streams.advance(reader, start.after_in(self.streams.file_form(self.streams.pipe_of(reader)), &piece));
+        self.start_item(id, start, value, &piece);
+        true
+    }
+
+    fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
+        let items = self.streams.pipe_of(self.items_reader(id));
+        let digest = || Pos::START.after_in(self.streams.file_form(items), piece).digest;
+        let key = self.streams.is_tainted(items).then(|| checkpoints::key(digest()));
+        // Reading a body again starts its item again, which a `once` command wouldn't survive.
+        let contents = self.nodes[id].step().contents;
+        let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
+        let each = self.each(id);
+        let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
+        let eager = number > each.front;
+        let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
+        let plan = self.plans[&plan_id].clone();
+        let body = matches!(piece, Piece::FileStart(_)).then(|| {
+            let body = self.add_pipe(Producer::Item(id, number), &plan.wires[0]);
+            self.streams.set_retained(body, restarts);
+            self.streams.set_remaking(body, Remaking::Restarting);
+            self.produce_file_edge(body, piece.clone());
+            body
+        });
+        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.pipe_of(reader));
+        let inputs: Vec<PipeId> = body.into_iter().chain(outer).collect();
+        let output = |&wire: &u32| self.add_pipe(Producer::Node(id), &plan.wires[wire as usize]);
+        let outputs: Vec<PipeId> = plan.outputs.iter().map(output).collect();
+        let join = |&output: &PipeId| {
+            self.streams.set_eager(output, eager);
+            let reader = self.add_reader(output, Consumer::Node(id));
+            self.streams.seek(reader, Pos::START);
+            Join { reader, boundaries: Vec::new() }
+        };
+        let joins = outputs.iter().map(join).collect();
+        let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key }, args, &inputs, &outputs);
+        let each = self.each(id);
+        each.items.push_back(Item { start, frame, body, joins, done: None });
+        each.running += 1;
+        each.filling = body;
+        if !waits {
+            self.wake(id);
+        }
+    }
+
+    /// An item gets its file's start and end, except in the first form, where it gets only the bytes.
+    fn produce_file_edge(&mut self, body: PipeId, piece: Piece) {
+        if self.streams.file_form(body) != FileForm::First {
+            self.streams.produce(body, [piece]);
+        }
+    }
+
+    /// Moves the last item's body to its own pipe. While there is a place for another item that pipe runs ahead, or
+    /// the next item would wait behind this one's body.
+    fn fill_body(&mut self, id: NodeId, body: PipeId) -> bool {
+        let reader = self.items_reader(id);
+        let eager = self.has_place(id) && !self.each(id).stopping;
+        self.streams.set_eager(body, eager);
+        let (from, room) = (self.streams.pos(reader), self.streams.room(body));
+        let pieces = match self.streams.peek(reader, room) {
+            Next::Wait => return false,
+            Next::Boundary => return true,
+            // Only a failure ends a stream inside a file.
+            Next::End => {
+                self.streams.end_pipe(body, self.streams.pos(reader).end);
+                (self.each(id).filling, self.each(id).cut_short) = (None, true);
+                self.wake(id);
+                return true;
+            }
+            Next::Pieces(pieces) => pieces,
+        };
+        if self.streams.take_news(reader, from) {
+            self.streams.freshen(body);
+        }
+        for (piece, pos) in pieces {
+            self.streams.advance(reader, pos);
+            if piece == Piece::FileEnd {
+                self.produce_file_edge(body, piece);
+                self.streams.end_pipe(body, End::Full);
+                self.each(id).filling = None;
+                self.wake(id);
+                break;
+            }
+            self.streams.produce(body, [piece]);
+        }
+        true
+    }
+}

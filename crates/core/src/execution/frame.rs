@@ -1,0 +1,187 @@
+//! Starts, finishes and drops running plans.
+
+use super::agenda::Task;
+use super::groups::GroupState;
+use super::{Event, FrameId, NodeId};
+use crate::checkpoints::{Mark, Path};
+use crate::execution::Execution;
+use crate::execution::Producer;
+use crate::placement::GuestId;
+use crate::plan::{Plan, PlanId};
+use crate::streams::{PipeId, ReaderId};
+use crate::wire::Place;
+use offshoot_graph::{Value, eval};
+use offshoot_treatment::Fault;
+use std::sync::Arc;
+
+/// How deep frames nest on one engine. It bounds the stack that naming or dropping a frame takes.
+const DEPTH_MAX: u32 = 2048;
+/// Ends a recursion that goes from engine to engine.
+const PATH_LENGTH_MAX: usize = 4096;
+
+#[derive(Debug)]
+pub(super) enum Parent {
+    /// It is `main` or `finally`, with this path.
+    Run(Path),
+    /// The scope or `if` that runs it here.
+    Scope { node: NodeId, branch: Option<u64> },
+    /// `key` stands for the item's value, if that is tainted.
+    Item { node: NodeId, number: u64, key: Option<u64> },
+    /// It was handed to this engine.
+    Guest(Box<Guest>),
+}
+
+#[derive(Debug)]
+pub(super) struct Guest {
+    pub id: GuestId,
+    pub place: Place,
+    pub pooled: bool,
+    /// For each input, the command to name if a replay of it differs.
+    pub suspects: Vec<Option<String>>,
+    /// One for each output.
+    pub slots: Vec<ReaderId>,
+}
+
+#[derive(Debug)]
+pub(super) struct Frame {
+    pub plan: Arc<Plan>,
+    pub plan_id: PlanId,
+    pub parent: Parent,
+    /// The outermost frame around it on this engine, which may be itself.
+    pub top: FrameId,
+    depth: u32,
+    in_item: bool,
+    pub variables: Vec<Value>,
+    /// By wire. Those of its inputs and outputs belong to whoever started it.
+    pub pipes: Vec<PipeId>,
+    pub nodes: Vec<NodeId>,
+    /// How many of `nodes` aren't done.
+    pub unfinished: usize,
+    pub(super) groups: Vec<GroupState>,
+    pub done: bool,
+    queued: bool,
+}
+
+impl Execution {
+    /// Starts a plan on pipes that exist, from whatever marks this engine has for it.
+    pub(super) fn start_frame(
+        &mut self,
+        plan_id: PlanId,
+        parent: Parent,
+        variables: Vec<Value>,
+        inputs: &[PipeId],
+        outputs: &[PipeId],
+    ) -> FrameId {
+        let plan = self.plans[&plan_id].clone();
+        let (top, depth, in_item) = match &parent {
+            Parent::Run(_) => (None, 0, false),
+            Parent::Guest(guest) => (None, if guest.place.path.len() > PATH_LENGTH_MAX { u32::MAX } else { 0 }, false),
+            Parent::Scope { node, .. } | Parent::Item { node, .. } => {
+                let outer = &self.frames[self.nodes[*node].frame];
+                (Some(outer.top), outer.depth + 1, outer.in_item || matches!(parent, Parent::Item { .. }))
+            }
+        };
+        let id = self.frames.insert_with_key(|id| Frame {
+            groups: plan.groups.iter().map(|group| GroupState::new(group, self.now)).collect(),
+            plan: plan.clone(),
+            plan_id,
+            parent,
+            top: top.unwrap_or(id),
+            depth,
+            in_item,
+            variables,
+            pipes: Vec::with_capacity(plan.wires.len()),
+            nodes: Vec::with_capacity(plan.steps.len()),
+            unfinished: plan.steps.len(),
+            done: false,
+            queued: false,
+        });
+        for (number, wire) in (0..).zip(&plan.wires) {
+            let output = plan.outputs.iter().position(|&output| output == number).map(|port| &outputs[port]);
+            let pipe = match inputs.get(number as usize).or(output) {
+                Some(&shared) => shared,
+                None => self.add_pipe(Producer::Node(NodeId::default()), wire),
+            };
+            self.streams.describe(pipe, wire);
+            self.frames[id].pipes.push(pipe);
+        }
+        if let Err(fault) = self.evaluate_values(id) {
+            self.fail(super::node::outcome(&self.frame_name(id), fault));
+        }
+        let path = (!self.marks.is_empty()).then(|| self.frame_path(id)).filter(|path| self.marks.has_any_under(path));
+        for step in 0..plan.steps.len() {
+            let marks = path.as_ref().map(|path| self.marks.marks(&[&path[..], &[step as u64]].concat()));
+            self.add_node(id, step, marks.unwrap_or_default());
+        }
+        self.item_nodes += if in_item { plan.steps.len() as u64 } else { 0 };
+        if plan.steps.is_empty() {
+            self.review(id);
+        }
+        id
+    }
+
+    fn evaluate_values(&mut self, id: FrameId) -> Result<(), Fault> {
+        let frame = &mut self.frames[id];
+        if frame.depth > DEPTH_MAX {
+            return Err(Fault::OverLimit("calls, lets and branches are nested too deeply".into()));
+        }
+        for expr in &frame.plan.values {
+            let value = eval(expr, &frame.variables, self.limits.value_bytes_max as usize)?;
+            frame.variables.push(value);
+        }
+        Ok(())
+    }
+
+    /// Stops everything in the frame. Its output pipes go back to `producer`.
+    pub(super) fn drop_frame(&mut self, id: FrameId, producer: Producer) {
+        for at in (0..self.frames[id].nodes.len()).rev() {
+            self.remove_node(self.frames[id].nodes[at]);
+        }
+        let frame = self.frames.remove(id).expect("the frame exists");
+        for (wire, pipe) in (0..).zip(frame.pipes).skip(frame.plan.inputs as usize) {
+            if frame.plan.outputs.contains(&wire) {
+                self.producers[pipe] = producer;
+            } else {
+                self.remove_pipe(pipe);
+            }
+        }
+        frame.groups.iter().filter_map(|group| group.committing).for_each(|commit| _ = self.commits.remove(&commit));
+        self.item_nodes -= if frame.in_item { frame.nodes.len() as u64 } else { 0 };
+    }
+
+    /// Has the frame looked at soon.
+    pub(super) fn review(&mut self, id: FrameId) {
+        if let Some(frame) = self.frames.get_mut(id).filter(|frame| !frame.queued) {
+            frame.queued = true;
+            self.agenda.push(Task::Frame(id));
+        }
+    }
+
+    pub(super) fn review_frame(&mut self, id: FrameId) {
+        let Some(frame) = self.frames.get_mut(id) else { return };
+        frame.queued = false;
+        self.review_groups(id);
+        let frame = &self.frames[id];
+        let delivered = match &frame.parent {
+            Parent::Guest(guest) => {
+                frame.unfinished == 0 && guest.slots.iter().all(|&slot| self.streams.is_delivered(slot))
+            }
+            _ => frame.unfinished == 0,
+        };
+        if let Some(mark) = (delivered && !frame.done).then(|| self.final_mark(id)).flatten() {
+            self.frames[id].done = true;
+            self.pass_seal(id, mark);
+        }
+    }
+
+    /// Gives a mark of the whole frame to whatever it stands in.
+    pub(super) fn pass_seal(&mut self, id: FrameId, mark: Mark) {
+        match self.frames[id].parent {
+            Parent::Run(_) => self.events.push_back(Event::Ended(mark.trouble.outcome())),
+            Parent::Scope { node, .. } => self.seal_scope(node, mark),
+            Parent::Item { node, number, .. } if mark.done => self.set_item_done(node, number, Some(mark)),
+            Parent::Item { .. } => {}
+            Parent::Guest(_) => self.seal_guest(id, mark),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! A scope that runs on another engine: shipping it, telling it where its inputs are, and hearing from it.
+
+use super::agenda::Errand;
+use super::scope::Site;
+use super::{Consumer, Execution, NodeId, Parent, Producer, State};
+use crate::checkpoints::Mark;
+use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Subgraph, Tenure};
+use crate::plan::{Contents, Plan, PlanId};
+use crate::streams::{PipeId, ReaderId};
+use crate::wire::{Source, Start, ToHost, ToOwner};
+use offshoot_graph::{Needs, Op, Place};
+use slotmap::Key;
+use std::sync::Arc;
+
+/// What placement knows an `each` by.
+fn pool_owner(each: NodeId) -> u64 {
+    each.data().as_ffi()
+}
+
+impl Execution {
+    pub(super) fn hand_off(&mut self, id: NodeId, home: Home) {
+        self.unplace(id);
+        let subgraph = self.subgraph(id);
+        let hand_off = self.placement.hand_off(subgraph, home);
+        self.attach(id, hand_off);
+    }
+
+    fn attach(&mut self, id: NodeId, hand_off: HandOffId) -> HandOffId {
+        self.hand_offs.insert(hand_off, id);
+        *self.scope(id).hand_off.insert(hand_off)
+    }
+
+    fn subgraph(&mut self, id: NodeId) -> Subgraph {
+        let body = self.scope(id).body;
+        Subgraph {
+            name: self.node_name(id),
+            path: self.node_path(id),
+            items: self.item_numbers(id),
+            runs_once: self.nodes[id].step().contents.has(Contents::ONCE),
+            nests: self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF)),
+        }
+    }
+
+    /// Stops whatever attempt there is. What its consumers have received stays good until it is contradicted.
+    fn unplace(&mut self, id: NodeId) {
+        self.set_done(id, false);
+        let site = std::mem::replace(&mut self.scope(id).site, Site::Nowhere);
+        self.leave_site(id, site);
+        self.nodes[id].marks.clear();
+        self.nodes[id].outs.iter().for_each(|&out| self.streams.set_source(out, Source::Unknown));
+    }
+
+    pub(super) fn on_placement_event(&mut self, event: Event) {
+        let (Event::Unplaced(hand_off) | Event::Placed(hand_off) | Event::MayMove(hand_off)) = event else {
+            let Event::PoolDue(pool) = event else { unreachable!("the others are about a hand-off") };
+            return self.agenda.defer(Errand::Pool(pool));
+        };
+        let Some(&id) = self.hand_offs.get(hand_off) else { return };
+        match event {
+            Event::Unplaced(_) => self.unplace(id),
+            Event::Placed(_) => {
+                self.scope(id).site = Site::Away;
+                self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_slot(input));
+                self.agenda.defer(Errand::Ship(hand_off));
+            }
+            _ if self.nodes[id].done => self.placement.cancel_move(hand_off),
+            _ => {
+                self.flush_marks();
+                self.placement.complete_move(hand_off);
+            }
+        }
+    }
+
+    pub(super) fn ship(&mut self, hand_off: HandOffId) {
+        let Some(job) = self.placement.begin_shipping(hand_off) else { return };
+        let id = self.hand_offs[hand_off];
+        let (plan, args) = (self.scope(id).body, self.scope(id).args.clone());
+        let slots = self.nodes[id].inputs().to_vec();
+        let inputs = slots.iter().map(|&slot| self.new_offer(slot).unwrap_or_default()).collect();
+        let suspects = slots.iter().map(|&slot| self.suspect(self.streams.pipe_of(slot))).collect();
+        let place = self.body_place(id);
+        let mut marks = self.marks.export(&place.path);
+        marks.retain(|update| update.path().len() > place.path.len());
+        let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
+        let mut start = Start { plans, plan, place, args, digest: 0, inputs, suspects, marks, pooled };
+        start.digest = start.compute_digest(job);
+        self.placement.tell_host(hand_off, ToHost::Start(Box::new(start)));
+    }
+
+    /// The plan and all that it runs, less what the host has.
+    fn unsent_plans(&mut self, hand_off: HandOffId, plan: PlanId) -> Vec<(PlanId, Arc<Plan>)> {
+        let (mut unsent, mut needed) = (Vec::new(), vec![plan]);
+        while let Some(id) = needed.pop() {
+            if self.placement.host_lacks(hand_off, id) {
+                needed.extend(self.plans[&id].bodies());
+                unsent.push((id, self.plans[&id].clone()));
+            }
+        }
+        unsent
+    }
+
+    fn new_offer(&mut self, slot: ReaderId) -> Option<Source> {
+        let pipe = self.streams.pipe_of(slot);
+        let is_local = !self.streams.is_inbound(pipe);
+        let unplaced = matches!(self.producers[pipe], Producer::Node(node) if is_local && self.is_unplaced(node));
+        self.streams.new_offer(slot, unplaced)
+    }
+
+    /// Tells the consumers on other engines where the pipe is, if that has changed.
+    pub(super) fn announce(&mut self, pipe: PipeId) {
+        for slot in self.streams.slots_to_announce(pipe) {
+            match self.consumers[slot] {
+                Consumer::Node(id) => {
+                    let shipped = self.scope(id).hand_off.filter(|&hand_off| self.placement.is_shipped(hand_off));
+                    if let Some((hand_off, source)) = shipped.and_then(|it| Some((it, self.new_offer(slot)?))) {
+                        let port = self.nodes[id].inputs().iter().position(|&it| it == slot).expect("it reads it");
+                        self.placement.tell_host(hand_off, ToHost::Input { port: port as u32, source });
+                    }
+                }
+                Consumer::Output(frame, port) => {
+                    if let Some(source) = self.new_offer(slot) {
+                        self.tell_owner(frame, ToOwner::Output { port, source });
+                    }
+                }
+            }
+        }
+    }
+
+    /// A reader needs data whose producer had finished on another engine.
+    pub(super) fn revive_source(&mut self, pipe: PipeId) {
+        match self.producers[pipe] {
+            Producer::Port(frame, port) => self.tell_owner(frame, ToOwner::NeedInput { port }),
+            Producer::Node(id) => match &self.nodes[id].state {
+                State::Finished { .. } => self.reset(id),
+                State::Scope(scope) if let Some(hand_off) = scope.hand_off => {
+                    let port = self.nodes[id].port_of(pipe) as u32;
+                    self.placement.tell_host(hand_off, ToHost::NeedOutput { port });
+                }
+                _ => {}
+            },
+            Producer::Item(..) => unreachable!("an item's body is made here"),
+        }
+    }
+
+    pub fn on_host_news(&mut self, job: u64, news: ToOwner) {
+        let Some(hand_off) = self.placement.hand_off_of(job) else { return };
+        let id = self.hand_offs[hand_off];
+        let node = &self.nodes[id];
+        match news {
+            ToOwner::Output { port, source } => self.streams.set_source(node.outs[port as usize], source),
+            ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),
+            ToOwner::Marks { updates, urgent } => self.take_updates(node.frame, updates, urgent),
+            ToOwner::Sealed(mark) if mark.done => {
+                self.placement.note_finished(hand_off);
+                self.on_job_finished(id, Arc::unwrap_or_clone(mark));
+            }
+            ToOwner::Sealed(mark) => self.seal_scope(id, Arc::unwrap_or_clone(mark)),
+            ToOwner::Commit { origin, id, cut } => self.pass_commit(node.frame, origin, id, cut),
+            ToOwner::Displaced => self.placement.replace_host(hand_off),
+        }
+    }
+
+    fn on_job_finished(&mut self, id: NodeId, mark: Mark) {
+        let mark = self.with_blocks(id, mark);
+        self.halt(id);
+        for (port, &out) in self.nodes[id].outs.iter().enumerate() {
+            self.streams.set_source(out, Source::Ended(mark.ending(port)));
+        }
+        self.stand_in(id, &mark);
+    }
+
+    /// Starts moving the scopes here whose name is, or ends in, `name`. Says whether there are any.
+    pub(super) fn move_named(&mut self, name: &str) -> bool {
+        let suffix = format!("/{name}");
+        let movable = self.nodes.iter().filter(|&(id, node)| {
+            let step = &node.step().node;
+            let placeable = matches!(&step.op, Op::Scope { place, .. } if *place != Place::Root);
+            let running = matches!(node.state, State::Scope(_)) && !node.done;
+            placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
+        });
+        let movable: Vec<NodeId> = movable.map(|(id, _)| id).collect();
+        for &id in &movable {
+            let hand_off = self.scope(id).hand_off.unwrap_or_else(|| {
+                let subgraph = self.subgraph(id);
+                let hand_off = self.placement.adopt_local(subgraph);
+                self.attach(id, hand_off)
+            });
+            self.placement.move_on_request(hand_off);
+        }
+        !movable.is_empty()
+    }
+
+    pub(super) fn pool_for(&mut self, id: NodeId, needs: Needs, size: usize, slots: usize) -> PoolId {
+        let node = &self.nodes[id];
+        let (mut tenure, mut width, mut last_items) = (Tenure::Item, 1_usize, None);
+        let mut steps = vec![node.index];
+        for frame in self.ancestry(node.frame) {
+            if let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent {
+                steps.push(self.nodes[node].index);
+            }
+            match &self.frames[frame].parent {
+                &Parent::Item { node, .. } => {
+                    tenure = Tenure::Each { each: pool_owner(node), innermost: tenure == Tenure::Item };
+                    (width, last_items) = (width.saturating_mul(self.width_of(node) as usize), self.last_items(node));
+                }
+                Parent::Guest(guest) if guest.pooled => tenure = Tenure::Engine,
+                _ => {}
+            }
+        }
+        let step = (self.frames[self.frames[node.frame].top].plan_id, steps);
+        self.placement.pool_for(PoolUse { step, tenure, needs, size, slots, width, last_items })
+    }
+
+    /// Tells the pools of an `each` whether more items may come.
+    pub(super) fn limit_pools(&mut self, each: NodeId) {
+        self.placement.set_last_items(pool_owner(each), self.last_items(each));
+    }
+
+    pub(super) fn release_pools(&mut self, id: NodeId) {
+        if matches!(self.nodes[id].step().node.op, Op::Each { .. }) {
+            self.placement.release_pools(pool_owner(id));
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Running graphs. A *frame* is one running plan, and a *node* is one of its steps.
+//!
+//! Every node has the same life. It waits for its blocks, starts from its latest mark, runs, ends its outputs, and is
+//! done once its tainted inputs have ended too. Starting, recovering, moving and resuming differ only in which marks
+//! it finds.
+//!
+//! This part calls down into `streams`, `placement` and `checkpoints`, and hears from them by events. It knows nothing
+//! of leases or the journal.
+
+mod agenda;
+mod builtin;
+mod command;
+mod each;
+mod evaluator;
+mod failing;
+mod flush;
+mod frame;
+mod groups;
+mod guests;
+mod hand_offs;
+mod names;
+mod node;
+mod recovery;
+mod routing;
+mod scope;
+mod staging;
+mod stalls;
+mod status;
+mod validation;
+
+use crate::checkpoints::{Cut, MarkStore, Path, Update};
+use crate::outbox::Outbox;
+use crate::placement::{GuestId, HandOffId, Placement};
+use crate::plan::{Plan, PlanId, Wire};
+use crate::streams::{PipeId, ReaderId, Streams};
+use crate::{Limits, Outcome, Peer, Setup, Time};
+use agenda::Agenda;
+use flush::Flush;
+use frame::{Frame, Parent};
+use node::{Node, State};
+use offshoot_graph::Value;
+use offshoot_treatment::Registry;
+use slotmap::{SecondaryMap, SlotMap};
+use staging::Staged;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+slotmap::new_key_type! {
+    pub(crate) struct FrameId;
+    pub(crate) struct NodeId;
+}
+
+pub(crate) type Plans = BTreeMap<PlanId, Arc<Plan>>;
+
+/// What the engine must hear.
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// Something here has failed the run, or the run's outermost frame has finished.
+    Ended(Outcome),
+    Refused(Peer, &'static str),
+    /// Root only: a cut to acknowledge.
+    Commit {
+        origin: Peer,
+        id: u64,
+        cut: Cut,
+    },
+    /// Root only: a retraction has reached below what this sink has acknowledged.
+    Contradicted {
+        sink: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Producer {
+    /// An output of a step.
+    Node(NodeId),
+    /// An input of a graph that was handed to this engine.
+    Port(FrameId, u32),
+    /// The body of a file that is this item of an `each`.
+    Item(NodeId, u64),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Consumer {
+    Node(NodeId),
+    /// An output of a graph that was handed to this engine.
+    Output(FrameId, u32),
+}
+
+pub(crate) struct Execution {
+    streams: Streams,
+    placement: Placement,
+    marks: MarkStore,
+
+    limits: Limits,
+    /// Whether every `on` is ignored.
+    single: bool,
+    registry: Registry,
+    scratch: Arc<std::path::Path>,
+    now: Time,
+    outbox: Outbox,
+    events: VecDeque<Event>,
+    agenda: Agenda,
+
+    plans: Plans,
+    frames: SlotMap<FrameId, Frame>,
+    nodes: SlotMap<NodeId, Node>,
+    /// How many of the nodes are inside items of an `each`.
+    item_nodes: u64,
+    producers: SecondaryMap<PipeId, Producer>,
+    /// A reader that only keeps data has none.
+    consumers: SecondaryMap<ReaderId, Consumer>,
+    hand_offs: SecondaryMap<HandOffId, NodeId>,
+    guests: SecondaryMap<GuestId, FrameId>,
+    /// The node that each running command belongs to.
+    commands: BTreeMap<u64, NodeId>,
+    /// The commands of a run that has ended, with the names that they log under.
+    stopped_commands: BTreeMap<u64, String>,
+    /// The frame and group that each commit under way belongs to.
+    commits: BTreeMap<u64, (FrameId, usize)>,
+    flush: Flush,
+    /// Whether it has got on since it last told its parent.
+    has_worked: bool,
+
+    /// Root only: the frame of `main`, and later of `finally`.
+    main: FrameId,
+    /// Root only: by the sink's path without keys, since every attempt stages in the same place.
+    staged: BTreeMap<Path, Staged>,
+    /// Root only: updates that are in `marks`, but not yet in the journal.
+    unjournalled: Vec<Update>,
+}
+
+impl Execution {
+    pub fn new(setup: Setup, root: Peer, plans: Plans, marks: MarkStore, now: Time) -> Self {
+        let outbox = || Outbox::new(setup.me, root);
+        Self {
+            streams: Streams::new(outbox(), &setup.settings, now),
+            placement: Placement::new(outbox(), setup.settings.lease, now),
+            outbox: outbox(),
+            marks,
+            limits: setup.settings.limits,
+            single: setup.settings.single,
+            registry: setup.registry,
+            scratch: setup.scratch.into(),
+            now,
+            events: VecDeque::new(),
+            agenda: Agenda::default(),
+            plans,
+            frames: SlotMap::default(),
+            nodes: SlotMap::default(),
+            item_nodes: 0,
+            producers: SecondaryMap::new(),
+            consumers: SecondaryMap::new(),
+            hand_offs: SecondaryMap::new(),
+            guests: SecondaryMap::new(),
+            commands: BTreeMap::new(),
+            stopped_commands: BTreeMap::new(),
+            commits: BTreeMap::new(),
+            flush: Flush::default(),
+            has_worked: false,
+            main: FrameId::default(),
+            staged: BTreeMap::new(),
+            unjournalled: Vec::new(),
+        }
+    }
+
+    /// For the inputs that are theirs alone.
+    pub fn streams_mut(&mut self) -> &mut Streams {
+        &mut self.streams
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
+    }
+
+    /// For the inputs that are its alone.
+    pub fn placement_mut(&mut self) -> &mut Placement {
+        &mut self.placement
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    pub fn marks(&self) -> &MarkStore {
+        &self.marks
+    }
+
+    /// Root only: starts `main` or `finally`.
+    pub fn start_main(&mut self, plan: PlanId, path: Path, arguments: Vec<Value>) {
+        self.main = self.start_frame(plan, Parent::Run(path), arguments, &[], &[]);
+    }
+
+    /// What the frame had yet to say goes with it, so that its second failure can't end what comes next.
+    pub fn stop_main(&mut self) {
+        self.events.clear();
+        self.drop_frame(self.main, Producer::Node(NodeId::default()));
+    }
+
+    /// Root only: forgets all that could be contradicted.
+    pub fn drop_provisional_marks(&mut self) {
+        self.marks.remove(&[], |mark, floor| mark.tainted && !floor);
+    }
+
+    pub fn take_unjournalled(&mut self) -> Vec<Update> {
+        std::mem::take(&mut self.unjournalled)
+    }
+
+    fn add_pipe(&mut self, producer: Producer, wire: &Wire) -> PipeId {
+        let id = self.streams.add_pipe(wire);
+        self.producers.insert(id, producer);
+        id
+    }
+
+    fn remove_pipe(&mut self, id: PipeId) {
+        self.streams.remove_pipe(id);
+        self.producers.remove(id);
+    }
+
+    fn add_reader(&mut self, pipe: PipeId, consumer: Consumer) -> ReaderId {
+        let id = self.streams.add_reader(pipe);
+        self.consumers.insert(id, consumer);
+        id
+    }
+
+    fn remove_reader(&mut self, id: ReaderId) {
+        self.streams.remove_reader(id);
+        self.consumers.remove(id);
+    }
+
+    /// Ends the run.
+    fn fail(&mut self, outcome: Outcome) {
+        self.events.push_back(Event::Ended(outcome));
+    }
+}

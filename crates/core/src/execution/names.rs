@@ -1,0 +1,128 @@
+//! The names and paths of what is running. They are worked out when needed, so that starting an item is cheap.
+
+use super::{FrameId, NodeId, Parent};
+use crate::checkpoints::{self, Path};
+use crate::execution::Execution;
+use crate::execution::Producer;
+use crate::plan::Contents;
+use crate::streams::PipeId;
+use crate::wire::Place;
+
+/// How many connections upstream a command is looked for.
+const SUSPECTS_MAX: usize = 64;
+
+fn add_label(name: &mut String, label: &str) {
+    if !name.is_empty() && !label.is_empty() {
+        name.push('/');
+    }
+    name.push_str(label);
+}
+
+impl Execution {
+    /// The frame and those around it on this engine, innermost first.
+    pub(super) fn ancestry(&self, id: FrameId) -> impl Iterator<Item = FrameId> {
+        std::iter::successors(Some(id), |&frame| match self.frames[frame].parent {
+            Parent::Scope { node, .. } | Parent::Item { node, .. } => Some(self.nodes[node].frame),
+            Parent::Run(_) | Parent::Guest(_) => None,
+        })
+    }
+
+    pub(super) fn frame_name(&self, id: FrameId) -> String {
+        match &self.frames[id].parent {
+            Parent::Run(_) => String::new(),
+            Parent::Guest(guest) => guest.place.name.clone(),
+            Parent::Scope { node, .. } => self.node_name(*node),
+            Parent::Item { node, number, .. } => self.node_name(*node) + &format!("[{number}]"),
+        }
+    }
+
+    pub(super) fn node_name(&self, id: NodeId) -> String {
+        let mut name = self.frame_name(self.nodes[id].frame);
+        add_label(&mut name, &self.nodes[id].step().node.label);
+        name
+    }
+
+    pub(super) fn frame_path(&self, id: FrameId) -> Path {
+        let (mut path, more) = match &self.frames[id].parent {
+            Parent::Run(path) => (path.clone(), [None, None]),
+            Parent::Guest(guest) => (guest.place.path.clone(), [None, None]),
+            Parent::Scope { node, branch } => (self.body_path(*node), [*branch, None]),
+            Parent::Item { node, number, key } => (self.body_path(*node), [Some(*number), *key]),
+        };
+        path.extend(more.into_iter().flatten());
+        path
+    }
+
+    pub(super) fn node_path(&self, id: NodeId) -> Path {
+        let mut path = self.frame_path(self.nodes[id].frame);
+        path.push(self.nodes[id].index as u64);
+        path
+    }
+
+    /// The path under which the marks of what is inside a running node are kept.
+    pub(super) fn body_path(&self, id: NodeId) -> Path {
+        let (node, mut path) = (&self.nodes[id], self.node_path(id));
+        if node.step().tainted_blocks {
+            let digests = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader).digest);
+            path.push(checkpoints::key(digests.fold(0, |all, digest| all.rotate_left(23).wrapping_mul(31) ^ digest)));
+        }
+        path
+    }
+
+    /// The numbers of the items that a node is in, outermost first.
+    pub(super) fn item_numbers(&self, id: NodeId) -> Vec<u64> {
+        let mut numbers = Vec::new();
+        for frame in self.ancestry(self.nodes[id].frame) {
+            match &self.frames[frame].parent {
+                Parent::Item { number, .. } => numbers.push(*number),
+                Parent::Guest(guest) => numbers.extend(guest.place.items.iter().rev()),
+                Parent::Run(_) | Parent::Scope { .. } => {}
+            }
+        }
+        numbers.reverse();
+        numbers
+    }
+
+    pub(super) fn body_place(&self, id: NodeId) -> Place {
+        Place { path: self.body_path(id), name: self.node_name(id), items: self.item_numbers(id) }
+    }
+
+    /// A connection is named after its producer.
+    pub(super) fn pipe_name(&self, id: PipeId) -> String {
+        match self.producers[id] {
+            Producer::Node(node) => self.node_name(node),
+            Producer::Item(node, number) => format!("{}[{number}]", self.node_name(node)),
+            Producer::Port(frame, port) => format!("{} (input {port})", self.frame_name(frame)),
+        }
+    }
+
+    /// The name of the nearest command upstream of an untainted pipe, which is what can make a replay differ.
+    pub(super) fn suspect(&self, id: PipeId) -> Option<String> {
+        let (mut pipes, mut at) = (vec![id], 0);
+        while let Some(&pipe) = pipes.get(at).filter(|_| at < SUSPECTS_MAX) {
+            at += 1;
+            let node = match self.producers[pipe] {
+                Producer::Node(node) => node,
+                Producer::Item(each, _) => {
+                    pipes.push(self.streams.pipe_of(self.nodes[each].inputs()[0]));
+                    continue;
+                }
+                Producer::Port(frame, port) => match &self.frames[frame].parent {
+                    Parent::Guest(guest) if guest.suspects[port as usize].is_some() => {
+                        return guest.suspects[port as usize].clone();
+                    }
+                    _ => continue,
+                },
+            };
+            if self.nodes[node].step().contents.has(Contents::COMMAND) {
+                return Some(self.node_name(node));
+            }
+            for &reader in &self.nodes[node].readers {
+                if !pipes.contains(&self.streams.pipe_of(reader)) {
+                    pipes.push(self.streams.pipe_of(reader));
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,348 @@
+//! The life that all steps share.
+
+use super::agenda::Task;
+use super::builtin::BuiltinRun;
+use super::command::CommandRun;
+use super::each::Each;
+use super::evaluator::Evaluator;
+use super::scope::Scope;
+use super::{Consumer, FrameId, NodeId, Parent};
+use crate::Outcome;
+use crate::checkpoints::{self, Cut, End, Mark, Pos, Staging, Trouble};
+use crate::execution::Execution;
+use crate::execution::Producer;
+use crate::plan::{self, Plan, Step};
+use crate::streams::{Next, PipeId, ReaderId};
+use bytes::Bytes;
+use offshoot_graph::{Op, Piece, Value, item};
+use offshoot_treatment::Fault;
+use std::sync::Arc;
+
+pub(super) enum State {
+    /// For its blocks, or for its readers to say where it should start.
+    Waiting,
+    Builtin(Box<BuiltinRun>),
+    Command(Box<CommandRun>),
+    Scope(Box<Scope>),
+    Each(Box<Each>),
+    /// Its outputs have ended. These go into its last mark, once its inputs have ended too.
+    Finished {
+        state: Bytes,
+        sinks: Cut,
+    },
+}
+
+pub(super) struct Node {
+    pub frame: FrameId,
+    pub plan: Arc<Plan>,
+    pub index: usize,
+    /// Of its blocks, and then of its inputs.
+    pub readers: Vec<ReaderId>,
+    pub outs: Vec<PipeId>,
+    /// The values of its blocks so far, and how many of those have ended.
+    pub values: Vec<Value>,
+    pub blocks_ended: usize,
+    pub state: State,
+    /// In order. It starts from the last.
+    pub marks: Vec<Arc<Mark>>,
+    /// The progress up to which the engine's store has the same marks.
+    pub flushed: u64,
+    pub dirty: bool,
+    /// How often its command has ended with a status that wasn't accepted.
+    pub failures: i64,
+    /// Once it has finished, what failed in it.
+    pub trouble: Trouble,
+    pub done: bool,
+    queued: bool,
+}
+
+impl Node {
+    pub fn step(&self) -> &Step {
+        &self.plan.steps[self.index]
+    }
+
+    pub fn inputs(&self) -> &[ReaderId] {
+        &self.readers[self.step().node.blocks.len()..]
+    }
+
+    /// Which of its outputs a pipe is.
+    pub fn port_of(&self, out: PipeId) -> usize {
+        self.outs.iter().position(|&other| other == out).expect("it produces the pipe")
+    }
+
+    pub(super) fn is_scope(&self) -> bool {
+        matches!(self.step().node.op, Op::Scope { .. } | Op::If { .. })
+    }
+
+    pub(super) fn is_sink(&self) -> bool {
+        self.step().is_sink()
+    }
+}
+
+pub(super) fn outcome(name: &str, fault: Fault) -> Outcome {
+    let Outcome { status, message, .. } = fault.into();
+    Outcome::of(name, status, &message)
+}
+
+impl Execution {
+    pub(super) fn add_node(&mut self, frame: FrameId, index: usize, marks: Vec<Arc<Mark>>) {
+        let plan = self.frames[frame].plan.clone();
+        let step = &plan.steps[index].node;
+        let outs: Vec<PipeId> = step.outputs.iter().map(|&wire| self.frames[frame].pipes[wire as usize]).collect();
+        let id = self.nodes.insert(Node {
+            frame,
+            plan: plan.clone(),
+            index,
+            readers: Vec::new(),
+            outs,
+            values: Vec::new(),
+            blocks_ended: 0,
+            state: State::Waiting,
+            flushed: marks.last().map_or(0, |mark| mark.progress()),
+            marks,
+            dirty: false,
+            failures: 0,
+            trouble: Trouble::default(),
+            done: false,
+            queued: false,
+        });
+        self.frames[frame].nodes.push(id);
+        self.nodes[id].outs.iter().for_each(|&out| self.producers[out] = Producer::Node(id));
+        let readers =
+            plan::reads(step).map(|wire| self.add_reader(self.frames[frame].pipes[wire as usize], Consumer::Node(id)));
+        let readers = readers.collect();
+        self.nodes[id].readers = readers;
+        self.restore(id);
+        self.wake(id);
+    }
+
+    pub(super) fn remove_node(&mut self, id: NodeId) {
+        self.halt(id);
+        self.release_pools(id);
+        if self.nodes[id].is_sink() {
+            self.on_sink_dropped(id);
+        }
+        let node = self.nodes.remove(id).expect("the node exists");
+        node.readers.into_iter().for_each(|reader| self.remove_reader(reader));
+    }
+
+    /// Stops whatever the node is running.
+    pub(super) fn halt(&mut self, id: NodeId) {
+        match std::mem::replace(&mut self.nodes[id].state, State::Waiting) {
+            State::Command(run) => self.halt_command(&run),
+            State::Scope(scope) => self.halt_scope(id, *scope),
+            State::Each(each) => self.halt_each(id, *each),
+            State::Waiting | State::Builtin(_) | State::Finished { .. } => {}
+        }
+    }
+
+    pub(super) fn wake(&mut self, id: NodeId) {
+        if let Some(node) = self.nodes.get_mut(id).filter(|node| !node.queued) {
+            node.queued = true;
+            self.agenda.push(Task::Node(id));
+        }
+    }
+
+    /// Wakes a node, if what happens to its outputs can matter to it.
+    pub(super) fn wake_producer(&mut self, id: NodeId) {
+        if self.nodes.get(id).is_some_and(|node| !matches!(node.state, State::Scope(_) | State::Finished { .. })) {
+            self.wake(id);
+        }
+    }
+
+    pub(super) fn run_node(&mut self, id: NodeId) {
+        let Some(node) = self.nodes.get_mut(id) else { return };
+        node.queued = false;
+        self.follow_retractions(id);
+        let result = self.advance_node(id);
+        self.check(id, result);
+    }
+
+    fn advance_node(&mut self, id: NodeId) -> Result<(), Fault> {
+        match self.nodes.get(id).map(|node| &node.state) {
+            Some(State::Waiting) => self.begin(id)?,
+            Some(State::Builtin(_)) => self.run_builtin(id)?,
+            Some(State::Command(_)) => self.run_command(id),
+            Some(State::Each(_)) => self.run_each(id),
+            Some(State::Finished { .. }) => self.conclude(id),
+            Some(State::Scope(_)) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Ends the run if the node failed.
+    pub(super) fn check(&mut self, id: NodeId, result: Result<(), Fault>) {
+        if let Err(fault) = result {
+            self.fail(outcome(&self.node_name(id), fault));
+        }
+    }
+
+    fn begin(&mut self, id: NodeId) -> Result<(), Fault> {
+        if !self.is_past_gate(id) || !self.read_blocks(id) || self.drop_foreign_marks(id) {
+            return Ok(());
+        }
+        let node = &self.nodes[id];
+        // Readers may need an earlier mark than the last, so let them say, unless one of them is already waiting.
+        let unsought = || node.outs.iter().any(|&out| self.streams.has_unsought(out));
+        if !node.marks.is_empty() && unsought() && !node.outs.iter().any(|&out| self.streams.is_awaited(out)) {
+            return Ok(());
+        }
+        if self.skip_if_doomed(id) {
+            return Ok(());
+        }
+        let node = &self.nodes[id];
+        if node.values.len() != node.blocks_ended {
+            return Err(Fault::Failed("what it was given makes no sense: a block without its one value".into()));
+        }
+        let variables = [&self.frames[node.frame].variables[..], &node.values].concat();
+        let values = Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize };
+        let plan = node.plan.clone();
+        let step = &plan.steps[node.index].node;
+        let args = values.all(&step.args)?;
+        match &step.op {
+            Op::Value => self.give_value(id, args),
+            Op::Builtin { name, .. } => self.begin_builtin(id, name, args)?,
+            Op::Command(command) => self.begin_command(id, command, &values)?,
+            Op::Scope { body, place } => self.begin_scope(id, *body, place, args, &values)?,
+            Op::If { condition, then, otherwise } => {
+                let (body, branch) = if values.one(condition)?.as_bool() { (*then, 0) } else { (*otherwise, 1) };
+                self.run_here(id, Scope::new(body, args), Some(branch));
+            }
+            Op::Each { body, width, .. } => self.begin_each(id, *body, values.at_least(1, "width", width)?, args),
+        }
+        Ok(())
+    }
+
+    /// Whether all of the node's blocks have arrived.
+    fn read_blocks(&mut self, id: NodeId) -> bool {
+        while self.nodes[id].blocks_ended < self.nodes[id].step().node.blocks.len() {
+            let reader = self.nodes[id].readers[self.nodes[id].blocks_ended];
+            match self.streams.peek(reader, u64::MAX) {
+                Next::Wait => return false,
+                Next::Boundary => {}
+                Next::End => self.nodes[id].blocks_ended += 1,
+                Next::Pieces(pieces) => {
+                    let (Piece::Data(mut encoded), pos) = pieces[0].clone() else { unreachable!("a block is an item") };
+                    self.nodes[id].values.push(item::take(&mut encoded));
+                    self.streams.advance(reader, pos);
+                }
+            }
+        }
+        true
+    }
+
+    fn give_value(&mut self, id: NodeId, args: Vec<Value>) {
+        self.seek_inputs(id);
+        if let Some(&out) = self.nodes[id].outs.first() {
+            let own_path = || self.node_path(id).iter().map(u64::to_string).collect::<Vec<_>>().join(".");
+            let value = args.into_iter().next().unwrap_or_else(|| Value::string(own_path()));
+            self.streams.produce(out, [Piece::Data(item::to_bytes(&value))]);
+        }
+        self.finish(id, End::Full, Bytes::new(), Cut::new());
+    }
+
+    /// Sets the node's inputs to where its last mark has them.
+    pub(super) fn seek_inputs(&mut self, id: NodeId) {
+        for at in self.nodes[id].step().node.blocks.len()..self.nodes[id].readers.len() {
+            let node = &self.nodes[id];
+            self.streams.seek(node.readers[at], node.marks.last().map_or(Pos::START, |mark| mark.ins[at]));
+        }
+    }
+
+    /// If what the reader took from `from` on is from a new attempt at a command, so is what the node now gives.
+    pub(super) fn pass_news(&mut self, id: NodeId, reader: ReaderId, from: Pos) {
+        if self.streams.take_news(reader, from) {
+            (0..self.nodes[id].outs.len()).for_each(|port| self.streams.freshen(self.nodes[id].outs[port]));
+        }
+    }
+
+    /// Ends the node's outputs and stops its inputs.
+    pub(super) fn finish(&mut self, id: NodeId, end: End, state: Bytes, sinks: Cut) {
+        self.finish_ports(id, |_| end, state, sinks);
+    }
+
+    pub(super) fn finish_ports(&mut self, id: NodeId, end: impl Fn(usize) -> End, state: Bytes, sinks: Cut) {
+        self.halt(id);
+        self.release_pools(id);
+        (0..self.nodes[id].outs.len()).for_each(|port| self.streams.end_pipe(self.nodes[id].outs[port], end(port)));
+        (0..self.nodes[id].readers.len()).for_each(|at| self.streams.stop(self.nodes[id].readers[at]));
+        self.nodes[id].state = State::Finished { state, sinks };
+        self.conclude(id);
+    }
+
+    /// Takes a finished node's last mark, if its inputs have all ended.
+    fn conclude(&mut self, id: NodeId) {
+        let count = self.nodes[id].readers.len();
+        if self.nodes[id].done
+            || (0..count).filter(|&at| self.streams.finish_reading(self.nodes[id].readers[at])).count() < count
+        {
+            return;
+        }
+        let node = &self.nodes[id];
+        let State::Finished { state, sinks } = &node.state else { unreachable!("it has finished") };
+        let saved = node.outs.iter().map(|&out| self.streams.whole(out)).collect();
+        let mut mark =
+            Mark { done: true, sealed: true, saved, inner: sinks.clone(), ..self.mark_here(id, state.clone()) };
+        mark.trouble = self.trouble_of(id);
+        // A sink that was skipped has nothing to acknowledge.
+        mark.sink.take_if(|_| mark.state.is_empty());
+        self.add_mark(id, mark);
+        self.set_done(id, true);
+    }
+
+    /// A mark at the node's present positions.
+    pub(super) fn mark_here(&self, id: NodeId, state: Bytes) -> Mark {
+        let node = &self.nodes[id];
+        let staging = if self.outbox.is_root() { Staging::OnRoot } else { Staging::Elsewhere };
+        Mark {
+            ins: node.readers.iter().map(|&reader| self.streams.pos(reader)).collect(),
+            outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
+            state,
+            tainted: node.step().tainted,
+            sink: node.is_sink().then_some(staging),
+            ..Mark::default()
+        }
+    }
+
+    pub(super) fn add_mark(&mut self, id: NodeId, mut mark: Mark) {
+        let steps = self.nodes.len();
+        let node = &mut self.nodes[id];
+        // To start from the middle it would need its blocks again, and a tainted one might then differ.
+        mark.sealed &= mark.done || !node.step().tainted_blocks;
+        let sealed = mark.sealed;
+        checkpoints::push(&mut node.marks, Arc::new(mark));
+        let before = node.marks.len().checked_sub(2).map_or(0, |at| node.marks[at].progress());
+        node.flushed = node.flushed.min(before);
+        checkpoints::thin_in_a_crowd(&mut node.marks, steps);
+        self.note_dirty(id);
+        if sealed {
+            self.note_seal(id);
+        }
+    }
+
+    pub(super) fn set_done(&mut self, id: NodeId, done: bool) {
+        let node = &mut self.nodes[id];
+        if std::mem::replace(&mut node.done, done) == done {
+            return;
+        }
+        let frame_id = node.frame;
+        let frame = &mut self.frames[frame_id];
+        if done {
+            frame.unfinished -= 1;
+            if frame.unfinished == 0 {
+                self.review(frame_id);
+            }
+            return;
+        }
+        frame.unfinished += 1;
+        node.marks.pop_if(|mark| mark.done);
+        self.reopen_group(id);
+        let frame = &mut self.frames[frame_id];
+        match frame.parent {
+            _ if !std::mem::take(&mut frame.done) => {}
+            Parent::Scope { node, .. } => self.set_done(node, false),
+            Parent::Item { node, number, .. } => self.set_item_done(node, number, None),
+            Parent::Run(_) | Parent::Guest(_) => {}
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Gives each task, and each event of the parts below, to the code that handles it.
+
+use super::agenda::{Errand, Task};
+use super::{Consumer, Event, Execution, Producer};
+use crate::streams::{self, Backlog, PipeId};
+use crate::wire::{FromRoot, ToRoot};
+use crate::{Action, Outcome, Status, Time};
+
+impl Execution {
+    pub fn begin_turn(&mut self, now: Time) {
+        self.now = now;
+        self.streams.set_time(now);
+        self.placement.set_time(now);
+        self.agenda.begin_turn();
+    }
+
+    pub fn tick(&mut self) {
+        self.review_stalls();
+        self.flush_on_time();
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.streams.poll_timeout().into_iter().chain(self.flush.poll_timeout()).min()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.agenda.is_empty()
+    }
+
+    /// Does one thing, if there is any to do in this turn.
+    pub fn work(&mut self) -> bool {
+        if let Some(task) = self.agenda.next_task() {
+            match task {
+                Task::Node(node) => self.run_node(node),
+                Task::Pipe(pipe) => self.streams.serve(pipe),
+                Task::Frame(frame) => self.review_frame(frame),
+            }
+        } else if let Some(errand) = self.agenda.next_errand() {
+            match errand {
+                Errand::Announce(pipe) => self.announce(pipe),
+                Errand::Ship(hand_off) => self.ship(hand_off),
+                Errand::Pool(pool) => self.placement.serve_pool(pool),
+            }
+        } else if self.flush.is_urgent() {
+            self.flush_marks();
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Follows the events of the parts below. It must come after every call that changes them, before any other.
+    pub fn catch_up(&mut self) {
+        loop {
+            if let Some(event) = self.placement.poll_event() {
+                self.on_placement_event(event);
+            } else if let Some(event) = self.streams.poll_event() {
+                self.on_stream_event(event);
+            } else {
+                break;
+            }
+        }
+        let (pending, is_mostly_waiting) = (self.placement.pending(), self.placement.is_mostly_waiting());
+        self.streams.set_backlog(Backlog { pending, is_mostly_waiting });
+        let produced = self.streams.take_produced_bytes();
+        self.agenda.spend(produced);
+        self.has_worked |= produced > 0;
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Its own actions, and those of the parts below.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.outbox.poll().or_else(|| self.streams.poll_action()).or_else(|| self.placement.poll_action())
+    }
+
+    /// Whether it has got on since this was last asked.
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_worked) || self.has_working_command()
+    }
+
+    fn on_stream_event(&mut self, event: streams::Event) {
+        use streams::Event::*;
+        match event {
+            Due(pipe) => self.agenda.push(Task::Pipe(pipe)),
+            Unannounced(pipe) => self.agenda.defer(Errand::Announce(pipe)),
+            Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),
+            Readable(reader) | Retracted(reader) | Delivering(reader) => match (event, self.consumers.get(reader)) {
+                (Readable(_), Some(&Consumer::Node(node))) => self.wake(node),
+                (Retracted(_), Some(&Consumer::Node(node))) if self.streams.retraction(reader).is_some() => {
+                    self.set_done(node, false);
+                    self.wake(node);
+                }
+                (Delivering(_), Some(&Consumer::Output(frame, _))) => self.review(frame),
+                _ => {}
+            },
+            Writable(pipe) | Missing(pipe, _) | SourceNeeded(pipe) | Diverged(pipe) | Overflowed(pipe)
+                if !self.streams.contains(pipe) => {}
+            Writable(pipe) => {
+                if let Producer::Node(node) | Producer::Item(node, _) = self.producers[pipe] {
+                    self.wake_producer(node);
+                }
+            }
+            Missing(pipe, offset) => match self.producers[pipe] {
+                Producer::Node(node) => self.rewind_node(node, pipe, offset),
+                Producer::Item(node, number) => self.reread_item(node, number),
+                Producer::Port(..) => unreachable!("a port is inbound"),
+            },
+            SourceNeeded(pipe) => self.revive_source(pipe),
+            Diverged(pipe) => {
+                let message = "it is meant to be repeatable, but gave different data when it ran again";
+                let name = self.suspect(pipe).unwrap_or_else(|| self.pipe_name(pipe));
+                self.fail(Outcome::of(&name, Status::Diverged, message));
+            }
+            Overflowed(pipe) => self.fail_for_overflow(pipe),
+        }
+    }
+
+    fn fail_for_overflow(&mut self, pipe: PipeId) {
+        let message = format!(
+            "one reader of this connection fell behind another by more than the spool holds ({} bytes), and the data \
+             can't be made again",
+            self.streams.spool_quota()
+        );
+        self.fail(Outcome::of(&self.pipe_name(pipe), Status::OverLimit, &message));
+    }
+
+    /// Takes all that the root says, except that this engine is to end.
+    pub fn on_root_message(&mut self, message: FromRoot) {
+        match message {
+            FromRoot::Assigned { want, engine } => self.placement.on_assigned(want, engine),
+            FromRoot::Revoked { engine, reason, charged } => self.placement.lose_child(engine, reason, charged),
+            FromRoot::Vacate { engine } => self.placement.vacate(engine),
+            FromRoot::Frozen { id } => self.placement.on_frozen(id),
+            FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.placement.forget(engine)),
+            FromRoot::Shed => self.placement.shed_idle_members(),
+            FromRoot::Claimed { id } => self.on_claimed(id),
+            FromRoot::ClaimAgain { id } => self.on_claim_again(id),
+            FromRoot::Logged { id } => self.on_logged(id),
+            FromRoot::Secrets { id, values } => self.on_secrets(id, values),
+            FromRoot::Committed { id, accepted } => self.on_committed(id, accepted),
+            FromRoot::Report { query } => {
+                let (buffered_bytes, spooled_bytes) = self.streams.held_bytes();
+                self.outbox.tell_root(ToRoot::Report { query, buffered_bytes, spooled_bytes, parts: self.parts() });
+            }
+            FromRoot::Move { query, name } => {
+                let found = self.move_named(&name);
+                self.outbox.tell_root(ToRoot::Moving { query, found });
+            }
+            FromRoot::Shutdown { .. } | FromRoot::Part => unreachable!("the engine itself takes these"),
+        }
+    }
+}

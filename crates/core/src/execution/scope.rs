@@ -1,0 +1,120 @@
+//! A scope runs a plan on its own pipes: here, or on another engine. Its neighbours can't tell which.
+
+use super::evaluator::Evaluator;
+use super::{Execution, FrameId, NodeId, Parent, Producer, State};
+use crate::checkpoints::Mark;
+use crate::placement::{HandOffId, Home};
+use crate::plan::{PlanId, is_remote_path};
+use crate::streams::PipeId;
+use offshoot_graph::{Place, Value};
+use offshoot_treatment::Fault;
+
+/// Where a scope runs now.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Site {
+    /// It waits for an engine.
+    Nowhere,
+    Here(FrameId),
+    Away,
+}
+
+#[derive(Debug)]
+pub(super) struct Scope {
+    pub body: PlanId,
+    pub args: Vec<Value>,
+    pub site: Site,
+    /// If it runs elsewhere, or is to.
+    pub hand_off: Option<HandOffId>,
+}
+
+impl Scope {
+    pub fn new(body: PlanId, args: Vec<Value>) -> Self {
+        Self { body, args, site: Site::Nowhere, hand_off: None }
+    }
+}
+
+impl Execution {
+    pub(super) fn scope(&mut self, id: NodeId) -> &mut Scope {
+        let State::Scope(scope) = &mut self.nodes[id].state else { unreachable!("it is a running scope") };
+        scope
+    }
+
+    pub(super) fn begin_scope(
+        &mut self,
+        id: NodeId,
+        body: PlanId,
+        place: &Place,
+        args: Vec<Value>,
+        values: &Evaluator,
+    ) -> Result<(), Fault> {
+        let home = match place {
+            Place::Root if !self.outbox.is_root() && !is_remote_path(&args) => Home::Root,
+            Place::Engine(needs) if !self.single => Home::Engine(values.needs(needs)?),
+            Place::Pool { needs, size, slots } if !self.single => {
+                let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
+                Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize))
+            }
+            _ => {
+                self.run_here(id, Scope::new(body, args), None);
+                return Ok(());
+            }
+        };
+        self.nodes[id].state = State::Scope(Box::new(Scope::new(body, args)));
+        self.hand_off(id, home);
+        Ok(())
+    }
+
+    pub(super) fn run_here(&mut self, id: NodeId, scope: Scope, branch: Option<u64>) {
+        let (readers, outs) = (self.nodes[id].inputs().to_vec(), self.nodes[id].outs.clone());
+        let inputs: Vec<PipeId> = readers.iter().map(|&reader| self.streams.pipe_of(reader)).collect();
+        let frame =
+            self.start_frame(scope.body, Parent::Scope { node: id, branch }, scope.args.clone(), &inputs, &outs);
+        readers.into_iter().for_each(|reader| self.streams.idle(reader));
+        self.nodes[id].state = State::Scope(Box::new(Scope { site: Site::Here(frame), ..scope }));
+    }
+
+    pub(super) fn halt_scope(&mut self, id: NodeId, scope: Scope) {
+        if let Some(hand_off) = scope.hand_off {
+            self.hand_offs.remove(hand_off);
+            self.placement.withdraw(hand_off);
+        }
+        self.leave_site(id, scope.site);
+    }
+
+    /// Stops the scope's work where it is. Its inputs keep what a new attempt may need.
+    pub(super) fn leave_site(&mut self, id: NodeId, site: Site) {
+        match site {
+            Site::Nowhere => return,
+            Site::Here(frame) => self.drop_frame(frame, Producer::Node(id)),
+            Site::Away => self.nodes[id].outs.iter().for_each(|&out| self.streams.lose_source(out)),
+        }
+        for at in 0..self.nodes[id].inputs().len() {
+            let reader = self.nodes[id].inputs()[at];
+            self.streams.close_slot(reader);
+            self.streams.unseek(reader);
+        }
+    }
+
+    /// Whether it is a scope that has yet to start.
+    pub(super) fn is_unplaced(&self, id: NodeId) -> bool {
+        self.nodes[id].is_scope() && matches!(self.nodes[id].state, State::Waiting)
+    }
+
+    /// A mark of a scope's frame, as a mark of the scope.
+    pub(super) fn with_blocks(&self, id: NodeId, mut mark: Mark) -> Mark {
+        let node = &self.nodes[id];
+        mark.ins.splice(..0, node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader)));
+        mark.tainted = node.step().tainted;
+        mark
+    }
+
+    pub(super) fn seal_scope(&mut self, id: NodeId, mark: Mark) {
+        // A retraction of its blocks is on its way.
+        if self.nodes[id].readers.iter().any(|&reader| self.streams.retraction(reader).is_some()) {
+            return;
+        }
+        let done = mark.done;
+        self.add_mark(id, self.with_blocks(id, mark));
+        self.set_done(id, done);
+    }
+}

@@ -1,0 +1,55 @@
+//! Works out why a pipe is full, from what the steps around it wait for. `streams` decides what follows.
+
+use super::{Consumer, Execution, NodeId, Producer, State};
+use crate::streams::{Diagnosis, PipeId, ReaderId, Waiting};
+
+/// A chain of blocked steps longer than this is taken to be stuck, which at worst spools more.
+const CHAIN_LENGTH_MAX: u32 = 64;
+
+impl Execution {
+    pub(super) fn review_stalls(&mut self) {
+        for pipe in self.streams.take_stalled() {
+            let diagnose = |slow| Diagnosis { stuck: self.is_stuck(slow, 0), starving: self.starves_another(pipe) };
+            let diagnosis = self.streams.slow_reader(pipe).map(diagnose).unwrap_or_default();
+            self.streams.review_stall(pipe, diagnosis);
+        }
+    }
+
+    fn starves_another(&self, id: PipeId) -> bool {
+        match self.producers[id] {
+            Producer::Node(node) if !self.streams.is_inbound(id) => {
+                self.nodes[node].outs.iter().any(|&out| self.streams.is_awaited(out))
+            }
+            _ => self.streams.is_awaited(id),
+        }
+    }
+
+    fn is_stuck(&self, id: ReaderId, depth: u32) -> bool {
+        if let Some(stuck) = self.streams.is_consumer_stuck(id) {
+            return stuck;
+        }
+        let Some(&Consumer::Node(node)) = self.consumers.get(id) else { return true };
+        let blocked_by_stuck = |&out: &PipeId| {
+            self.streams
+                .slow_reader(out)
+                .is_some_and(|next| depth == CHAIN_LENGTH_MAX || self.is_stuck(next, depth + 1))
+        };
+        // A file that waits for a pool which is merely busy will move, however full the spool is by then.
+        let body = self.body_being_filled(node).filter(|_| self.placement.has_jammed_pool());
+        self.waits_for_other_input(node, id) || self.nodes[node].outs.iter().chain(body).any(blocked_by_stuck)
+    }
+
+    /// Whether a node leaves `reader` alone until some other input moves.
+    fn waits_for_other_input(&self, id: NodeId, reader: ReaderId) -> bool {
+        let node = &self.nodes[id];
+        let hungry = |&other: &ReaderId| other != reader && self.streams.waiting(other) == Waiting::Data;
+        match node.state {
+            State::Waiting => true,
+            State::Scope(ref scope) => scope.hand_off.is_some_and(|id| self.placement.is_in_full_pool(id)),
+            State::Each(_) => {
+                node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.pipe_of(outer)))
+            }
+            _ => node.readers.iter().any(hungry),
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The owner's side of a hand-off: getting a host, talking to it, and replacing it.
+
+use super::moving::Move;
+use super::{Event, HandOffId, Placement, PoolId, Purpose};
+use crate::checkpoints::Path;
+use crate::plan::PlanId;
+use crate::wire::{Body, Lease, ToHost, ToRoot};
+use crate::{EngineId, MoveReason, Peer};
+use offshoot_fleet::Want;
+use offshoot_graph::Needs;
+
+/// All that placement knows of what it places.
+#[derive(Clone, Debug)]
+pub(crate) struct Subgraph {
+    pub name: String,
+    pub path: Path,
+    /// The numbers of the enclosing items, outermost first. Lower ones are more urgent.
+    pub items: Vec<u64>,
+    /// Whether it holds a `once` command, which a restart must not cut short.
+    pub runs_once: bool,
+    /// Whether it may ask for engines itself.
+    pub nests: bool,
+}
+
+/// Where a subgraph is meant to run.
+#[derive(Clone, Debug)]
+pub(crate) enum Home {
+    Root,
+    Engine(Needs),
+    Pool(PoolId),
+}
+
+/// Where it runs now.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Site {
+    /// It waits for an engine.
+    Nowhere,
+    /// On this engine, until the one that it is moving to arrives.
+    Here,
+    /// `job` is new for each attempt, so that nothing from an earlier one is taken.
+    On { host: Peer, job: u64, stage: Stage },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Unshipped,
+    Running,
+    /// The host has dropped it.
+    Finished,
+}
+
+#[derive(Debug)]
+pub(super) struct HandOff {
+    pub subgraph: Subgraph,
+    pub home: Home,
+    pub site: Site,
+    /// Its own request for an engine.
+    pub want: Option<u64>,
+    pub moving: Option<Move>,
+    /// For its next move.
+    pub move_reason: MoveReason,
+    /// Whether an engine has run short of disk under it.
+    pub ran_short: bool,
+}
+
+impl Placement {
+    /// Starts looking for a host.
+    pub fn hand_off(&mut self, subgraph: Subgraph, home: Home) -> HandOffId {
+        let id = self.add_hand_off(subgraph, home, Site::Nowhere);
+        self.find_host(id);
+        id
+    }
+
+    pub(super) fn add_hand_off(&mut self, subgraph: Subgraph, home: Home, site: Site) -> HandOffId {
+        let move_reason = MoveReason::Drain;
+        self.hand_offs.insert(HandOff { subgraph, home, site, want: None, moving: None, move_reason, ran_short: false })
+    }
+
+    /// Ends the job, if there is one, and looks for another host.
+    pub fn replace_host(&mut self, id: HandOffId) {
+        self.end_job(id);
+        self.events.push_back(Event::Unplaced(id));
+        self.find_host(id);
+    }
+
+    fn find_host(&mut self, id: HandOffId) {
+        match self.hand_offs[id].home.clone() {
+            Home::Root => self.start_job(id, self.outbox.root),
+            Home::Pool(pool) => self.wait_in_pool(pool, id),
+            Home::Engine(needs) => self.hand_offs[id].want = Some(self.want(id, Purpose::HandOff(id), needs, false)),
+        }
+    }
+
+    /// The host says that it has run the subgraph to its end.
+    pub fn note_finished(&mut self, id: HandOffId) {
+        if let Site::On { stage, .. } = &mut self.hand_offs[id].site {
+            *stage = Stage::Finished;
+        }
+    }
+
+    /// Gives up all that a hand-off has, or has asked for.
+    pub fn withdraw(&mut self, id: HandOffId) {
+        self.drop_requests(id);
+        if let HandOff { home: Home::Pool(pool), site: Site::Nowhere, .. } = self.hand_offs[id] {
+            self.stop_waiting_in_pool(pool, id);
+        }
+        self.end_job(id);
+        self.hand_offs.remove(id);
+    }
+
+    fn drop_requests(&mut self, id: HandOffId) {
+        self.hand_offs[id].want.take().into_iter().for_each(|want| self.unwant(want));
+        self.cancel_move(id);
+    }
+
+    /// Asks the root for an engine, in the name of a hand-off.
+    pub(super) fn want(&mut self, hand_off: HandOffId, purpose: Purpose, needs: Needs, optional: bool) -> u64 {
+        let (id, parent) = (self.outbox.new_id(), self.outbox.me.id);
+        self.wants.insert(id, purpose);
+        let Subgraph { name: subgraph, items, nests, .. } = self.hand_offs[hand_off].subgraph.clone();
+        let moves = optional && purpose == Purpose::HandOff(hand_off);
+        self.outbox.tell_root(ToRoot::Want(Want { id, parent, subgraph, items, needs, optional, moves, nests }));
+        id
+    }
+
+    pub(super) fn unwant(&mut self, want: u64) {
+        if self.wants.remove(&want).is_some() {
+            self.outbox.tell_root(ToRoot::Unwant { want });
+        }
+    }
+
+    pub fn on_assigned(&mut self, want: u64, engine: Peer) {
+        let Some(purpose) = self.wants.remove(&want) else {
+            return self.outbox.tell_root(ToRoot::Release { engine: engine.id });
+        };
+        self.add_child(engine, purpose);
+        self.outbox.send(engine, Body::Lease(Lease::Adopt));
+        match purpose {
+            Purpose::Pool(pool) => self.join_pool(pool, want, engine.id),
+            Purpose::HandOff(id) => {
+                self.hand_offs[id].want = None;
+                match self.hand_offs[id].site {
+                    Site::Nowhere => self.start_job(id, engine),
+                    Site::Here | Site::On { .. } => self.begin_move(id, engine),
+                }
+            }
+            Purpose::Idle => unreachable!("nobody wants an idle engine"),
+        }
+    }
+
+    pub(super) fn start_job(&mut self, id: HandOffId, host: Peer) {
+        assert!(matches!(self.hand_offs[id].site, Site::Nowhere), "a hand-off has one job at a time");
+        let job = self.outbox.new_id();
+        self.jobs.insert(job, id);
+        self.hand_offs[id].site = Site::On { host, job, stage: Stage::Unshipped };
+        if host != self.outbox.root {
+            let subgraph = self.hand_offs[id].subgraph.name.clone();
+            let items = self.hand_offs[self.oldest_on(host.id).unwrap_or(id)].subgraph.items.clone();
+            self.outbox.tell_root(ToRoot::Started { engine: host.id, subgraph, items });
+        }
+        self.events.push_back(Event::Placed(id));
+    }
+
+    pub fn hand_off_of(&self, job: u64) -> Option<HandOffId> {
+        self.jobs.get(&job).copied()
+    }
+
+    pub fn host_of(&self, id: HandOffId) -> Option<EngineId> {
+        let Site::On { host, .. } = self.hand_offs[id].site else { return None };
+        Some(host.id)
+    }
+
+    pub fn is_pooled(&self, id: HandOffId) -> bool {
+        matches!(self.hand_offs[id].home, Home::Pool(_))
+    }
+
+    pub fn is_shipped(&self, id: HandOffId) -> bool {
+        matches!(self.hand_offs[id].site, Site::On { stage: Stage::Running, .. })
+    }
+
+    /// Gives the job's number if it has yet to be shipped, which must then follow at once.
+    pub fn begin_shipping(&mut self, id: HandOffId) -> Option<u64> {
+        let Site::On { job, stage: stage @ Stage::Unshipped, .. } = &mut self.hand_offs.get_mut(id)?.site else {
+            return None;
+        };
+        *stage = Stage::Running;
+        Some(*job)
+    }
+
+    /// Whether the host has yet to be sent a plan. This is said once. The root has them all.
+    pub fn host_lacks(&mut self, id: HandOffId, plan: PlanId) -> bool {
+        let child = self.host_of(id).and_then(|host| self.children.get_mut(&host));
+        child.is_some_and(|child| child.plans.insert(plan))
+    }
+
+    pub fn tell_host(&mut self, id: HandOffId, order: ToHost) {
+        if let Site::On { host, job, stage: Stage::Running } = self.hand_offs[id].site {
+            self.outbox.send(host, Body::ToHost { job, order });
+        }
+    }
+
+    /// Ends an attempt on another engine, and lets that engine go if it has nothing else to do.
+    pub(super) fn end_job(&mut self, id: HandOffId) {
+        let Site::On { host, job, stage } = std::mem::replace(&mut self.hand_offs[id].site, Site::Nowhere) else {
+            return;
+        };
+        self.jobs.remove(&job);
+        match self.children.get(&host.id).map(|child| child.purpose) {
+            Some(Purpose::HandOff(_)) => return self.release_child(host.id),
+            Some(Purpose::Pool(pool)) => self.free_pool_slot(pool, host.id, id),
+            _ if host != self.outbox.root => return,
+            _ => {}
+        }
+        if stage == Stage::Running {
+            self.outbox.send(host, Body::ToHost { job, order: ToHost::Abort });
+        }
+    }
+
+    pub(super) fn release_child(&mut self, engine: EngineId) {
+        if self.children.remove(&engine).is_some() {
+            self.outbox.tell_root(ToRoot::Release { engine });
+        }
+    }
+
+    /// Gives a child up, and finds another for whatever it ran.
+    pub fn lose_child(&mut self, engine: EngineId, reason: String, charged: bool) {
+        let Some(child) = self.children.remove(&engine) else { return };
+        let lost = match child.purpose {
+            Purpose::Idle => Vec::new(),
+            Purpose::Pool(pool) => self.leave_pool(pool, engine),
+            Purpose::HandOff(id) if self.host_of(id) == Some(engine) => vec![id],
+            Purpose::HandOff(id) => {
+                self.restart_move(id);
+                Vec::new()
+            }
+        };
+        let subgraphs = lost.iter().map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
+        self.outbox.tell_root(ToRoot::Lost { engine, reason, subgraphs, charged });
+        for id in lost {
+            // The new request comes first, so that it gets whichever engine the move had on its way.
+            let want = self.hand_offs[id].want.take();
+            self.replace_host(id);
+            want.into_iter().for_each(|want| self.unwant(want));
+            self.cancel_move(id);
+        }
+    }
+}

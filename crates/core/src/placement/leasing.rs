@@ -1,0 +1,119 @@
+//! Keeps this engine's lease and its children's.
+
+use super::lease::{Granted, Held};
+use super::{Child, Placement, Purpose};
+use crate::wire::{Body, Lease, ToRoot};
+use crate::{Action, EngineId, Peer, Time};
+use std::collections::BTreeSet;
+
+/// So that three asks in a row can go unanswered.
+const ASKS_A_LEASE: u32 = 4;
+
+impl Placement {
+    pub fn own_expiry(&self) -> Time {
+        self.lease.as_ref().map_or(Time::MAX, Held::expiry)
+    }
+
+    pub fn expire_leases(&mut self) {
+        let (now, lease) = (self.now, self.lease_length);
+        if now >= self.next_expiry {
+            let expired = self.children.iter().filter(|(_, child)| now >= child.lease.expiry(lease));
+            for engine in expired.map(|(&engine, _)| engine).collect::<Vec<_>>() {
+                self.lose_child(engine, "its lease ran out".into(), true);
+            }
+            let expiries = self.children.values().map(|child| child.lease.expiry(lease));
+            self.next_expiry = expiries.min().unwrap_or(Time::MAX);
+        }
+    }
+
+    pub fn is_beat_due(&self) -> bool {
+        self.now >= self.next_beat
+    }
+
+    /// `busy` says whether this engine has itself made progress since the last beat.
+    pub fn beat(&mut self, busy: bool) {
+        self.next_beat = self.now + self.lease_length / ASKS_A_LEASE;
+        self.preempt_pools();
+        let working = self.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
+            child.working = false;
+            engine
+        });
+        let working: Vec<EngineId> = working.collect();
+        let busy = busy || !working.is_empty();
+        if !working.is_empty() {
+            self.outbox.tell_root(ToRoot::Working(working));
+        }
+        if self.outbox.is_root() {
+            // The guard stops the root's own commands if it freezes.
+            return self.outbox.act(Action::LeaseUntil(self.now + self.lease_length));
+        }
+        self.outbox.act(Action::LeaseUntil(self.own_expiry()));
+        self.outbox.send(self.parent, Body::Lease(Lease::Ask { sent: self.now, working: busy }));
+        let kin = |id: &EngineId| [self.outbox.root.id, self.parent.id].contains(id) || self.children.contains_key(id);
+        let strangers: Vec<EngineId> = self.peers.iter().copied().filter(|id| !kin(id)).collect();
+        if !strangers.is_empty() {
+            self.outbox.tell_root(ToRoot::WhoIsGone(strangers));
+        }
+    }
+
+    pub(super) fn add_child(&mut self, peer: Peer, purpose: Purpose) {
+        let lease = Granted::new(self.now);
+        self.next_expiry = self.next_expiry.min(lease.expiry(self.lease_length));
+        self.children.insert(
+            peer.id,
+            Child { peer, purpose, lease, plans: BTreeSet::new(), working: false, worked_at: self.now },
+        );
+    }
+
+    /// The root keeps the lease of an engine that has no parent yet.
+    pub fn keep_idle(&mut self, peer: Peer) {
+        self.add_child(peer, Purpose::Idle);
+    }
+
+    pub fn stop_keeping_idle(&mut self, engine: EngineId) {
+        if self.children.get(&engine).is_some_and(|child| child.purpose == Purpose::Idle) {
+            self.children.remove(&engine);
+        }
+    }
+
+    pub fn on_lease(&mut self, from: Peer, message: Lease) {
+        match message {
+            Lease::Adopt => {
+                self.parent = from;
+                self.beat(false);
+                if self.leaving {
+                    self.leave();
+                }
+            }
+            Lease::Ask { sent, working } => {
+                let Some(child) = self.children.get_mut(&from.id) else { return };
+                child.lease.on_ask(self.now, sent);
+                if working {
+                    (child.working, child.worked_at) = (true, self.now);
+                }
+                self.answer(from.id);
+            }
+            Lease::Grant { sent, length } => {
+                // A parent echoes `sent`, so if that is in the future there is no telling which end is at fault.
+                let counts = from.id == self.parent.id && sent <= self.now;
+                let lease = self.lease.as_mut().filter(|_| counts);
+                if lease.is_some_and(|lease| lease.extend(sent, length)) {
+                    self.outbox.act(Action::LeaseUntil(self.own_expiry()));
+                    // Without a second answer, staleness would add up with depth.
+                    self.children.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.answer(id));
+                }
+            }
+            Lease::Leaving => self.vacate(from.id),
+            Lease::ShortOfDisk => self.on_short_of_disk(from.id),
+        }
+    }
+
+    fn answer(&mut self, engine: EngineId) {
+        let own_expiry = self.own_expiry();
+        let child = self.children.get_mut(&engine).expect("it is a child");
+        if let Some((sent, length)) = child.lease.answer(self.lease_length, own_expiry) {
+            let to = child.peer;
+            self.outbox.send(to, Body::Lease(Lease::Grant { sent, length }));
+        }
+    }
+}

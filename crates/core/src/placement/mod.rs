@@ -1,0 +1,161 @@
+//! Where subgraphs run: the tree of engines, with its hand-offs, pools, moves and leases. Nothing here knows stream
+//! data, or what is inside a subgraph.
+//!
+//! A parent gets an engine from the root, ships it a subgraph, keeps its lease, and replaces it. The engine that hands a
+//! subgraph off is its *owner*, and the one that runs it is its *host*: a child or, for sources and sinks, the root.
+//! To its owner the subgraph is a *hand-off*, and to its host a *guest*. One attempt at it is a *job*.
+
+mod guests;
+mod hand_offs;
+mod lease;
+mod leasing;
+mod moving;
+mod pools;
+mod validation;
+
+pub(crate) use hand_offs::{Home, Subgraph};
+pub(crate) use pools::{PoolUse, Tenure};
+
+use crate::outbox::Outbox;
+use crate::plan::PlanId;
+use crate::{Action, EngineId, Peer, Time};
+use hand_offs::HandOff;
+use lease::{Granted, Held};
+use pools::Pool;
+use slotmap::SlotMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+slotmap::new_key_type! {
+    pub(crate) struct HandOffId;
+    pub(crate) struct GuestId;
+    pub(crate) struct PoolId;
+}
+
+/// What the subgraphs must hear. A hand-off may be gone by the time that they do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Event {
+    /// Its job, if it had one, is over.
+    Unplaced(HandOffId),
+    /// It has a new job, which is to be shipped.
+    Placed(HandOffId),
+    /// Its new engine is ready. [`Placement::complete_move`] or [`Placement::cancel_move`] answers.
+    MayMove(HandOffId),
+    /// [`Placement::serve_pool`] has something to look at.
+    PoolDue(PoolId),
+}
+
+/// What an engine was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Purpose {
+    /// It has only just arrived, and the root keeps its lease.
+    Idle,
+    HandOff(HandOffId),
+    Pool(PoolId),
+}
+
+#[derive(Debug)]
+struct Child {
+    peer: Peer,
+    purpose: Purpose,
+    lease: Granted,
+    /// The plans that it has been sent.
+    plans: BTreeSet<PlanId>,
+    /// Whether it has made progress since the root was last told.
+    working: bool,
+    worked_at: Time,
+}
+
+pub(crate) struct Placement {
+    now: Time,
+    outbox: Outbox,
+    events: VecDeque<Event>,
+    /// The root is its own.
+    parent: Peer,
+    lease_length: Time,
+    /// `None` for the root.
+    lease: Option<Held>,
+    /// When to ask for the lease again, and do the other chores of that rhythm.
+    next_beat: Time,
+    children: BTreeMap<EngineId, Child>,
+    /// No child's lease runs out before this.
+    next_expiry: Time,
+    wants: BTreeMap<u64, Purpose>,
+    hand_offs: SlotMap<HandOffId, HandOff>,
+    jobs: BTreeMap<u64, HandOffId>,
+    /// Each guest's owner and job, and the other way round.
+    guests: SlotMap<GuestId, (Peer, u64)>,
+    guests_by_job: BTreeMap<(EngineId, u64), GuestId>,
+    /// The highest job that each owner has started here.
+    latest_jobs: BTreeMap<EngineId, u64>,
+    pools: SlotMap<PoolId, Pool>,
+    /// Hand-offs that wait for the root's leave to move.
+    freezes: BTreeMap<u64, HandOffId>,
+    /// Every engine that it has exchanged messages with and doesn't know to be gone.
+    peers: BTreeSet<EngineId>,
+    leaving: bool,
+}
+
+impl Placement {
+    pub fn new(outbox: Outbox, lease: Time, now: Time) -> Self {
+        Self {
+            now,
+            parent: outbox.root,
+            lease_length: lease,
+            lease: (!outbox.is_root()).then(|| Held::new(now, lease)),
+            outbox,
+            events: VecDeque::new(),
+            next_beat: now,
+            children: BTreeMap::new(),
+            next_expiry: Time::MAX,
+            wants: BTreeMap::new(),
+            hand_offs: SlotMap::default(),
+            jobs: BTreeMap::new(),
+            guests: SlotMap::default(),
+            guests_by_job: BTreeMap::new(),
+            latest_jobs: BTreeMap::new(),
+            pools: SlotMap::default(),
+            freezes: BTreeMap::new(),
+            peers: BTreeSet::new(),
+            leaving: false,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.outbox.poll()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.own_expiry().min(self.next_beat).min(self.next_expiry)
+    }
+
+    /// How many engines it has asked for and not got.
+    pub fn pending(&self) -> u64 {
+        self.wants.len() as u64
+    }
+
+    /// Whether it waits for more engines than it has at work, or for very many.
+    pub fn is_mostly_waiting(&self) -> bool {
+        const CROWD: usize = 8;
+        self.wants.len() > self.jobs.len().min(CROWD)
+    }
+
+    pub fn note_peer(&mut self, peer: Peer) {
+        self.peers.insert(peer.id);
+    }
+
+    /// The engine is gone.
+    pub fn forget(&mut self, engine: EngineId) {
+        self.latest_jobs.remove(&engine);
+        if self.peers.remove(&engine) {
+            self.outbox.act(Action::Forget(engine));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Moves a running subgraph to a fresh engine. The old place works on until the new engine is there, and then the
+//! move is a restart from the latest marks like any other.
+
+use super::hand_offs::{HandOff, Site};
+use super::{Event, HandOffId, Home, Placement, Purpose, Subgraph};
+use crate::wire::{Body, Lease, ToRoot};
+use crate::{EngineId, MoveReason, Peer};
+use offshoot_graph::Needs;
+
+/// A move whose engine has arrived.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Move {
+    engine: Peer,
+    /// The request that the root answers once no `once` command in the subgraph is running.
+    freeze: Option<u64>,
+}
+
+impl Placement {
+    /// Takes on a subgraph that runs on this engine, so that it can be moved.
+    pub fn adopt_local(&mut self, subgraph: Subgraph) -> HandOffId {
+        self.add_hand_off(subgraph, Home::Engine(Needs::default()), Site::Here)
+    }
+
+    pub fn move_on_request(&mut self, id: HandOffId) {
+        self.hand_offs[id].move_reason = MoveReason::HandOff;
+        self.ask_to_move(id);
+    }
+
+    /// Asks this engine's parent to move everything off it.
+    pub fn leave(&mut self) {
+        if !self.outbox.is_root() {
+            self.leaving = true;
+            self.outbox.send(self.parent, Body::Lease(Lease::Leaving));
+        }
+    }
+
+    pub fn report_short_of_disk(&mut self) {
+        if !self.outbox.is_root() {
+            self.outbox.send(self.parent, Body::Lease(Lease::ShortOfDisk));
+        }
+    }
+
+    /// Work that fills every disk it gets would move for ever, and restart its commands each time. So it moves once,
+    /// and then makes do with the spool that it has.
+    pub(super) fn on_short_of_disk(&mut self, engine: EngineId) {
+        let may_move = match self.children.get(&engine).map(|child| child.purpose) {
+            Some(Purpose::HandOff(id)) => !std::mem::replace(&mut self.hand_offs[id].ran_short, true),
+            Some(Purpose::Pool(pool)) => self.count_short_member(pool),
+            Some(Purpose::Idle) | None => false,
+        };
+        if may_move {
+            self.vacate(engine);
+        }
+    }
+
+    pub fn vacate(&mut self, engine: EngineId) {
+        match self.children.get(&engine).map(|child| child.purpose) {
+            Some(Purpose::HandOff(id)) if self.hand_offs[id].moving.is_none_or(|it| it.engine.id != engine) => {
+                self.ask_to_move(id);
+            }
+            Some(Purpose::Pool(pool)) => self.vacate_member(pool, engine),
+            Some(Purpose::Idle | Purpose::HandOff(_)) => self.lose_child(engine, "it was drained".into(), false),
+            None => {}
+        }
+    }
+
+    fn ask_to_move(&mut self, id: HandOffId) {
+        match &self.hand_offs[id] {
+            HandOff { site: Site::Nowhere, .. } | HandOff { want: Some(_), .. } | HandOff { moving: Some(_), .. } => {}
+            &HandOff { home: Home::Pool(pool), site: Site::On { host, .. }, .. } => self.vacate_member(pool, host.id),
+            HandOff { home: Home::Engine(needs), .. } => {
+                self.hand_offs[id].want = Some(self.want(id, Purpose::HandOff(id), needs.clone(), true));
+            }
+            HandOff { home: Home::Root | Home::Pool(_), .. } => {}
+        }
+    }
+
+    pub(super) fn begin_move(&mut self, id: HandOffId, engine: Peer) {
+        let freeze = self.hand_offs[id].subgraph.runs_once.then(|| self.outbox.new_id());
+        self.hand_offs[id].moving = Some(Move { engine, freeze });
+        match freeze {
+            None => self.events.push_back(Event::MayMove(id)),
+            Some(freeze) => {
+                self.freezes.insert(freeze, id);
+                self.outbox.tell_root(ToRoot::Freeze { id: freeze, path: self.hand_offs[id].subgraph.path.clone() });
+            }
+        }
+    }
+
+    pub fn on_frozen(&mut self, freeze: u64) {
+        self.events.extend(self.freezes.get(&freeze).map(|&id| Event::MayMove(id)));
+    }
+
+    pub fn complete_move(&mut self, id: HandOffId) {
+        let moving = self.hand_offs[id].moving.take().expect("it is moving");
+        self.report_move(id);
+        self.end_job(id);
+        self.events.push_back(Event::Unplaced(id));
+        self.thaw(moving);
+        self.start_job(id, moving.engine);
+    }
+
+    pub fn cancel_move(&mut self, id: HandOffId) {
+        if let Some(moving) = self.hand_offs[id].moving.take() {
+            self.thaw(moving);
+            self.release_child(moving.engine.id);
+        }
+    }
+
+    /// Comes before the subgraph leaves its place.
+    pub(super) fn report_move(&mut self, id: HandOffId) {
+        let from = self.host_of(id).unwrap_or(self.outbox.me.id);
+        let hand_off = &mut self.hand_offs[id];
+        let reason = std::mem::replace(&mut hand_off.move_reason, MoveReason::Drain);
+        self.outbox.tell_root(ToRoot::Moved { subgraph: hand_off.subgraph.name.clone(), from, reason });
+    }
+
+    /// The engine that a subgraph was moving to is lost.
+    pub(super) fn restart_move(&mut self, id: HandOffId) {
+        self.hand_offs[id].moving.take().into_iter().for_each(|moving| self.thaw(moving));
+        self.ask_to_move(id);
+    }
+
+    fn thaw(&mut self, moving: Move) {
+        if let Some(id) = moving.freeze {
+            self.freezes.remove(&id);
+            self.outbox.tell_root(ToRoot::Unfreeze { id });
+        }
+    }
+}

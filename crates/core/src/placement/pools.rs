@@ -1,0 +1,307 @@
+//! Pools: engines that the items of an `each` share.
+
+use super::{Event, HandOffId, Home, Placement, PoolId, Purpose};
+use crate::plan::PlanId;
+use crate::wire::ToRoot;
+use crate::{EngineId, MoveReason, Time};
+use offshoot_graph::Needs;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How long all of a pool's engines stand still before an item is made to give way.
+const PREEMPT_PATIENCE: Time = Time::from_secs(5);
+
+/// How long a pool may be needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tenure {
+    /// This engine is in a pool itself, and may be given more items.
+    Engine,
+    /// Until the outermost `each` around it here, which has this number, has finished. If `innermost` too, each item
+    /// uses the pool once.
+    Each { each: u64, innermost: bool },
+    /// Its `each` is on another engine, which gave this one a single item.
+    Item,
+}
+
+#[derive(Debug, Default)]
+struct Member {
+    running: Vec<HandOffId>,
+    /// The pool's count of items when it was last given one.
+    used: usize,
+    /// It takes no more items, and is let go once they have moved.
+    leaving: bool,
+}
+
+/// A pool, as a hand-off that is about to wait in it sees it.
+#[derive(Debug)]
+pub(crate) struct PoolUse {
+    /// Its place in the program: the plan that this engine was given, and the steps from there. Its users then differ
+    /// only in their item numbers, so none waits for another's output.
+    pub step: (PlanId, Vec<usize>),
+    pub tenure: Tenure,
+    pub needs: Needs,
+    pub size: usize,
+    pub slots: usize,
+    /// The most items that run at once.
+    pub width: usize,
+    /// If its `each` will start no more items, how many are running.
+    pub last_items: Option<u64>,
+}
+
+#[derive(Debug)]
+pub(super) struct Pool {
+    usage: PoolUse,
+    members: BTreeMap<EngineId, Member>,
+    /// By their item numbers, so the most urgent is first.
+    waiting: BTreeSet<(Vec<u64>, HandOffId)>,
+    /// Each with whether it is optional.
+    wants: Vec<(u64, bool)>,
+    /// How many items have come.
+    items: usize,
+    /// When it last gave an item a slot.
+    placed_at: Time,
+    queued: bool,
+    /// How many of its engines have run short of disk.
+    short_members: usize,
+}
+
+impl Pool {
+    fn staying(&self) -> impl Iterator<Item = (&EngineId, &Member)> {
+        self.members.iter().filter(|(_, member)| !member.leaving)
+    }
+
+    /// The least busy member that has a free slot. Equals take turns.
+    fn free_member(&self) -> Option<EngineId> {
+        let (&engine, member) = self.staying().min_by_key(|(_, member)| (member.running.len(), member.used))?;
+        (member.running.len() < self.usage.slots).then_some(engine)
+    }
+
+    fn running(&self) -> impl Iterator<Item = HandOffId> {
+        self.members.values().flat_map(|member| member.running.iter().copied())
+    }
+}
+
+impl Placement {
+    pub fn pool_for(&mut self, usage: PoolUse) -> PoolId {
+        let is_same = |old: &PoolUse| (&old.step, old.tenure, &old.needs) == (&usage.step, usage.tenure, &usage.needs);
+        if let Some((id, pool)) = self.pools.iter_mut().find(|(_, pool)| is_same(&pool.usage)) {
+            (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
+            return id;
+        }
+        let (members, waiting, wants, placed_at, queued, short_members) = Default::default();
+        self.pools.insert(Pool { usage, members, waiting, wants, items: 1, placed_at, queued, short_members })
+    }
+
+    /// Whether the hand-off is in a pool where it would wait for other items, and not for an engine.
+    pub fn is_in_full_pool(&self, id: HandOffId) -> bool {
+        matches!(self.hand_offs[id].home, Home::Pool(pool) if self.is_pool_full(pool))
+    }
+
+    fn is_pool_full(&self, id: PoolId) -> bool {
+        let pool = &self.pools[id];
+        pool.staying().next().is_some() && pool.free_member().is_none()
+    }
+
+    /// The hand-off that a pool's engine has been running longest.
+    pub(super) fn oldest_on(&self, engine: EngineId) -> Option<HandOffId> {
+        let Purpose::Pool(pool) = self.children.get(&engine)?.purpose else { return None };
+        self.pools[pool].members[&engine].running.first().copied()
+    }
+
+    /// Capacity is short, so pools let go of the engines that they aren't using.
+    pub fn shed_idle_members(&mut self) {
+        let pools = self.pools.values_mut().filter(|pool| pool.waiting.is_empty());
+        let idle = pools.flat_map(|pool| pool.members.extract_if(.., |_, member| member.running.is_empty()));
+        let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
+        idle.into_iter().for_each(|engine| self.release_child(engine));
+    }
+
+    fn review_pool(&mut self, id: PoolId) {
+        if !std::mem::replace(&mut self.pools[id].queued, true) {
+            self.events.push_back(Event::PoolDue(id));
+        }
+    }
+
+    fn pools_of(&self, owner: u64) -> Vec<PoolId> {
+        let held = |pool: &Pool| matches!(pool.usage.tenure, Tenure::Each { each, .. } if each == owner);
+        self.pools.iter().filter(|(_, pool)| held(pool)).map(|(id, _)| id).collect()
+    }
+
+    /// An `each` that will start no more items says how many are running, since it may have engines to spare.
+    pub fn set_last_items(&mut self, each: u64, last_items: Option<u64>) {
+        for id in self.pools_of(each) {
+            self.pools[id].usage.last_items = last_items;
+            self.review_pool(id);
+        }
+    }
+
+    /// Lets go of the pools of an `each` that has no items left.
+    pub fn release_pools(&mut self, each: u64) {
+        self.pools_of(each).into_iter().for_each(|pool| self.remove_pool(pool));
+    }
+
+    fn remove_pool(&mut self, id: PoolId) {
+        let pool = self.pools.remove(id).expect("the pool exists");
+        pool.wants.into_iter().for_each(|(want, _)| self.unwant(want));
+        pool.members.into_keys().for_each(|engine| self.release_child(engine));
+    }
+
+    pub(super) fn wait_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
+        let items = self.hand_offs[hand_off].subgraph.items.clone();
+        self.pools[id].waiting.insert((items, hand_off));
+        self.review_pool(id);
+    }
+
+    pub(super) fn stop_waiting_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
+        let items = self.hand_offs[hand_off].subgraph.items.clone();
+        self.pools[id].waiting.remove(&(items, hand_off));
+        self.review_pool(id);
+    }
+
+    pub(super) fn join_pool(&mut self, id: PoolId, want: u64, engine: EngineId) {
+        let pool = &mut self.pools[id];
+        pool.wants.retain(|&(other, _)| other != want);
+        pool.members.insert(engine, Member::default());
+        self.review_pool(id);
+    }
+
+    /// Takes a lost engine out of its pool, and gives the hand-offs that it ran.
+    pub(super) fn leave_pool(&mut self, id: PoolId, engine: EngineId) -> Vec<HandOffId> {
+        self.review_pool(id);
+        self.pools[id].members.remove(&engine).expect("it is a member").running
+    }
+
+    pub(super) fn vacate_member(&mut self, id: PoolId, engine: EngineId) {
+        self.pools[id].members.get_mut(&engine).expect("it is a member").leaving = true;
+        self.review_pool(id);
+    }
+
+    /// Says whether the member may be replaced for being short of disk. A pool replaces its size in engines at most.
+    pub(super) fn count_short_member(&mut self, id: PoolId) -> bool {
+        let pool = &mut self.pools[id];
+        pool.short_members += 1;
+        pool.short_members <= pool.usage.size
+    }
+
+    pub(super) fn free_pool_slot(&mut self, id: PoolId, engine: EngineId, hand_off: HandOffId) {
+        let member = self.pools[id].members.get_mut(&engine).expect("it is a member");
+        let was_oldest = member.running.first() == Some(&hand_off);
+        member.running.retain(|&other| other != hand_off);
+        // Otherwise later items would go on waiting for a place that an earlier one seems about to free.
+        if let Some(&next) = member.running.first().filter(|_| was_oldest) {
+            self.outbox.tell_root(ToRoot::Advanced { engine, items: self.hand_offs[next].subgraph.items.clone() });
+        }
+        self.review_pool(id);
+    }
+
+    pub fn serve_pool(&mut self, id: PoolId) {
+        let Some(pool) = self.pools.get_mut(id) else { return };
+        pool.queued = false;
+        // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
+        self.grow_pool(id);
+        while let Some(engine) = self.pools[id].free_member() {
+            if let Some(&hand_off) = self.stranded(id).first() {
+                self.requeue(hand_off);
+            }
+            let pool = &mut self.pools[id];
+            let Some((_, hand_off)) = pool.waiting.pop_first() else { break };
+            let member = pool.members.get_mut(&engine).expect("it is a member");
+            member.running.push(hand_off);
+            (member.used, pool.placed_at) = (pool.items, self.now);
+            self.start_job(hand_off, self.children[&engine].peer);
+        }
+        self.shrink_pool(id);
+    }
+
+    /// The hand-offs on leaving members that can be started again elsewhere.
+    fn stranded(&self, id: PoolId) -> Vec<HandOffId> {
+        let leaving = self.pools[id].members.values().filter(|member| member.leaving);
+        leaving
+            .flat_map(|member| member.running.iter().copied())
+            .filter(|&hand_off| self.may_restart(hand_off))
+            .collect()
+    }
+
+    fn may_restart(&self, hand_off: HandOffId) -> bool {
+        !self.hand_offs[hand_off].subgraph.runs_once
+    }
+
+    fn requeue(&mut self, hand_off: HandOffId) {
+        self.report_move(hand_off);
+        self.replace_host(hand_off);
+    }
+
+    /// Asks for engines while there are items to place, up to the pool's size. The run can't do without the first.
+    fn grow_pool(&mut self, id: PoolId) {
+        let stranded = self.stranded(id);
+        let pool = &mut self.pools[id];
+        let Some(hand_off) = pool.waiting.first().map(|&(_, hand_off)| hand_off).or(stranded.first().copied()) else {
+            return;
+        };
+        let staying = pool.staying().count();
+        let mut essential =
+            staying == 0 && !pool.waiting.is_empty() && pool.wants.iter().all(|&(_, optional)| optional);
+        let free: usize = pool.staying().map(|(_, member)| pool.usage.slots.saturating_sub(member.running.len())).sum();
+        let placeless = (pool.waiting.len() + stranded.len()).saturating_sub(free);
+        let foreseen = pool.items.min(pool.usage.width).saturating_sub(staying);
+        let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
+        let replaced = pool.wants.pop_if(|_| essential);
+        while self.pools[id].wants.len() < goal || essential {
+            let optional = !std::mem::take(&mut essential);
+            let want = self.want(hand_off, Purpose::Pool(id), self.pools[id].usage.needs.clone(), optional);
+            self.pools[id].wants.push((want, optional));
+        }
+        replaced.into_iter().for_each(|(want, _)| self.unwant(want));
+    }
+
+    fn shrink_pool(&mut self, id: PoolId) {
+        let pool = &self.pools[id];
+        let users = (pool.running().count() + pool.waiting.len()) as u64;
+        let no_more_items = match pool.usage.tenure {
+            Tenure::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
+            Tenure::Item => true,
+            Tenure::Each { .. } | Tenure::Engine => false,
+        };
+        if pool.usage.tenure == Tenure::Item && users == 0 {
+            return self.remove_pool(id);
+        }
+        let unneeded = pool.waiting.is_empty() && self.stranded(id).is_empty();
+        let pool = &mut self.pools[id];
+        // A request that the run can't do without must not outlive the item that made it so.
+        let wants: Vec<_> =
+            pool.wants.extract_if(.., |&mut (_, optional)| unneeded && (no_more_items || !optional)).collect();
+        let idle =
+            pool.members.extract_if(.., |_, member| member.running.is_empty() && (member.leaving || no_more_items));
+        let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
+        wants.into_iter().for_each(|(want, _)| self.unwant(want));
+        idle.into_iter().for_each(|engine| self.release_child(engine));
+    }
+
+    fn stands_still(&self, pool: &Pool) -> bool {
+        let worked = pool.members.keys().map(|engine| self.children[engine].worked_at);
+        self.now >= worked.fold(pool.placed_at, Time::max) + PREEMPT_PATIENCE.max(self.lease_length)
+    }
+
+    /// Whether items wait for a pool whose engines are all taken, and do nothing.
+    pub fn has_jammed_pool(&self) -> bool {
+        self.pools.iter().any(|(id, pool)| !pool.waiting.is_empty() && self.is_pool_full(id) && self.stands_still(pool))
+    }
+
+    /// Later items may hold every slot and be unable to finish, their output having no more room to wait its turn.
+    /// Then the latest gives its slot to an earlier item that needs one.
+    pub(super) fn preempt_pools(&mut self) {
+        for id in self.pools.keys().collect::<Vec<_>>() {
+            let pool = &self.pools[id];
+            let Some((urgent, _)) = pool.waiting.first().filter(|_| self.stands_still(pool)) else {
+                continue;
+            };
+            let running: Vec<(Vec<u64>, HandOffId)> =
+                pool.running().map(|hand_off| (self.hand_offs[hand_off].subgraph.items.clone(), hand_off)).collect();
+            if running.iter().all(|(items, _)| items > urgent)
+                && let Some(&(_, latest)) = running.iter().filter(|&&(_, hand_off)| self.may_restart(hand_off)).max()
+            {
+                self.hand_offs[latest].move_reason = MoveReason::GaveWay;
+                self.requeue(latest);
+            }
+        }
+    }
+}

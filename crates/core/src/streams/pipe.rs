@@ -1,0 +1,179 @@
+//! What is known of one pipe, and of one of its readers.
+
+use super::buffer::Buffer;
+use super::receiving::Inbound;
+use super::sending::Slot;
+use super::stalls::Stall;
+use super::windows::Usage;
+use super::{PipeId, ReaderId};
+use crate::Time;
+use crate::checkpoints::{End, Pos};
+use crate::plan::Wire;
+use offshoot_graph::{FileForm, Shape, Type};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// What it takes to make a pipe's data again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Remaking {
+    Cheap,
+    /// A command runs again.
+    Costly,
+    /// Whatever reads it starts again too.
+    Restarting,
+}
+
+#[derive(Debug)]
+pub(super) struct Pipe {
+    pub shape: Arc<Shape>,
+    pub file_form: FileForm,
+    pub inbound: Option<Box<Inbound>>,
+    pub readers: Vec<ReaderId>,
+    /// After all that has been produced.
+    pub head: Pos,
+    /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
+    pub presumed: bool,
+    pub buffer: Buffer,
+    /// Where items of an `each` ended, in order: readers mark there, so that their marks line up.
+    pub boundaries: VecDeque<Pos>,
+    pub tainted: bool,
+    pub remaking: Remaking,
+    pub retained: bool,
+    pub direct: bool,
+    /// Whether its producer should run ahead into the spool.
+    pub eager: bool,
+    /// The window that it would like.
+    pub window: u64,
+    /// Where the latest retraction was: only this pipe's own readers can have seen what came after.
+    pub fresh_from: Option<u64>,
+    /// The highest rank produced since then, and the highest that any reader has taken.
+    pub produced: u64,
+    pub served: u64,
+    /// The highest offset that it is known ever to have reached, and how much it has carried again below that.
+    pub furthest: u64,
+    pub redone: u64,
+    /// How often a reader has had tainted data made again.
+    pub remakes: u32,
+    /// The starts of the saved pages that are in memory.
+    pub loaded: Vec<u64>,
+    /// When the last of them was read back.
+    pub loaded_at: Time,
+    /// What it adds to the engine's totals.
+    pub usage: Usage,
+    pub stall: Stall,
+    pub queued: bool,
+    pub announcing: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Mode {
+    /// It doesn't count: others read in its place.
+    Idle,
+    /// It hasn't said where it starts, so everything from its pin is kept.
+    Unsought,
+    Active,
+    /// It wants no more data. On a tainted pipe it still waits for the end, so that both ends can be compared.
+    Stopped,
+}
+
+/// Whether a reader's position is known to lie in the pipe's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Check {
+    Good,
+    Pending,
+    /// It was good, and the data is being made again.
+    Again,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Waiting {
+    No,
+    Data,
+    Disk,
+}
+
+#[derive(Debug)]
+pub(super) struct Reader {
+    pub pipe: PipeId,
+    pub slot: Option<Box<Slot>>,
+    pub mode: Mode,
+    pub pos: Pos,
+    /// The lowest offset that must stay in the pipe for it: behind `pos` while data is on its way.
+    pub pin: u64,
+    /// Its step may have to go back to here, so what it has read since is retained.
+    pub rereads_from: Option<u64>,
+    pub check: Check,
+    pub waiting: Waiting,
+    /// The step must go back to a mark at or before this offset.
+    pub retracted: Option<u64>,
+    /// The spool was full, so its data was dropped to let other readers on.
+    pub abandoned: bool,
+    /// From this rank on, a fresh pipe's data is news to whatever is downstream. `None` once they have been told.
+    pub news_from: Option<u64>,
+    /// The offset of the last boundary that it was told of.
+    pub boundary: u64,
+}
+
+impl Reader {
+    /// The lowest offset that it needs. A stopped reader needs only to have its position checked.
+    pub fn needs_from(&self) -> u64 {
+        if self.mode == Mode::Stopped { self.pos.offset } else { self.pin }
+    }
+}
+
+impl Pipe {
+    pub fn new(wire: &Wire, window: u64) -> Self {
+        let mut pipe = Self {
+            shape: wire.shape.clone(),
+            file_form: wire.file_form,
+            inbound: None,
+            readers: Vec::new(),
+            head: Pos::START,
+            presumed: false,
+            buffer: Buffer::default(),
+            boundaries: VecDeque::new(),
+            tainted: false,
+            remaking: Remaking::Cheap,
+            retained: matches!(*wire.shape, Shape::Block(_)),
+            direct: true,
+            eager: false,
+            window,
+            fresh_from: None,
+            produced: 0,
+            served: 0,
+            furthest: 0,
+            redone: 0,
+            remakes: 0,
+            loaded: Vec::new(),
+            loaded_at: Time::ZERO,
+            usage: Usage::default(),
+            stall: Stall::default(),
+            queued: false,
+            announcing: false,
+        };
+        pipe.describe(wire);
+        pipe
+    }
+
+    pub fn describe(&mut self, wire: &Wire) {
+        self.tainted |= wire.tainted;
+        self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
+        self.retained |= wire.retained;
+        self.direct &= wire.direct;
+    }
+
+    pub fn is_block(&self) -> bool {
+        matches!(*self.shape, Shape::Block(_))
+    }
+
+    /// Whether its data can be cut anywhere.
+    pub fn is_raw(&self) -> bool {
+        matches!(*self.shape, Shape::Stream(Type::Byte | Type::File))
+    }
+
+    pub fn add_boundary(&mut self, pos: Pos) {
+        if self.boundaries.back().map_or(0, |last| last.offset) < pos.offset {
+            self.boundaries.push_back(pos.with_end(End::NotYet));
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! What a step or a slot does with its reader.
+
+use super::buffer::Found;
+use super::{Check, Mode, Pipe, PipeId, Reader, ReaderId, Streams, Waiting};
+use crate::checkpoints::{End, Pos};
+use bytes::Bytes;
+use offshoot_graph::Piece;
+
+/// Keeps the work of one turn short when pieces are tiny.
+const BATCH_PIECES_MAX: usize = 256;
+
+pub(crate) enum Next {
+    /// Each with the position after it. The reader stays where it is until it is advanced.
+    Pieces(Vec<(Piece, Pos)>),
+    /// An item of an `each` ended here. This is said once.
+    Boundary,
+    /// The reader is now past the end.
+    End,
+    /// Its step will be woken.
+    Wait,
+}
+
+impl Pipe {
+    /// Whether a repeatable producer has now failed short of what it once gave a reader, which then fails too.
+    pub(super) fn fails_before(&self, pos: Pos) -> bool {
+        self.head.end == End::Failed && !self.tainted && !pos.ended() && pos.offset > self.head.offset
+    }
+
+    fn boundary_after(&self, offset: u64) -> Option<Pos> {
+        self.boundaries.get(self.boundaries.partition_point(|boundary| boundary.offset <= offset)).copied()
+    }
+
+    pub(super) fn has_boundary_for(&self, reader: &Reader) -> bool {
+        let offset = reader.pos.offset;
+        reader.boundary < offset && self.boundary_after(offset - 1).is_some_and(|boundary| boundary.offset == offset)
+    }
+}
+
+impl Streams {
+    pub fn add_reader(&mut self, pipe: PipeId) -> ReaderId {
+        let id = self.readers.insert(Reader {
+            pipe,
+            slot: None,
+            rereads_from: None,
+            mode: Mode::Unsought,
+            pos: Pos::START,
+            pin: 0,
+            check: Check::Good,
+            waiting: Waiting::No,
+            retracted: None,
+            abandoned: false,
+            news_from: None,
+            boundary: 0,
+        });
+        self.pipes[pipe].readers.push(id);
+        id
+    }
+
+    pub fn remove_reader(&mut self, id: ReaderId) {
+        self.close_slot(id);
+        let pipe = self.readers.remove(id).expect("the reader exists").pipe;
+        self.pipes[pipe].readers.retain(|&other| other != id);
+        self.touch(pipe);
+    }
+
+    /// Starts reading at `pos`, once that is checked.
+    pub fn seek(&mut self, id: ReaderId, pos: Pos) {
+        let reader = &mut self.readers[id];
+        let pipe = &mut self.pipes[reader.pipe];
+        (reader.pos, reader.pin, reader.boundary) = (pos, pos.offset, pos.offset);
+        reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
+        (reader.retracted, reader.news_from) = (None, Some(pipe.served));
+        pipe.furthest = pipe.furthest.max(pos.offset);
+        self.set_mode(id, Mode::Active);
+    }
+
+    pub(super) fn set_mode(&mut self, id: ReaderId, mode: Mode) {
+        let reader = &mut self.readers[id];
+        (reader.mode, reader.waiting) = (mode, Waiting::No);
+        let pipe = reader.pipe;
+        self.touch(pipe);
+    }
+
+    /// Has the reader not count, while others read in its place.
+    pub fn idle(&mut self, id: ReaderId) {
+        self.set_mode(id, Mode::Idle);
+    }
+
+    pub fn is_idle(&self, id: ReaderId) -> bool {
+        self.readers[id].mode == Mode::Idle
+    }
+
+    /// The reader wants no more data. One that is retracted stays so, since its step is about to go back.
+    pub fn stop(&mut self, id: ReaderId) {
+        if matches!(self.readers[id].mode, Mode::Active | Mode::Idle) {
+            self.set_mode(id, Mode::Stopped);
+        }
+    }
+
+    /// The reader got as far as `pos` in an earlier attempt, and needs only to have that checked.
+    pub fn stop_at(&mut self, id: ReaderId, pos: Pos) {
+        self.seek(id, pos);
+        self.set_mode(id, Mode::Stopped);
+    }
+
+    /// The reader will seek again, so all that the pipe has is kept for it.
+    pub fn unseek(&mut self, id: ReaderId) {
+        self.set_mode(id, Mode::Unsought);
+        self.readers[id].pin = 0;
+    }
+
+    /// The reader's step has gone back.
+    pub fn clear_retraction(&mut self, id: ReaderId) {
+        self.readers[id].retracted = None;
+    }
+
+    /// Has what the reader takes after `offset` retained, because its step may have to go back there.
+    pub fn set_rereads_from(&mut self, id: ReaderId, offset: Option<u64>) {
+        self.readers[id].rereads_from = offset;
+    }
+
+    pub fn pipe_of(&self, id: ReaderId) -> PipeId {
+        self.readers[id].pipe
+    }
+
+    pub fn pos(&self, id: ReaderId) -> Pos {
+        self.readers[id].pos
+    }
+
+    pub fn waiting(&self, id: ReaderId) -> Waiting {
+        self.readers[id].waiting
+    }
+
+    /// The offset that the reader's step must go back to, if it must.
+    pub fn retraction(&self, id: ReaderId) -> Option<u64> {
+        self.readers[id].retracted
+    }
+
+    /// Looks at what comes next: about `bytes_max` of data at most, and none if that is 0.
+    pub fn peek(&mut self, id: ReaderId, bytes_max: u64) -> Next {
+        let reader = &mut self.readers[id];
+        let (pipe_id, pos) = (reader.pipe, reader.pos);
+        let pipe = &self.pipes[pipe_id];
+        // The room that a reader had before it waited for the disk is still its own: the page itself may have used it up.
+        let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
+        reader.abandoned &= bytes_max == 0;
+        if reader.mode == Mode::Active && pipe.fails_before(pos) {
+            (reader.check, reader.boundary) = (Check::Good, u64::MAX);
+            self.advance(id, pipe.head);
+            return Next::End;
+        }
+        let trusted = (reader.check == Check::Good && !pipe.presumed) || (pos.ended() && !pipe.tainted);
+        if reader.mode != Mode::Active || !trusted {
+            return self.wait(id, bytes_max > 0);
+        }
+        if pos.ended() {
+            return Next::End;
+        }
+        if pipe.has_boundary_for(reader) {
+            reader.boundary = pos.offset;
+            return Next::Boundary;
+        }
+        if pos.offset == pipe.head.offset && pipe.head.end.is_final() {
+            self.advance(id, pipe.head);
+            return Next::End;
+        }
+        if bytes_max == 0 {
+            return self.wait(id, false);
+        }
+        match pipe.buffer.find(pos.offset) {
+            Found::Missing => self.wait(id, true),
+            Found::OnDisk(page) => {
+                reader.waiting = Waiting::Disk;
+                self.load_page(pipe_id, page);
+                Next::Wait
+            }
+            Found::Cells(cells, first) => {
+                reader.waiting = Waiting::No;
+                let stop = pipe.boundary_after(pos.offset).map_or(u64::MAX, |boundary| boundary.offset);
+                let (mut pieces, mut at) = (Vec::new(), pos);
+                for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
+                    let left = bytes_max.saturating_sub(at.offset - pos.offset);
+                    let mut to = cell.end.offset.min(stop);
+                    let too_large = to.saturating_sub(at.offset) > left;
+                    if cell.start.offset > at.offset || at.offset == stop || (too_large && !pieces.is_empty()) {
+                        break;
+                    }
+                    if too_large && pipe.is_raw() && matches!(cell.piece, Piece::Data(_)) {
+                        to = at.offset + left;
+                    }
+                    let mut piece = cell.slice(at.offset, to);
+                    // A small slice would keep the whole cell alive after the budget has stopped counting it.
+                    if let Piece::Data(part) = &mut piece
+                        && pipe.is_raw()
+                        && part.len() * 2 < cell.piece.size()
+                    {
+                        *part = Bytes::copy_from_slice(part);
+                    }
+                    at = if to == cell.end.offset { cell.end } else { at.after(&piece) };
+                    pieces.push((piece, at));
+                    if to < cell.end.offset {
+                        break;
+                    }
+                }
+                self.prefetch(pipe_id, pos.offset);
+                Next::Pieces(pieces)
+            }
+        }
+    }
+
+    fn wait(&mut self, id: ReaderId, hungry: bool) -> Next {
+        let reader = &mut self.readers[id];
+        let waiting = if hungry { Waiting::Data } else { Waiting::No };
+        if std::mem::replace(&mut reader.waiting, waiting) != waiting && hungry {
+            let pipe = reader.pipe;
+            self.touch(pipe);
+        }
+        Next::Wait
+    }
+
+    /// Moves past data that has been used.
+    pub fn advance(&mut self, id: ReaderId, pos: Pos) {
+        self.readers[id].pin = pos.offset;
+        self.advance_pinned(id, pos);
+        self.touch(self.readers[id].pipe);
+    }
+
+    /// Moves past data, and has the pipe let go of it now if nothing else needs it.
+    pub fn release(&mut self, id: ReaderId, pos: Pos) {
+        self.advance(id, pos);
+        self.trim(self.readers[id].pipe);
+    }
+
+    /// Moves past data that is still on its way, and so stays in the pipe.
+    pub fn advance_pinned(&mut self, id: ReaderId, pos: Pos) {
+        let reader = &mut self.readers[id];
+        (reader.pos, reader.waiting) = (pos, Waiting::No);
+        let pipe = &mut self.pipes[reader.pipe];
+        pipe.served = pipe.served.max(pos.rank());
+    }
+
+    /// Whether what the reader takes from `from` on comes from a new attempt at a command. This is said once, and
+    /// its step should retract its outputs at their heads: a reader that is beyond those saw an older attempt.
+    pub fn take_news(&mut self, id: ReaderId, from: Pos) -> bool {
+        let reader = &mut self.readers[id];
+        self.pipes[reader.pipe].fresh_from.is_some() && reader.news_from.take_if(|rank| from.rank() >= *rank).is_some()
+    }
+
+    /// For a stopped reader: whether it needs nothing more. On a tainted pipe that means moving to the end.
+    pub fn finish_reading(&mut self, id: ReaderId) -> bool {
+        let reader = &mut self.readers[id];
+        let pipe = &self.pipes[reader.pipe];
+        if !pipe.tainted {
+            return true;
+        }
+        if reader.mode == Mode::Stopped && reader.check == Check::Good && pipe.head.ended() && !pipe.presumed {
+            (reader.pos, reader.waiting) = (pipe.head, Waiting::No);
+            return true;
+        }
+        self.wait(id, true);
+        false
+    }
+
+    /// Whether the pipe has readers, and none needs its producer to go on.
+    pub fn is_unwanted(&self, id: PipeId) -> bool {
+        let pipe = &self.pipes[id];
+        let mut readers = self.counted_readers(id).peekable();
+        readers.peek().is_some()
+            && readers.all(|reader| reader.mode == Mode::Stopped && (reader.check == Check::Good || !pipe.tainted))
+    }
+
+    /// Whether a reader has nothing to do until more is produced. A block is always awaited.
+    pub fn is_awaited(&self, id: PipeId) -> bool {
+        let pipe = &self.pipes[id];
+        !pipe.head.ended() && self.counted_readers(id).any(|reader| pipe.is_block() || reader.waiting == Waiting::Data)
+    }
+
+    pub fn has_unsought(&self, id: PipeId) -> bool {
+        self.counted_readers(id).any(|reader| reader.mode == Mode::Unsought)
+    }
+
+    pub(super) fn counted_readers(&self, id: PipeId) -> impl Iterator<Item = &Reader> {
+        self.pipes[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.mode != Mode::Idle)
+    }
+}

@@ -1,0 +1,29 @@
+//! The core's records in the run's journal. A record is a run of postcard [`Entry`]s. Replayed in order they give the
+//! root's store of marks. The order of fields and variants is the stored format.
+
+use crate::checkpoints::{Path, Update};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// A digest of the shape of the plans, which paths refer to.
+    Layout(u64),
+    Update(Update),
+    /// A `once` command was about to start.
+    Claim(Path),
+}
+
+pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {
+    let add = |record, entry| postcard::to_extend(&entry, record).expect("an entry always encodes");
+    entries.into_iter().fold(Vec::new(), add)
+}
+
+pub(crate) fn decode(mut record: &[u8]) -> impl Iterator<Item = Result<Entry, postcard::Error>> {
+    std::iter::from_fn(move || {
+        let bytes = Some(std::mem::take(&mut record)).filter(|bytes| !bytes.is_empty())?;
+        Some(postcard::take_from_bytes(bytes).map(|(entry, rest)| {
+            record = rest;
+            entry
+        }))
+    })
+}

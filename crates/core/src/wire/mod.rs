@@ -1,0 +1,357 @@
+//! What engines say to one another. The order of fields and variants is the wire format.
+
+mod encoding;
+pub(crate) mod journal;
+mod shallow;
+
+use crate::checkpoints::{Cut, Ending, Mark, Path, Pos, Update, digest_of};
+use crate::io::{MoveReason, Outcome, Part, Peer, Time};
+use crate::plan::{Plan, PlanId};
+use bytes::Bytes;
+use offshoot_fleet::{EngineId, Want};
+use offshoot_graph::{Piece, Value};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Opaque to drivers, which only carry it. Its serde form, for tests that alter it, leaves out [`Self::pieces_mut`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// From a consumer to a producer.
+    Upstream(Upstream),
+    /// From a producer to a consumer, on the channel that the consumer's latest seek named.
+    Downstream {
+        channel: u64,
+        news: Downstream,
+    },
+    /// From the engine that handed a scope off to the one that runs it.
+    ToHost {
+        job: u64,
+        order: ToHost,
+    },
+    ToOwner {
+        job: u64,
+        news: ToOwner,
+    },
+    Lease(Lease),
+    ToRoot(ToRoot),
+    FromRoot(FromRoot),
+}
+
+impl Body {
+    /// Whether an engine that is parting still sends and takes it.
+    pub fn concerns_log(&self) -> bool {
+        matches!(self, Self::ToRoot(ToRoot::Log { .. } | ToRoot::Parted) | Self::FromRoot(FromRoot::Logged { .. }))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Upstream {
+    /// Send from `pos` on a new channel, if what you have before it is what I have.
+    Seek {
+        slot: u64,
+        ticket: Vec<u64>,
+        channel: u64,
+        pos: Pos,
+        credit: Credit,
+    },
+    Credit {
+        slot: u64,
+        channel: u64,
+        credit: Credit,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Credit {
+    pub received: Pos,
+    /// Nothing that starts at or after this offset may be sent.
+    pub limit: u64,
+    pub window: u64,
+    /// The consumer wants nothing more but the end.
+    pub stopped: bool,
+    /// The consumer is waiting for some other input.
+    pub stuck: bool,
+    /// On the consumer's clock.
+    pub sent: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Downstream {
+    Batch(Batch),
+    /// What came from this offset on is no longer so. It closes the channel.
+    Retract(u64),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    /// Counts from 0 on each channel. Batches may arrive in any order.
+    pub number: u64,
+    /// Everything from here on comes from a new attempt at a command.
+    pub fresh: bool,
+    #[serde(skip)]
+    pub pieces: Vec<Piece>,
+    /// Where the pieces end, if there are any. Damage is then found before they are used, and not only at the end.
+    pub after: Option<Pos>,
+    /// An item of `each` ends after the pieces.
+    pub boundary: bool,
+    pub end: Option<Pos>,
+    /// The producer wants a credit in answer.
+    pub confirm: bool,
+    /// It used up the credit.
+    pub limited: bool,
+    /// When the latest credit was sent.
+    pub echo: Time,
+}
+
+/// Where a connection comes from.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Source {
+    #[default]
+    Unknown,
+    /// A slot serves the highest ticket that it has seen. A ticket starts with its slot, and each engine that passes
+    /// the address on adds a number that it has never used, so a replacement always outranks the engine that it replaces.
+    At { engine: Peer, slot: u64, ticket: Vec<u64> },
+    /// Its producer has finished and is gone.
+    Ended(Ending),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToHost {
+    Start(Box<Start>),
+    Input {
+        port: u32,
+        source: Source,
+    },
+    /// An output that was said to have ended is needed again.
+    NeedOutput {
+        port: u32,
+    },
+    Abort,
+}
+
+/// All that an engine needs to run a scope.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    /// Those that the host hasn't been sent yet.
+    pub plans: Vec<(PlanId, Arc<Plan>)>,
+    pub plan: PlanId,
+    pub place: Place,
+    pub args: Vec<Value>,
+    /// Of the job and the three above. A plan doesn't know the types of its arguments, so they can be checked only by this.
+    pub digest: u64,
+    pub inputs: Vec<Source>,
+    /// For each input, the command to name if a replay of it differs.
+    pub suspects: Vec<Option<String>>,
+    pub marks: Vec<Update>,
+    /// Whether the host may be given more items afterwards.
+    pub pooled: bool,
+}
+
+impl Start {
+    pub fn compute_digest(&self, job: u64) -> u64 {
+        digest_of(&(job, self.plan, &self.place, &self.args))
+    }
+}
+
+/// Where a graph stands in the run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub path: Path,
+    pub name: String,
+    /// The numbers of the enclosing items, outermost first.
+    pub items: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToOwner {
+    Output {
+        port: u32,
+        source: Source,
+    },
+    NeedInput {
+        port: u32,
+    },
+    Marks {
+        updates: Vec<Update>,
+        urgent: bool,
+    },
+    /// A cut of its open group. If it is done, the host has dropped it.
+    Sealed(Arc<Mark>),
+    /// For the root, by way of every engine between.
+    Commit {
+        origin: Peer,
+        id: u64,
+        cut: Cut,
+    },
+    /// A later attempt at the same sink took its place.
+    Displaced,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Lease {
+    /// You are my child now.
+    Adopt,
+    /// `sent` is on the child's clock. `working` says whether it has made progress since the last.
+    Ask {
+        sent: Time,
+        working: bool,
+    },
+    Grant {
+        sent: Time,
+        length: Time,
+    },
+    /// Move my work elsewhere.
+    Leaving,
+    /// Move it, if it hasn't run short elsewhere too.
+    ShortOfDisk,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToRoot {
+    Hello {
+        pid: u32,
+    },
+    Want(Want),
+    Unwant {
+        want: u64,
+    },
+    Started {
+        engine: EngineId,
+        subgraph: String,
+        items: Vec<u64>,
+    },
+    /// A pool's engine has finished its earliest item, and this is the next that it runs.
+    Advanced {
+        engine: EngineId,
+        items: Vec<u64>,
+    },
+    Release {
+        engine: EngineId,
+    },
+    /// `subgraphs` were running there. The loss counts against them if `charged`.
+    Lost {
+        engine: EngineId,
+        reason: String,
+        subgraphs: Vec<String>,
+        charged: bool,
+    },
+    /// It sent a message that makes no sense.
+    Faulty {
+        engine: EngineId,
+        reason: String,
+    },
+    /// It is about to be started again elsewhere, through no fault.
+    Moved {
+        subgraph: String,
+        from: EngineId,
+        reason: MoveReason,
+    },
+    /// These children have made progress.
+    Working(Vec<EngineId>),
+    /// Asks leave to start a `once` command.
+    Claim {
+        id: u64,
+        path: Path,
+        name: String,
+    },
+    /// Asks to hear when no `once` command under this path is running, and to let none start until `Unfreeze`.
+    Freeze {
+        id: u64,
+        path: Path,
+    },
+    Unfreeze {
+        id: u64,
+    },
+    /// Asks for what a command that is about to start needs.
+    Secrets {
+        id: u64,
+        places: Vec<Bytes>,
+    },
+    /// An attempt at a command, or at one of its steps, begins.
+    CommandStarted {
+        name: String,
+    },
+    Log {
+        id: u64,
+        name: String,
+        text: Bytes,
+    },
+    /// Answers [`FromRoot::Part`], after the last of its log.
+    Parted,
+    Redone(u64),
+    /// Which of these engines are gone?
+    WhoIsGone(Vec<EngineId>),
+    Fail(Outcome),
+    Report {
+        query: u64,
+        buffered_bytes: u64,
+        spooled_bytes: u64,
+        parts: Vec<Part>,
+    },
+    /// Whether it holds the subgraph that is to be moved.
+    Moving {
+        query: u64,
+        found: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FromRoot {
+    Assigned {
+        want: u64,
+        engine: Peer,
+    },
+    /// Your child is gone.
+    Revoked {
+        engine: EngineId,
+        reason: String,
+        charged: bool,
+    },
+    /// Move everything off your child.
+    Vacate {
+        engine: EngineId,
+    },
+    /// The `once` command may start.
+    Claimed {
+        id: u64,
+    },
+    /// No `once` command under the path is running.
+    Frozen {
+        id: u64,
+    },
+    /// The command's last piece of log is saved.
+    Logged {
+        id: u64,
+    },
+    /// In the order asked for, or `None` if the run wasn't given one of them.
+    Secrets {
+        id: u64,
+        values: Option<Vec<Bytes>>,
+    },
+    /// The claim came during a move: make it again if the command is still there.
+    ClaimAgain {
+        id: u64,
+    },
+    Committed {
+        id: u64,
+        accepted: bool,
+    },
+    Gone(Vec<EngineId>),
+    Report {
+        query: u64,
+    },
+    Move {
+        query: u64,
+        name: String,
+    },
+    Shutdown {
+        orphaned: Option<String>,
+    },
+    /// Stop your commands, send what they still print, and exit.
+    Part,
+    /// Let go of idle engines: the run needs their places.
+    Shed,
+}
