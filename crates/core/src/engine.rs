@@ -1,9 +1,9 @@
 //! An engine: routes each input to the part that owns it, and what the parts give to one another and to the driver.
 
-use crate::checkpoints::MarkStore;
+use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive};
 use crate::execution::{self, Execution, Plans};
-use crate::validation::Sense;
+use crate::validation::Validity;
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
 use bytes::Bytes;
@@ -46,7 +46,7 @@ enum Life {
     /// It has told the root of a failure, and only keeps its lease.
     Failed,
     /// The run is over, and it only carries what its stopped commands still print. The root then gives the outcome.
-    Parting(Option<Outcome>),
+    ShuttingDown(Option<Outcome>),
     Over,
 }
 
@@ -70,8 +70,8 @@ pub struct Engine {
 impl Engine {
     /// The root's id must leave room for the engines that it numbers after itself, and differ in each incarnation.
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
-        let ((coordinator, marks), me) = (Coordinator::new(&setup, run, now)?, setup.me);
-        let mut engine = Self::new(setup, me, coordinator.plans().clone(), marks, now);
+        let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
+        let mut engine = Self::new(setup, me, coordinator.plans().clone(), checkpoints, now);
         engine.coordinator = Some(Box::new(coordinator));
         engine.execution.placement_mut().beat(false);
         engine.route();
@@ -80,12 +80,12 @@ impl Engine {
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {
         let pid = setup.pid;
-        let mut engine = Self::new(setup, root, Plans::new(), MarkStore::default(), now);
+        let mut engine = Self::new(setup, root, Plans::new(), CheckpointStore::default(), now);
         engine.tell_root(ToRoot::Hello { pid });
         engine
     }
 
-    fn new(setup: Setup, root: Peer, plans: Plans, marks: MarkStore, now: Time) -> Self {
+    fn new(setup: Setup, root: Peer, plans: Plans, checkpoints: CheckpointStore, now: Time) -> Self {
         Self {
             me: setup.me,
             root,
@@ -94,7 +94,7 @@ impl Engine {
             // Nobody renews a lease once commands are stopped, so none outlasts one.
             stop_patience: setup.settings.lease.min(setup.settings.grace + LOG_DELIVERY_MAX),
             stopping_until: Time::MAX,
-            execution: Execution::new(setup, root, plans, marks, now),
+            execution: Execution::new(setup, root, plans, checkpoints, now),
             coordinator: None,
             inbox: VecDeque::new(),
             actions: VecDeque::new(),
@@ -124,18 +124,18 @@ impl Engine {
     }
 
     fn dispatch(&mut self, input: Input) {
-        let is_parting = matches!(self.life, Life::Parting(_));
+        let is_shutting_down = matches!(self.life, Life::ShuttingDown(_));
         match input {
             Input::Message { from, message } => self.on_message(from, message.0),
             Input::Command { id, event } => {
-                if let Some(event) = self.execution.on_stopped_command_event(id, event).filter(|_| !is_parting) {
+                if let Some(event) = self.execution.on_stopped_command_event(id, event).filter(|_| !is_shutting_down) {
                     self.execution.on_command_event(id, event);
                 }
             }
             Input::Logged { id } => self.coordinator().on_saved(id),
             Input::Notice(notice) => self.coordinator().on_notice(notice),
             Input::Request { id, request } => self.coordinator().on_request(id, request),
-            _ if is_parting => {}
+            _ if is_shutting_down => {}
             Input::Tick => self.tick(),
             Input::JobDone(done) => self.execution.on_job_done(done),
             Input::PageWritten { page, saved } => self.execution.streams_mut().on_page_written(page, saved),
@@ -148,7 +148,7 @@ impl Engine {
     }
 
     fn on_message(&mut self, from: Peer, body: Body) {
-        let is_unheard = matches!(self.life, Life::Parting(_)) && !body.concerns_log();
+        let is_unheard = matches!(self.life, Life::ShuttingDown(_)) && !body.concerns_log();
         let is_fenced_off = match &self.coordinator {
             Some(coordinator) => coordinator.is_fenced_off(from, &body),
             None => matches!(body, Body::ToRoot(_)),
@@ -160,37 +160,38 @@ impl Engine {
         if is_unheard || is_fenced_off || is_shunned {
             return;
         }
-        if let Err(why) = self.screen(from, &body) {
+        if let Err(why) = self.validate(from, &body) {
             return self.refuse(from, why);
         }
         self.execution.placement_mut().note_peer(from);
         match body {
             Body::FromRoot(FromRoot::Shutdown { orphaned }) => self.exit(orphaned),
-            Body::FromRoot(FromRoot::Part) => {
+            Body::FromRoot(FromRoot::StopCommands) => {
                 self.stop_commands();
-                self.part(None);
+                self.shut_down(None);
             }
             Body::FromRoot(message) => self.execution.on_root_message(message),
             Body::ToRoot(message) => self.coordinator().on_engine_message(from, message),
             Body::Lease(message) => self.execution.placement_mut().on_lease(from, message),
             Body::Upstream(message) => self.execution.streams_mut().on_upstream(from, message),
             Body::Downstream { channel, news } => self.execution.streams_mut().on_downstream(channel, news),
-            Body::ToHost { job, order } => self.execution.on_order(from, job, order),
-            Body::ToOwner { job, news } => self.execution.on_host_news(job, news),
+            Body::ToDelegate { attempt, order } => self.execution.on_order(from, attempt, order),
+            Body::ToOwner { attempt, news } => self.execution.on_delegate_news(attempt, news),
         }
     }
 
-    fn screen(&mut self, from: Peer, body: &Body) -> Sense {
+    fn validate(&mut self, from: Peer, body: &Body) -> Validity {
         match body {
-            Body::Upstream(message) => self.execution.streams().screen_upstream(from, message),
-            Body::Downstream { channel, news } => self.execution.streams().screen_downstream(from, *channel, news),
-            // A false address can join two connections of this engine's own. Nothing else that it tells itself can be wrong.
+            Body::Upstream(message) => self.execution.streams().validate_upstream(from, message),
+            Body::Downstream { channel, news } => self.execution.streams().validate_downstream(from, *channel, news),
+            // A false address can join two connections of this engine's own. Nothing else that it tells itself can be
+            // wrong.
             _ if from.id == self.me.id => Ok(()),
-            Body::ToHost { job, order } => self.execution.screen_order(from, *job, order),
-            Body::ToOwner { job, news } => self.execution.screen_host_news(from, *job, news),
-            Body::Lease(message) => self.execution.placement().screen_lease(message),
-            Body::ToRoot(message) => self.coordinator().screen_engine_message(from, message),
-            Body::FromRoot(message) => self.execution.screen_root_message(from, message),
+            Body::ToDelegate { attempt, order } => self.execution.validate_order(from, *attempt, order),
+            Body::ToOwner { attempt, news } => self.execution.validate_delegate_news(from, *attempt, news),
+            Body::Lease(message) => self.execution.placement().validate_lease(message),
+            Body::ToRoot(message) => self.coordinator().validate_engine_message(from, message),
+            Body::FromRoot(message) => self.execution.validate_root_message(from, message),
         }
     }
 
@@ -221,7 +222,7 @@ impl Engine {
 
     /// Does a bounded amount of work and gives the next action. Call it until it gives `None`.
     pub fn poll_action(&mut self) -> Option<Action> {
-        while self.actions.is_empty() && matches!(self.life, Life::Running | Life::Parting(_)) {
+        while self.actions.is_empty() && matches!(self.life, Life::Running | Life::ShuttingDown(_)) {
             let worked = self.work();
             self.route();
             if !worked {
@@ -235,8 +236,8 @@ impl Engine {
     fn work(&mut self) -> bool {
         if let Some(body) = self.inbox.pop_front() {
             self.on_message(self.me, body);
-        } else if matches!(self.life, Life::Parting(_)) {
-            self.end_if_parted();
+        } else if matches!(self.life, Life::ShuttingDown(_)) {
+            self.end_if_shut_down();
             return false;
         } else if !self.execution.work() && !self.coordinator.as_mut().is_some_and(|it| it.follow_broker()) {
             self.execution.streams_mut().spill();
@@ -262,7 +263,7 @@ impl Engine {
 
     fn collect_actions(&mut self) {
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.journal_marks(&mut self.execution);
+            coordinator.journal_checkpoints(&mut self.execution);
         }
         while let Some(action) = self.coordinator.as_mut().and_then(|it| it.poll_action()) {
             self.act(action);
@@ -294,13 +295,13 @@ impl Engine {
             Directive::Forget(engine) => self.execution.placement_mut().forget(engine),
             Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
             Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
-            Directive::FlushMarks => self.execution.flush_marks(),
+            Directive::FlushCheckpoints => self.execution.flush_checkpoints(),
             Directive::StopMain => self.execution.stop_main(),
-            Directive::DropProvisionalMarks => self.execution.drop_provisional_marks(),
+            Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),
             Directive::StopCommands => self.stop_commands(),
-            Directive::Part(outcome) => {
+            Directive::ShutDown(outcome) => {
                 let bytes_redone = outcome.bytes_redone.max(self.execution.streams().redone_bytes());
-                self.part(Some(Outcome { bytes_redone, ..outcome }));
+                self.shut_down(Some(Outcome { bytes_redone, ..outcome }));
             }
         }
     }
@@ -309,7 +310,7 @@ impl Engine {
     pub fn poll_timeout(&self) -> Time {
         match self.life {
             Life::Over => Time::MAX,
-            Life::Parting(_) => self.stop_deadline().unwrap_or(self.now),
+            Life::ShuttingDown(_) => self.stop_deadline().unwrap_or(self.now),
             Life::Running if self.execution.has_work() => self.now,
             _ => {
                 let coordinator = self.coordinator.as_ref().and_then(|coordinator| coordinator.poll_timeout());
@@ -341,7 +342,7 @@ impl Engine {
         match action {
             Action::Send { to, message } if to.id == self.me.id => self.inbox.push_back(message.0),
             _ if self.life == Life::Over => {}
-            _ if matches!(self.life, Life::Parting(_)) && !serves_log(&action) => {}
+            _ if matches!(self.life, Life::ShuttingDown(_)) && !serves_log(&action) => {}
             action => {
                 if let Action::Send { to, .. } = action {
                     self.execution.placement_mut().note_peer(to);
@@ -372,20 +373,20 @@ impl Engine {
         (departures || self.execution.has_stopped_commands()).then_some(self.stopping_until)
     }
 
-    fn part(&mut self, outcome: Option<Outcome>) {
+    fn shut_down(&mut self, outcome: Option<Outcome>) {
         self.collect_actions();
-        self.life = Life::Parting(outcome);
+        self.life = Life::ShuttingDown(outcome);
     }
 
-    fn end_if_parted(&mut self) {
+    fn end_if_shut_down(&mut self) {
         match &self.life {
             _ if self.stop_deadline().is_some() => {}
-            Life::Parting(Some(outcome)) => {
+            Life::ShuttingDown(Some(outcome)) => {
                 self.actions.push_back(Action::Finish(outcome.clone()));
                 self.life = Life::Over;
             }
             _ => {
-                self.tell_root(ToRoot::Parted);
+                self.tell_root(ToRoot::CommandsStopped);
                 self.exit(None);
             }
         }
@@ -397,7 +398,7 @@ impl Engine {
     }
 }
 
-/// Whether an engine that is parting still does this.
+/// Whether an engine that is shutting down still does this.
 fn serves_log(action: &Action) -> bool {
     match action {
         Action::Send { message, .. } => message.0.concerns_log(),

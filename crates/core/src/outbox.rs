@@ -1,6 +1,6 @@
 //! What one part of an engine wants done outside. The engine collects it after every piece of work.
 
-use crate::validation::{Sense, require};
+use crate::validation::{Validity, require};
 use crate::wire::{Body, ToRoot};
 use crate::{Action, Message, Peer};
 use std::collections::VecDeque;
@@ -29,7 +29,7 @@ impl Outbox {
     }
 
     /// Whether this part has ever given out this number.
-    pub fn screen_id(&self, id: u64) -> Sense {
+    pub fn validate_id(&self, id: u64) -> Validity {
         require((1..=self.last_id).contains(&id), "a number that was never given out")
     }
 

@@ -7,8 +7,8 @@
 //! The sender of a refused message is given up like any engine that fails. If it is the root, the run ends.
 
 /// What is wrong with a message, if anything.
-pub(crate) type Sense = Result<(), &'static str>;
+pub(crate) type Validity = Result<(), &'static str>;
 
-pub(crate) fn require(holds: bool, otherwise: &'static str) -> Sense {
+pub(crate) fn require(holds: bool, otherwise: &'static str) -> Validity {
     if holds { Ok(()) } else { Err(otherwise) }
 }

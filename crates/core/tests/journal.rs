@@ -1,4 +1,4 @@
-//! A root refuses a journal whose marks don't fit its program.
+//! A root refuses a journal whose checkpoints don't fit its program.
 
 use offshoot_core::{Engine, Limits, Peer, Run, Settings, Setup, Time};
 use offshoot_graph::{Expr, Graph, Node, Op, Program, Shape, Type, Value};
@@ -28,17 +28,21 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     Engine::root(setup, run, Time::ZERO)
 }
 
-/// A floor for a step of `main`: a last mark with no inputs, and this many outputs that ended with nothing in them.
-fn floor(step: u8, outputs: u8) -> Vec<u8> {
+/// A committed for a step of `main`: a last checkpoint with no inputs, and this many outputs that ended with nothing in
+/// them.
+fn committed(step: u8, outputs: u8) -> Vec<u8> {
     let empty_end = postcard::to_stdvec(&(0_u64, u64::MAX, 1_u8)).unwrap();
     let (outs, saved) = (empty_end.repeat(outputs.into()), vec![0; outputs.into()]);
     [&[1, 1, 1, step, 0, outputs], &outs[..], &[0, 1, 1, 0, 0, outputs], &saved, &[0, 0, 0, 0]].concat()
 }
 
 #[test]
-fn marks_must_fit_their_steps() {
+fn checkpoints_must_fit_their_steps() {
     let refusal = |record: Vec<u8>| start(&record).err();
-    assert_eq!(refusal(floor(0, 1)), None);
-    assert_eq!(refusal(floor(0, 2)).unwrap(), "the journal is damaged: it holds a mark with other connections");
-    assert_eq!(refusal(floor(1, 1)).unwrap(), "the journal is damaged: it holds a path that leads to no step");
+    assert_eq!(refusal(committed(0, 1)), None);
+    assert_eq!(
+        refusal(committed(0, 2)).unwrap(),
+        "the journal is damaged: it holds a checkpoint with other connections"
+    );
+    assert_eq!(refusal(committed(1, 1)).unwrap(), "the journal is damaged: it holds a path that leads to no step");
 }

@@ -200,7 +200,7 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
         window_bytes_min,
         chunk_bytes_max: chunk,
         page_bytes: dice.magnitude(chunk / 2..=chunk * 8),
-        mark_every_bytes: dice.magnitude(chunk / 2..=chunk * 32),
+        checkpoint_every_bytes: dice.magnitude(chunk / 2..=chunk * 32),
         whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
         saved_items_max: u64::MAX,
     };

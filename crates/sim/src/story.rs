@@ -116,7 +116,7 @@ fn make_plain(settings: &mut Settings, timing: &mut Timing) {
         window_bytes_min: 32,
         chunk_bytes_max: 32,
         page_bytes: 64,
-        mark_every_bytes: 64,
+        checkpoint_every_bytes: 64,
         whole_bytes_max: 16,
         ..settings.limits.clone()
     };

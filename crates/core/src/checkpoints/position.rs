@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// A file's header counts as this much more than its length, so that windows also bound the number of tiny files.
 const FILE_WEIGHT: u64 = 255;
-/// Added to the CRC's state at a file's end. A CRC weighs it by its place, so it fixes the file's own length, and a body
-/// that holds a header can't pass for two files.
+/// Added to the CRC's state at a file's end. A CRC weighs it by its place, so it fixes the file's own length, and a
+/// body that holds a header can't pass for two files.
 const FILE_END_SEAL: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// Eight pebibytes, which no connection reaches. The ranks of all of a step's connections then add up without overflow.
@@ -160,9 +160,9 @@ mod tests {
     #[test]
     fn where_a_file_ends_is_part_of_the_digest() {
         let header = FileHeader::plain("a");
-        let boundary = [&[0], &header.to_piece().parts().1[..], &[0; FILE_WEIGHT as usize]].concat();
-        let early = end_of(&[file(&header, b"x"), file(&header, &[b"y", &boundary[..], b"z"].concat())].concat());
-        let late = end_of(&[file(&header, &[b"x", &boundary[..], b"y"].concat()), file(&header, b"z")].concat());
+        let barrier = [&[0], &header.to_piece().parts().1[..], &[0; FILE_WEIGHT as usize]].concat();
+        let early = end_of(&[file(&header, b"x"), file(&header, &[b"y", &barrier[..], b"z"].concat())].concat());
+        let late = end_of(&[file(&header, &[b"x", &barrier[..], b"y"].concat()), file(&header, b"z")].concat());
         assert_eq!(early.offset, late.offset);
         assert_ne!(early.digest, late.digest);
     }

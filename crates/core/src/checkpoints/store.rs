@@ -1,6 +1,6 @@
-//! The marks that an engine keeps for everything at and below it. The root's copy is the run's journal.
+//! The checkpoints that an engine keeps for everything at and below it. The root's copy is the run's journal.
 
-use super::{Mark, Path};
+use super::{Checkpoint, Path};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,52 +8,53 @@ use std::sync::Arc;
 /// A change to a store. Each is applied on its way up the tree, so an engine knows all that its ancestors do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Update {
-    /// Keeps the step's marks whose progress is at most `keep`, and adds `marks`.
-    Marks { path: Path, keep: u64, marks: Vec<Arc<Mark>> },
-    /// The step's mark in the latest cut that was acknowledged. It is never thinned out.
-    Floor { path: Path, mark: Arc<Mark> },
+    /// Keeps the step's checkpoints whose progress is at most `keep`, and adds `checkpoints`.
+    Checkpoints { path: Path, keep: u64, checkpoints: Vec<Arc<Checkpoint>> },
+    /// The step's checkpoint in the latest cut that was acknowledged. It is never thinned out.
+    Committed { path: Path, checkpoint: Arc<Checkpoint> },
     /// Drops everything inside the items of an `each` before this one.
     ForgetItems { each: Path, below: u64 },
 }
 
 impl Update {
     pub fn path(&self) -> &[u64] {
-        let (Self::Marks { path, .. } | Self::Floor { path, .. } | Self::ForgetItems { each: path, .. }) = self;
+        let (Self::Checkpoints { path, .. } | Self::Committed { path, .. } | Self::ForgetItems { each: path, .. }) =
+            self;
         path
     }
 }
 
 #[derive(Debug, Default)]
 struct Entry {
-    marks: Vec<Arc<Mark>>,
-    floor: Option<Arc<Mark>>,
+    checkpoints: Vec<Arc<Checkpoint>>,
+    committed: Option<Arc<Checkpoint>>,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct MarkStore(BTreeMap<Path, Entry>);
+pub(crate) struct CheckpointStore(BTreeMap<Path, Entry>);
 
-impl MarkStore {
+impl CheckpointStore {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     pub fn apply(&mut self, update: Update) {
         match update {
-            Update::Marks { path, marks, .. } if marks.is_empty() && !self.0.contains_key(&path) => {}
-            Update::Marks { path, keep, marks } => {
+            Update::Checkpoints { path, checkpoints, .. } if checkpoints.is_empty() && !self.0.contains_key(&path) => {}
+            Update::Checkpoints { path, keep, checkpoints } => {
                 let steps = self.0.len();
-                let list = &mut self.0.entry(path).or_default().marks;
-                list.retain(|mark| mark.progress() <= keep);
-                marks.into_iter().for_each(|mark| super::push(list, mark));
+                let list = &mut self.0.entry(path).or_default().checkpoints;
+                list.retain(|checkpoint| checkpoint.progress() <= keep);
+                checkpoints.into_iter().for_each(|checkpoint| super::push(list, checkpoint));
                 super::thin_in_a_crowd(list, steps);
             }
-            Update::Floor { path, mark } => {
+            Update::Committed { path, checkpoint } => {
                 let entry = self.0.entry(path).or_default();
-                // A final floor says it all, and there may be a great many of them.
-                if mark.done && mark.sink.is_some() {
-                    entry.marks = Vec::new();
+                // A final committed checkpoint says it all, and there may be a great many of them.
+                if checkpoint.done && checkpoint.sink.is_some() {
+                    entry.checkpoints = Vec::new();
                 }
-                entry.floor = Some(mark);
+                entry.committed = Some(checkpoint);
             }
             Update::ForgetItems { each, below } => {
                 let item = |number| [&each[..], &[number]].concat();
@@ -62,18 +63,18 @@ impl MarkStore {
         }
     }
 
-    pub fn floor(&self, path: &[u64]) -> Option<&Arc<Mark>> {
-        self.0.get(path)?.floor.as_ref()
+    pub fn committed(&self, path: &[u64]) -> Option<&Arc<Checkpoint>> {
+        self.0.get(path)?.committed.as_ref()
     }
 
-    /// In order, with the floor among them.
-    pub fn marks(&self, path: &[u64]) -> Vec<Arc<Mark>> {
+    /// In order, with the committed one among them.
+    pub fn checkpoints(&self, path: &[u64]) -> Vec<Arc<Checkpoint>> {
         let Some(entry) = self.0.get(path) else { return Vec::new() };
-        let mut marks = entry.marks.clone();
-        if let Some(floor) = &entry.floor {
-            super::insert(&mut marks, floor.clone());
+        let mut checkpoints = entry.checkpoints.clone();
+        if let Some(committed) = &entry.committed {
+            super::insert(&mut checkpoints, committed.clone());
         }
-        marks
+        checkpoints
     }
 
     fn under(&self, prefix: &[u64]) -> impl Iterator<Item = (&Path, &Entry)> {
@@ -87,22 +88,26 @@ impl MarkStore {
     /// The updates that would give an empty store everything under `prefix`.
     pub fn export(&self, prefix: &[u64]) -> Vec<Update> {
         let mut updates = Vec::new();
-        for (path, Entry { marks, floor }) in self.under(prefix) {
-            if !marks.is_empty() {
-                updates.push(Update::Marks { path: path.clone(), keep: 0, marks: marks.clone() });
+        for (path, Entry { checkpoints, committed }) in self.under(prefix) {
+            if !checkpoints.is_empty() {
+                updates.push(Update::Checkpoints { path: path.clone(), keep: 0, checkpoints: checkpoints.clone() });
             }
-            updates.extend(floor.iter().map(|mark| Update::Floor { path: path.clone(), mark: mark.clone() }));
+            updates.extend(
+                committed
+                    .iter()
+                    .map(|checkpoint| Update::Committed { path: path.clone(), checkpoint: checkpoint.clone() }),
+            );
         }
         updates
     }
 
-    /// Drops the marks under `prefix` that `unwanted` picks. It is told whether a mark is a floor.
-    pub fn remove(&mut self, prefix: &[u64], unwanted: impl Fn(&Mark, bool) -> bool) {
+    /// Drops the checkpoints under `prefix` that `unwanted` picks. It is told whether a checkpoint is committed.
+    pub fn remove(&mut self, prefix: &[u64], unwanted: impl Fn(&Checkpoint, bool) -> bool) {
         let end = [prefix, &[u64::MAX]].concat();
         let emptied = self.0.extract_if(prefix.to_vec()..end, |_, entry| {
-            entry.marks.retain(|mark| !unwanted(mark, false));
-            entry.floor.take_if(|mark| unwanted(mark, true));
-            entry.marks.is_empty() && entry.floor.is_none()
+            entry.checkpoints.retain(|checkpoint| !unwanted(checkpoint, false));
+            entry.committed.take_if(|checkpoint| unwanted(checkpoint, true));
+            entry.checkpoints.is_empty() && entry.committed.is_none()
         });
         emptied.for_each(drop);
     }

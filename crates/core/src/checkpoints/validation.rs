@@ -1,8 +1,8 @@
-//! Whether marks fit the steps that they claim to be of. They come from other engines, and from the journal.
+//! Whether checkpoints fit the steps that they claim to be of. They come from other engines, and from the journal.
 
-use super::{Cut, End, Mark, OFFSET_MAX, Pos, STATE_BYTES_MAX, Update, without_keys};
+use super::{Checkpoint, Cut, End, OFFSET_MAX, Pos, STATE_BYTES_MAX, Update, without_keys};
 use crate::plan::{Plan, PlanId, Step, reads};
-use crate::validation::{Sense, require};
+use crate::validation::{Validity, require};
 use offshoot_graph::{Op, Piece, Shape, Type, WireId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,64 +45,77 @@ impl<'a> Territory<'a> {
         }
     }
 
-    pub fn screen_update(&self, update: &Update) -> Sense {
+    pub fn validate_update(&self, update: &Update) -> Validity {
         let (plan, step) = self.step(update.path())?;
         match update {
-            Update::Marks { marks, .. } => marks.iter().try_for_each(|mark| self.screen_mark(plan, step, mark)),
-            Update::Floor { mark, .. } => self.screen_mark(plan, step, mark),
+            Update::Checkpoints { checkpoints, .. } => {
+                checkpoints.iter().try_for_each(|checkpoint| self.validate_checkpoint(plan, step, checkpoint))
+            }
+            Update::Committed { checkpoint, .. } => self.validate_checkpoint(plan, step, checkpoint),
             Update::ForgetItems { .. } => require(matches!(step.node.op, Op::Each { .. }), "items of a plain step"),
         }
     }
 
-    pub fn screen_cut(&self, cut: &Cut) -> Sense {
-        cut.iter().try_for_each(|(path, mark)| {
+    pub fn validate_cut(&self, cut: &Cut) -> Validity {
+        cut.iter().try_for_each(|(path, checkpoint)| {
             let (plan, step) = self.step(path)?;
-            self.screen_mark(plan, step, mark)
+            self.validate_checkpoint(plan, step, checkpoint)
         })
     }
 
-    /// For a mark of the whole plan.
-    pub fn screen_seal(&self, mark: &Mark) -> Sense {
-        require(mark.sealed && mark.sink.is_none() && mark.state.is_empty(), "a seal that is a step's mark")?;
-        self.screen_ports(self.plan, self.plan.inputs as usize, &self.plan.outputs, mark)
+    /// For a checkpoint of the whole plan.
+    pub fn validate_frame_checkpoint(&self, checkpoint: &Checkpoint) -> Validity {
+        require(
+            checkpoint.aligned && checkpoint.sink.is_none() && checkpoint.state.is_empty(),
+            "a step's checkpoint in place of a frame's",
+        )?;
+        self.validate_ports(self.plan, self.plan.inputs as usize, &self.plan.outputs, checkpoint)
     }
 
-    fn screen_mark(&self, plan: &Plan, step: &Step, mark: &Mark) -> Sense {
-        self.screen_ports(plan, reads(&step.node).count(), &step.node.outputs, mark)?;
+    fn validate_checkpoint(&self, plan: &Plan, step: &Step, checkpoint: &Checkpoint) -> Validity {
+        self.validate_ports(plan, reads(&step.node).count(), &step.node.outputs, checkpoint)?;
         let fits = match step.node.op {
             // One that was skipped has nothing to acknowledge.
-            _ if step.is_sink() => mark.sink.is_some() || mark.done,
-            _ if mark.sink.is_some() || (!mark.done && mark.outs.iter().any(|pos| pos.ended())) => false,
-            Op::Builtin { .. } => mark.state.len() <= STATE_BYTES_MAX,
-            // Its state counts the items that it has joined.
-            Op::Each { .. } if !mark.done => {
-                mark.state[..].try_into().is_ok_and(|joined| u64::from_le_bytes(joined) <= OFFSET_MAX)
+            _ if step.is_sink() => checkpoint.sink.is_some() || checkpoint.done,
+            _ if checkpoint.sink.is_some() || (!checkpoint.done && checkpoint.outs.iter().any(|pos| pos.ended())) => {
+                false
             }
-            _ => mark.done && mark.state.is_empty(),
+            Op::Builtin { .. } => checkpoint.state.len() <= STATE_BYTES_MAX,
+            // Its state counts the items that it has joined.
+            Op::Each { .. } if !checkpoint.done => {
+                checkpoint.state[..].try_into().is_ok_and(|joined| u64::from_le_bytes(joined) <= OFFSET_MAX)
+            }
+            _ => checkpoint.done && checkpoint.state.is_empty(),
         };
-        require(fits, "a mark that its step couldn't have made")
+        require(fits, "a checkpoint that its step couldn't have made")
     }
 
-    fn screen_ports(&self, plan: &Plan, ins: usize, outs: &[WireId], mark: &Mark) -> Sense {
-        let counts = (mark.ins.len(), mark.outs.len(), mark.saved.len());
-        require(counts == (ins, outs.len(), if mark.done { outs.len() } else { 0 }), "a mark with other connections")?;
-        require(mark.ins.iter().chain(&mark.outs).all(|pos| pos.is_possible()), "an impossible position")?;
-        require(mark.trouble.is_possible() && (mark.sealed || !mark.done), "a mark that contradicts itself")?;
-        for ((&wire, &pos), saved) in outs.iter().zip(&mark.outs).zip(&mark.saved) {
-            screen_ending(&plan.wires[wire as usize].shape, pos, saved.as_deref())?;
+    fn validate_ports(&self, plan: &Plan, ins: usize, outs: &[WireId], checkpoint: &Checkpoint) -> Validity {
+        let counts = (checkpoint.ins.len(), checkpoint.outs.len(), checkpoint.saved.len());
+        require(
+            counts == (ins, outs.len(), if checkpoint.done { outs.len() } else { 0 }),
+            "a checkpoint with other connections",
+        )?;
+        require(checkpoint.ins.iter().chain(&checkpoint.outs).all(|pos| pos.is_possible()), "an impossible position")?;
+        require(
+            checkpoint.uncaught.is_possible() && (checkpoint.aligned || !checkpoint.done),
+            "a checkpoint that contradicts itself",
+        )?;
+        for ((&wire, &pos), saved) in outs.iter().zip(&checkpoint.outs).zip(&checkpoint.saved) {
+            validate_ending(&plan.wires[wire as usize].shape, pos, saved.as_deref())?;
         }
-        self.screen_cut(&mark.inner)
+        self.validate_cut(&checkpoint.inner)
     }
 }
 
 /// For the end of a connection, with all of its data if that is given.
-pub(crate) fn screen_ending(shape: &Shape, end: Pos, pieces: Option<&[Piece]>) -> Sense {
+pub(crate) fn validate_ending(shape: &Shape, end: Pos, pieces: Option<&[Piece]>) -> Validity {
     require(end.is_possible() && end.ended(), "an impossible end")?;
     let Some(pieces) = pieces else { return Ok(()) };
     require(end.end.is_final(), "all the data of a connection that was stopped short")?;
     let is_one = pieces.len() <= 1 || matches!(shape, Shape::Stream(_));
     require(is_one && pieces.iter().all(|piece| piece.fits(shape)), "data that isn't of its connection's type")?;
-    screen_files(shape, &mut Some(false), pieces, end.end)?;
+    validate_files(shape, &mut Some(false), pieces, end.end)?;
     let ends_there =
         |form| pieces.iter().fold(Pos::START, |pos, piece| pos.after_in(form, piece)).with_end(end.end) == end;
     require(
@@ -112,7 +125,7 @@ pub(crate) fn screen_ending(shape: &Shape, end: Pos, pieces: Option<&[Piece]>) -
 }
 
 /// In a stream of files, data comes only between a file's start and its end. `in_file` is `None` while that is unknown.
-pub(crate) fn screen_files(shape: &Shape, in_file: &mut Option<bool>, pieces: &[Piece], end: End) -> Sense {
+pub(crate) fn validate_files(shape: &Shape, in_file: &mut Option<bool>, pieces: &[Piece], end: End) -> Validity {
     const OUT_OF_ORDER: &str = "the parts of a file out of order";
     for piece in pieces.iter().filter(|_| *shape == Shape::Stream(Type::File)) {
         let was_in_file = in_file.replace(*piece != Piece::FileEnd);

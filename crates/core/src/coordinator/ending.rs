@@ -7,7 +7,7 @@ use crate::{EngineId, Outcome, Status};
 use offshoot_graph::Value;
 
 const FINALLY_PLAN: PlanId = 1;
-/// No step of `main` has this number, so the marks of `finally` are apart from its.
+/// No step of `main` has this number, so the checkpoints of `finally` are apart from its.
 const FINALLY_STEP: u64 = u32::MAX as u64;
 
 pub(super) enum Stage {
@@ -36,7 +36,7 @@ impl Coordinator {
 
     /// Drops the outermost frame, and lets go of every engine that works for it.
     pub(super) fn stop_main(&mut self) {
-        self.direct(Directive::FlushMarks);
+        self.direct(Directive::FlushCheckpoints);
         // The engines go first, so that they stop their commands before they hear that their work is dropped.
         let children = self.members.iter().filter(|(_, member)| member.parent == Some(self.outbox.me.id));
         let children: Vec<EngineId> = children.map(|(&engine, _)| engine).collect();
@@ -66,14 +66,15 @@ impl Coordinator {
             Stage::Main { .. } | Stage::Finally(_) => outcome,
         };
         self.stage = Stage::Over;
-        self.direct(Directive::FlushMarks);
+        self.direct(Directive::FlushCheckpoints);
         self.hear_out_unless_succeeded(outcome.status);
         self.dismiss_all();
         let (engine_seconds, bytes_redone) = (self.broker.engine_seconds(self.now), self.bytes_redone);
-        self.direct(Directive::Part(Outcome { engine_seconds, bytes_redone, ..outcome }));
+        self.direct(Directive::ShutDown(Outcome { engine_seconds, bytes_redone, ..outcome }));
     }
 
-    /// Keeps the log whole: the commands that are stopped are heard until they are gone. After a success there are none.
+    /// Keeps the log whole: the commands that are stopped are heard until they are gone. After a success there are
+    /// none.
     fn hear_out_unless_succeeded(&mut self, status: Status) {
         if status != Status::Succeeded {
             let at_work = self.members.iter().filter(|(_, member)| member.parent.is_some());
@@ -90,7 +91,7 @@ impl Coordinator {
         std::mem::take(&mut self.departing).into_iter().for_each(|engine| self.direct(Directive::Forget(engine)));
     }
 
-    pub(super) fn on_parted(&mut self, engine: EngineId) {
+    pub(super) fn on_commands_stopped(&mut self, engine: EngineId) {
         if self.departing.remove(&engine) {
             self.direct(Directive::Forget(engine));
         }

@@ -1,7 +1,7 @@
 //! Acknowledges output, and keeps the journal from which a run resumes.
 
 use super::{Coordinator, Directive};
-use crate::checkpoints::{Cut, End, Mark, MarkStore, Update, digest_of};
+use crate::checkpoints::{Checkpoint, CheckpointStore, Cut, End, Update, digest_of};
 use crate::execution::Execution;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, decode, encode};
@@ -37,8 +37,8 @@ impl Coordinator {
         digests[&0]
     }
 
-    pub(super) fn replay(&mut self, records: &[Vec<u8>]) -> Result<MarkStore, String> {
-        let (layout, mut marks) = (self.layout(), MarkStore::default());
+    pub(super) fn replay(&mut self, records: &[Vec<u8>]) -> Result<CheckpointStore, String> {
+        let (layout, mut checkpoints) = (self.layout(), CheckpointStore::default());
         for record in records {
             self.ledger.added_bytes += record.len();
             for entry in decode(record) {
@@ -46,21 +46,22 @@ impl Coordinator {
                     Entry::Layout(found) if found == layout => {}
                     Entry::Layout(_) => return Err("the journal belongs to a different program".into()),
                     Entry::Update(update) => {
-                        let sense = self.territory_of(update.path()).screen_update(&update);
+                        let sense = self.territory_of(update.path()).validate_update(&update);
                         sense.map_err(|why| format!("the journal is damaged: it holds {why}"))?;
-                        marks.apply(update);
+                        checkpoints.apply(update);
                     }
                     Entry::Claim(path) => _ = self.once.started.insert(path),
                 }
             }
         }
         // What failed is tried again, so nothing that saw the failure stands.
-        let saw_failure = |mark: &Mark| mark.ins.iter().chain(&mark.outs).any(|pos| pos.end == End::Failed);
-        marks.remove(&[], |mark, _| mark.trouble.unfinished || saw_failure(mark));
+        let saw_failure =
+            |checkpoint: &Checkpoint| checkpoint.ins.iter().chain(&checkpoint.outs).any(|pos| pos.end == End::Failed);
+        checkpoints.remove(&[], |checkpoint, _| checkpoint.uncaught.unfinished || saw_failure(checkpoint));
         if records.is_empty() {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
         }
-        Ok(marks)
+        Ok(checkpoints)
     }
 
     fn journal(&mut self, order: JournalOrder) {
@@ -70,12 +71,12 @@ impl Coordinator {
         self.outbox.act(Action::Journal(order));
     }
 
-    /// Journals the marks that have reached the root, and rewrites the journal if that is due.
-    pub fn journal_marks(&mut self, execution: &mut Execution) {
+    /// Journals the checkpoints that have reached the root, and rewrites the journal if that is due.
+    pub fn journal_checkpoints(&mut self, execution: &mut Execution) {
         self.append(execution.take_unjournalled());
         if self.ledger.added_bytes > self.ledger.compacted_bytes.max(COMPACT_BYTES_MIN) {
             let head = [Entry::Layout(self.layout())].into_iter();
-            let updates = execution.marks().export(&[]).into_iter().map(Entry::Update);
+            let updates = execution.checkpoints().export(&[]).into_iter().map(Entry::Update);
             let record = encode(head.chain(updates).chain(self.once.started.iter().cloned().map(Entry::Claim)));
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (record.len(), 0);
             self.outbox.act(Action::Journal(JournalOrder::Compact { record }));
@@ -104,8 +105,8 @@ impl Coordinator {
         if !self.members.contains_key(&origin.id) {
             return;
         }
-        let floor = |path| execution.marks().floor(path).map_or(0, |floor| floor.progress());
-        let is_progress = cut.iter().any(|(path, mark)| floor(path) < mark.progress());
+        let committed = |path| execution.checkpoints().committed(path).map_or(0, |committed| committed.progress());
+        let is_progress = cut.iter().any(|(path, checkpoint)| committed(path) < checkpoint.progress());
         let Some(cut) = execution.accept_cut(cut) else {
             return self.tell(origin, FromRoot::Committed { id, accepted: false });
         };
@@ -114,12 +115,17 @@ impl Coordinator {
             self.ledger.restarts = 0;
         }
         cut.iter().for_each(|(path, _)| self.on_stored(path));
-        let acks = cut.iter().filter(|(_, mark)| mark.sink.is_some()).map(|(_, mark)| mark.state.clone()).collect();
-        let entries = cut.into_iter().map(|(path, mark)| Entry::Update(Update::Floor { path, mark })).collect();
+        let acks = cut
+            .iter()
+            .filter(|(_, checkpoint)| checkpoint.sink.is_some())
+            .map(|(_, checkpoint)| checkpoint.state.clone())
+            .collect();
+        let entries =
+            cut.into_iter().map(|(path, checkpoint)| Entry::Update(Update::Committed { path, checkpoint })).collect();
         self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });
     }
 
-    /// A retraction crossed a commit on its way. What is acknowledged stands, so everything starts again from there.
+    /// A rollback crossed a commit on its way. What is acknowledged stands, so everything starts again from there.
     pub fn on_acknowledged_contradicted(&mut self, sink: &str) {
         self.ledger.restarts += 1;
         if self.ledger.restarts > RESTARTS_MAX {
@@ -127,7 +133,7 @@ impl Coordinator {
             return self.end_run(Outcome::of(sink, Status::Diverged, message));
         }
         self.stop_main();
-        self.direct(Directive::DropProvisionalMarks);
+        self.direct(Directive::DropProvisionalCheckpoints);
         self.start_main();
     }
 }

@@ -10,7 +10,7 @@ mod requests;
 mod roster;
 mod validation;
 
-use crate::checkpoints::{MarkStore, Path};
+use crate::checkpoints::{CheckpointStore, Path};
 use crate::execution::Plans;
 use crate::outbox::Outbox;
 use crate::plan::PlanId;
@@ -40,14 +40,14 @@ pub(crate) enum Directive {
         path: Path,
         arguments: Vec<Value>,
     },
-    FlushMarks,
+    FlushCheckpoints,
     StopMain,
-    /// Forget every mark that could be contradicted.
-    DropProvisionalMarks,
+    /// Forget every checkpoint that could be contradicted.
+    DropProvisionalCheckpoints,
     /// Stop the root's commands, and hear them out with those of the engines that are departing.
     StopCommands,
     /// The run is over, once the last of its log is in.
-    Part(Outcome),
+    ShutDown(Outcome),
 }
 
 pub(crate) struct Coordinator {
@@ -82,8 +82,8 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    /// Plans the run, and gives the marks that its journal holds.
-    pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, MarkStore), String> {
+    /// Plans the run, and gives the checkpoints that its journal holds.
+    pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, CheckpointStore), String> {
         let (settings, me) = (setup.settings.clone(), setup.me);
         let mut broker = Broker::new(settings.policy.clone(), me.id, run.seed);
         if !settings.single {
@@ -112,10 +112,10 @@ impl Coordinator {
             queries: BTreeMap::new(),
             bytes_redone: 0,
         };
-        let marks = coordinator.replay(&run.records)?;
+        let checkpoints = coordinator.replay(&run.records)?;
         while coordinator.follow_broker() {}
         coordinator.start_main();
-        Ok((coordinator, marks))
+        Ok((coordinator, checkpoints))
     }
 
     pub fn plans(&self) -> &Plans {
@@ -186,7 +186,7 @@ impl Coordinator {
             }
             ToRoot::CommandStarted { name } => *self.log_attempt(&name) += 1,
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
-            ToRoot::Parted => self.on_parted(from.id),
+            ToRoot::CommandsStopped => self.on_commands_stopped(from.id),
             ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),
             ToRoot::WhoIsGone(mut engines) => {
                 engines.retain(|engine| !self.members.contains_key(engine));

@@ -38,7 +38,7 @@ impl Coordinator {
     pub fn on_notice(&mut self, notice: Notice) {
         // An engine that exits by itself has first seen its messages taken.
         if let Notice::Exited { engine, .. } = notice {
-            self.on_parted(engine);
+            self.on_commands_stopped(engine);
         }
         if self.is_over() {
             return;
@@ -204,7 +204,7 @@ impl Coordinator {
             }));
         }
         if self.departing.contains(&engine) {
-            return self.tell(member.peer, FromRoot::Part);
+            return self.tell(member.peer, FromRoot::StopCommands);
         }
         self.tell(member.peer, FromRoot::Shutdown { orphaned: lost });
         self.direct(Directive::Forget(engine));

@@ -1,13 +1,13 @@
-//! Screens what engines tell the root.
+//! Validates what engines tell the root.
 
 use super::Coordinator;
-use crate::validation::{Sense, require};
+use crate::validation::{Validity, require};
 use crate::wire::ToRoot;
 use crate::{EngineId, Peer, Status};
 use offshoot_graph::Op;
 
 impl Coordinator {
-    pub fn screen_engine_message(&self, from: Peer, message: &ToRoot) -> Sense {
+    pub fn validate_engine_message(&self, from: Peer, message: &ToRoot) -> Validity {
         let is_own_or_gone = |engine: &EngineId| self.members.get(engine).is_none_or(|it| it.parent == Some(from.id));
         match message {
             ToRoot::Hello { .. } => require(!self.members.contains_key(&from.id), "a second greeting"),
@@ -40,7 +40,7 @@ impl Coordinator {
             | ToRoot::Secrets { .. }
             | ToRoot::CommandStarted { .. }
             | ToRoot::Log { .. }
-            | ToRoot::Parted
+            | ToRoot::CommandsStopped
             | ToRoot::Redone(_)
             | ToRoot::WhoIsGone(_)
             | ToRoot::Report { .. }

@@ -2,7 +2,7 @@
 
 use super::{FrameId, NodeId};
 use crate::placement::{HandOffId, PoolId};
-use crate::streams::PipeId;
+use crate::streams::StreamId;
 use std::collections::VecDeque;
 
 /// One turn is this much work at most, so that leases and small messages never wait long behind a busy graph.
@@ -13,14 +13,14 @@ const TASK_BYTES: u64 = 1 << 10;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Task {
     Node(NodeId),
-    Pipe(PipeId),
+    Stream(StreamId),
     Frame(FrameId),
 }
 
 /// Something to tell another engine once the tasks are done, when there may be more to say in one message.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Errand {
-    Announce(PipeId),
+    Announce(StreamId),
     Ship(HandOffId),
     Pool(PoolId),
 }

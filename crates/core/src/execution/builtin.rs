@@ -1,8 +1,8 @@
-//! Steps a built-in treatment, on this thread or in a job, and marks it as it goes.
+//! Steps a built-in treatment, on this thread or in a job, and checkpoints it as it goes.
 
 use super::recovery::Going;
 use super::{NodeId, State};
-use crate::checkpoints::{self, Cut, End, Mark, Pos};
+use crate::checkpoints::{self, Checkpoint, Cut, End, Pos};
 use crate::execution::Execution;
 use crate::io::{Stepped, Unstarted, Work};
 use crate::streams::{Next, ReaderId};
@@ -16,8 +16,8 @@ use std::time::Duration;
 const INLINE_BYTES_MAX: u64 = 8 << 10;
 /// How many steps a node takes before others get a turn.
 const STEPS_IN_A_ROW: usize = 4;
-/// A slow stream marks this often.
-const MARK_INTERVAL: Duration = Duration::from_millis(100);
+/// A slow stream checkpoints this often.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct BuiltinRun {
     /// `None` while a job has it.
@@ -29,12 +29,13 @@ pub(crate) struct BuiltinRun {
     feeding: Option<(ReaderId, Pos, Vec<Pos>)>,
     cost: Cost,
     role: Role,
-    /// Bytes read and written: in all, and at the last mark.
+    /// Bytes read and written: in all, and at the last checkpoint.
     moved: u64,
-    marked: u64,
-    marked_at: Time,
-    /// Whether it couldn't mark where the last item ended, so that later marks don't replace the one before that.
-    missed_boundary: bool,
+    checkpointed: u64,
+    checkpointed_at: Time,
+    /// Whether it couldn't checkpoint where the last item ended, so that later checkpoints don't replace the one before
+    /// that.
+    missed_barrier: bool,
 }
 
 impl BuiltinRun {
@@ -72,12 +73,12 @@ impl Execution {
             name: if known { self.node_name(id) } else { node.step().node.label.clone() },
             path: if known { checkpoints::without_keys(&self.node_path(id)) } else { Vec::new() },
             args,
-            state: node.marks.last().map(|mark| mark.state.clone()),
+            state: node.checkpoints.last().map(|checkpoint| checkpoint.state.clone()),
             generation,
             value_bytes_max: self.limits.value_bytes_max as usize,
             scratch: self.scratch.clone(),
         };
-        let (treatment, job, feeding, marked_at) = (None, None, None, self.now);
+        let (treatment, job, feeding, checkpointed_at) = (None, None, None, self.now);
         let run = BuiltinRun {
             treatment,
             job,
@@ -86,9 +87,9 @@ impl Execution {
             cost,
             role,
             moved: 0,
-            marked: 0,
-            marked_at,
-            missed_boundary: false,
+            checkpointed: 0,
+            checkpointed_at,
+            missed_barrier: false,
         };
         self.nodes[id].state = State::Builtin(Box::new(run));
         self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking)?;
@@ -133,7 +134,7 @@ impl Execution {
                 let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.streams.peek(reader, self.batch_bytes(id, room))
                 {
                     Next::Wait => return Ok(false),
-                    Next::Boundary => return Ok(self.mark_at_boundary(id)),
+                    Next::Barrier => return Ok(self.checkpoint_at_barrier(id)),
                     Next::End if self.is_cut_short(id, reader) => {
                         self.pass_news(id, reader, from);
                         self.give_failure(id, self.streams.pos(reader).end);
@@ -144,7 +145,7 @@ impl Execution {
                 };
                 let to = ends[ends.len() - 1];
                 small = to.offset - from.offset <= INLINE_BYTES_MAX && (small || !to.ended());
-                // A retraction of anything that the step is given must reach it.
+                // A rollback of anything that the step is given must reach it.
                 self.streams.advance_pinned(reader, to);
                 self.pass_news(id, reader, from);
                 self.builtin(id).feeding = Some((reader, from, ends));
@@ -223,9 +224,9 @@ impl Execution {
 
     pub fn on_job_done(&mut self, done: JobDone) {
         let id = done.node;
-        // A retraction that came meanwhile voids the job, and whatever fault it met.
+        // A rollback that came meanwhile voids the job, and whatever fault it met.
         if self.nodes.contains_key(id) {
-            self.follow_retractions(id);
+            self.follow_rollbacks(id);
         }
         let Some(State::Builtin(run)) = self.nodes.get_mut(id).map(|node| &mut node.state) else { return };
         if run.job.take_if(|&mut job| job == done.id).is_some() {
@@ -237,7 +238,7 @@ impl Execution {
 
     fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
         let Stepped { treatment, taken, pieces } = match result {
-            Err(Fault::StaleState) => return self.try_earlier_mark(id),
+            Err(Fault::StaleState) => return self.try_earlier_checkpoint(id),
             result => result?,
         };
         let run = self.builtin(id);
@@ -254,23 +255,24 @@ impl Execution {
         }
         self.streams.produce(self.nodes[id].outs[0], pieces);
         self.has_worked = true;
-        let (now, every) = (self.now, self.limits.mark_every_bytes);
-        // Steps that share an engine with thousands are all slow, and would mark at every turn.
-        let interval = MARK_INTERVAL * (1 + self.nodes.len() / checkpoints::CROWD_STEPS) as u32;
+        let (now, every) = (self.now, self.limits.checkpoint_every_bytes);
+        // Steps that share an engine with thousands are all slow, and would checkpoint at every turn.
+        let interval = CHECKPOINT_INTERVAL * (1 + self.nodes.len() / checkpoints::CROWD_STEPS) as u32;
         let run = self.builtin(id);
         run.moved += moved;
-        let due = run.moved - run.marked >= every || now >= run.marked_at + interval;
+        let due = run.moved - run.checkpointed >= every || now >= run.checkpointed_at + interval;
         if due || run.role == (Role::Sink { live: true }) {
-            self.mark_builtin(id, false);
+            self.checkpoint_builtin(id, false);
         }
         Ok(())
     }
 
-    /// A step that has no mark where an item ends goes further back when the next item is lost. Without their output
-    /// at hand, the earlier items would then run again. So its inputs are retained from where it stands, which is a mark.
+    /// A step that has no checkpoint where an item ends goes further back when the next item is lost. Without their
+    /// output at hand, the earlier items would then run again. So its inputs are retained from where it stands, which
+    /// is a checkpoint.
     fn keep_items_from_here(&mut self, id: NodeId) {
         let run = self.builtin(id);
-        if run.missed_boundary || run.treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
+        if run.missed_barrier || run.treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
             return;
         }
         let node = &self.nodes[id];
@@ -284,48 +286,48 @@ impl Execution {
         self.seek_inputs(id);
         self.keep_items_from_here(id);
         if self.nodes[id].is_sink() && self.on_sink_started(id) {
-            // The sink has checked its staged data against its last mark alone.
-            let marks = &mut self.nodes[id].marks;
-            marks.iter_mut().rev().skip(1).for_each(|mark| Arc::make_mut(mark).sealed = false);
-            self.note_seal(id);
+            // The sink has checked its staged data against its last checkpoint alone.
+            let checkpoints = &mut self.nodes[id].checkpoints;
+            checkpoints.iter_mut().rev().skip(1).for_each(|checkpoint| Arc::make_mut(checkpoint).aligned = false);
+            self.note_aligned(id);
         }
     }
 
-    fn try_earlier_mark(&mut self, id: NodeId) -> Result<(), Fault> {
-        let stale = self.nodes[id].marks.last().ok_or(Fault::StaleState)?.progress();
-        if self.nodes[id].is_sink() && self.acknowledged(id).is_some_and(|floor| floor.progress() >= stale) {
+    fn try_earlier_checkpoint(&mut self, id: NodeId) -> Result<(), Fault> {
+        let stale = self.nodes[id].checkpoints.last().ok_or(Fault::StaleState)?.progress();
+        if self.nodes[id].is_sink() && self.acknowledged(id).is_some_and(|committed| committed.progress() >= stale) {
             return Err(Fault::StaleState);
         }
-        self.go_back(id, Going::ToReplay, |mark| mark.progress() < stale);
+        self.go_back(id, Going::ToReplay, |checkpoint| checkpoint.progress() < stale);
         Ok(())
     }
 
-    /// Marks where an item of an `each` ended, and passes the boundary on.
-    fn mark_at_boundary(&mut self, id: NodeId) -> bool {
-        self.builtin(id).missed_boundary = false;
-        if self.mark_builtin(id, true) {
-            self.streams.mark_boundary(self.nodes[id].outs[0]);
+    /// Checkpoints where an item of an `each` ended, and passes the barrier on.
+    fn checkpoint_at_barrier(&mut self, id: NodeId) -> bool {
+        self.builtin(id).missed_barrier = false;
+        if self.checkpoint_builtin(id, true) {
+            self.streams.checkpoint_barrier(self.nodes[id].outs[0]);
         } else {
-            self.builtin(id).missed_boundary = true;
+            self.builtin(id).missed_barrier = true;
         }
         true
     }
 
-    fn mark_builtin(&mut self, id: NodeId, at_boundary: bool) -> bool {
+    fn checkpoint_builtin(&mut self, id: NodeId, at_barrier: bool) -> bool {
         let now = self.now;
         let run = self.builtin(id);
         let treatment = run.treatment.as_ref().filter(|treatment| treatment.wants() != Want::Nothing);
         let Some(state) = treatment.and_then(|treatment| treatment.save()) else { return false };
         let is_sink = matches!(run.role, Role::Sink { .. });
         if state.len() > checkpoints::STATE_BYTES_MAX && !is_sink {
-            run.marked = run.moved;
+            run.checkpointed = run.moved;
             return false;
         }
-        let bytes = run.moved - std::mem::replace(&mut run.marked, run.moved);
-        run.marked_at = now;
-        let sealed = at_boundary || (is_sink && !self.nodes[id].step().tainted);
-        let mark = Mark { sealed, ..self.mark_here(id, state.into()) };
-        self.add_mark(id, mark);
+        let bytes = run.moved - std::mem::replace(&mut run.checkpointed, run.moved);
+        run.checkpointed_at = now;
+        let aligned = at_barrier || (is_sink && !self.nodes[id].step().nondeterministic);
+        let checkpoint = Checkpoint { aligned, ..self.checkpoint_here(id, state.into()) };
+        self.add_checkpoint(id, checkpoint);
         self.note_progress(bytes);
         self.keep_items_from_here(id);
         true

@@ -1,4 +1,4 @@
-//! Connects one attempt at a command to its pipes. A command has no mark but its end.
+//! Connects one attempt at a command to its streams. A command has no checkpoint but its end.
 
 use super::evaluator::Evaluator;
 use super::recovery::Going;
@@ -117,7 +117,8 @@ impl Execution {
 
     fn spawn(&mut self, id: NodeId) {
         if self.nodes[id].step().contents.has(Contents::UNREPEATABLE) {
-            (0..self.nodes[id].outs.len()).for_each(|port| self.streams.retract(self.nodes[id].outs[port], Pos::START));
+            (0..self.nodes[id].outs.len())
+                .for_each(|port| self.streams.roll_back(self.nodes[id].outs[port], Pos::START));
         }
         self.seek_inputs(id);
         let spec = self.command(id).unclaimed.take().expect("it hasn't started");
@@ -225,7 +226,7 @@ impl Execution {
             let from = self.streams.pos(reader);
             let (feed, order) = match self.streams.peek(reader, 4 * self.limits.chunk_bytes_max) {
                 Next::Wait => return,
-                Next::Boundary => continue,
+                Next::Barrier => continue,
                 Next::End => (Feed::Over, CommandOrder::EndInput { input }),
                 Next::Pieces(pieces) => {
                     self.streams.advance_pinned(reader, pieces[pieces.len() - 1].1);
@@ -245,8 +246,8 @@ impl Execution {
     }
 
     pub fn on_command_event(&mut self, command: u64, event: CommandEvent) {
-        // A retraction that came meanwhile voids the attempt.
-        self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_retractions(id));
+        // A rollback that came meanwhile voids the attempt.
+        self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_rollbacks(id));
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
             CommandEvent::Fed { input } => {

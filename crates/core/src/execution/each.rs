@@ -1,18 +1,18 @@
 //! `each`: splits a stream into items, runs a frame for each, and joins their outputs in order.
 //!
 //! Only the oldest item, the *head*, is joined. Items that wait for a slower one run ahead into the spool, but those
-//! that wait only for a slow reader downstream are held back. The node marks between items and puts a boundary in its
-//! outputs there, so that redoing one item takes nothing downstream further back.
+//! that wait only for a slow reader downstream are held back. The node checkpoints between items and puts a barrier in
+//! its outputs there, so that redoing one item takes nothing downstream further back.
 
 mod joining;
 mod splitting;
 
 use super::{FrameId, NodeId, State};
-use crate::checkpoints::{Cut, End, Mark, Pos, Trouble, Update};
+use crate::checkpoints::{Checkpoint, Cut, End, Pos, Uncaught, Update};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::plan::{Contents, PlanId};
-use crate::streams::{PipeId, ReaderId};
+use crate::streams::{ReaderId, StreamId};
 use crate::{Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::Value;
@@ -33,7 +33,7 @@ pub(crate) struct Each {
     /// The number of the first item that isn't done. Those after it run ahead.
     front: u64,
     /// The body of the last item, until all of it has been read.
-    filling: Option<PipeId>,
+    filling: Option<StreamId>,
     /// Whether no more items will start.
     exhausted: bool,
     /// Whether every reader has stopped, so that it only lets running commands end.
@@ -44,22 +44,22 @@ pub(crate) struct Each {
     keepers: Vec<ReaderId>,
     /// The sinks of joined items, which are acknowledged with the node's own group.
     sinks: Cut,
-    /// The head at the last mark.
-    marked: u64,
+    /// The head at the last checkpoint.
+    checkpointed: u64,
     /// How often an item's body has been read again since an item was last joined.
     rereads: u32,
     /// How each output will end. Once a joined item's has failed, those of later items are dropped.
     ends: Vec<End>,
     /// Of joined items.
-    trouble: Trouble,
+    uncaught: Uncaught,
     /// Whether the stream of items failed inside the last item's body.
     cut_short: bool,
 }
 
 impl Each {
-    /// Whether a joined item met a failure. Marks don't record that, so there are none from then on.
+    /// Whether a joined item met a failure. Checkpoints don't record that, so there are none from then on.
     fn has_failed(&self) -> bool {
-        let failed = self.ends.iter().any(|end| end.is_failure()) || !self.trouble.is_none();
+        let failed = self.ends.iter().any(|end| end.is_failure()) || !self.uncaught.is_none();
         failed || (self.cut_short && self.items.is_empty())
     }
 }
@@ -68,15 +68,15 @@ struct Item {
     /// Where it begins in the stream of items.
     start: Pos,
     frame: FrameId,
-    body: Option<PipeId>,
+    body: Option<StreamId>,
     joins: Vec<Join>,
-    done: Option<Mark>,
+    done: Option<Checkpoint>,
 }
 
 struct Join {
     reader: ReaderId,
-    /// Boundaries inside the item: the position in its output, and in the joined output.
-    boundaries: Vec<(Pos, Pos)>,
+    /// Barriers inside the item: the position in its output, and in the joined output.
+    barriers: Vec<(Pos, Pos)>,
 }
 
 impl Execution {
@@ -95,13 +95,16 @@ impl Execution {
         let keepers = (1..self.nodes[id].inputs().len()).map(|at| {
             let witness = self.nodes[id].inputs()[at];
             self.streams.idle(witness);
-            let keeper = self.streams.add_reader(self.streams.pipe_of(witness));
+            let keeper = self.streams.add_reader(self.streams.stream_of(witness));
             self.streams.seek(keeper, Pos::START);
             keeper
         });
         let keepers = keepers.collect();
         let node = &mut self.nodes[id];
-        let head = node.marks.last().map_or(0, |mark| u64::from_le_bytes(mark.state[..].try_into().expect("8 bytes")));
+        let head = node
+            .checkpoints
+            .last()
+            .map_or(0, |checkpoint| u64::from_le_bytes(checkpoint.state[..].try_into().expect("8 bytes")));
         node.state = State::Each(Box::new(Each {
             body,
             width,
@@ -116,10 +119,10 @@ impl Execution {
             head_outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
             keepers,
             sinks: Cut::new(),
-            marked: head,
+            checkpointed: head,
             rereads: 0,
             ends: vec![End::Full; node.outs.len()],
-            trouble: Trouble::default(),
+            uncaught: Uncaught::default(),
             cut_short: false,
         }));
         self.run_each(id);
@@ -133,11 +136,11 @@ impl Execution {
     fn drop_item(&mut self, id: NodeId, item: Item) {
         self.drop_frame(item.frame, Producer::Node(id));
         for join in item.joins {
-            let pipe = self.streams.pipe_of(join.reader);
+            let stream = self.streams.stream_of(join.reader);
             self.remove_reader(join.reader);
-            self.remove_pipe(pipe);
+            self.remove_stream(stream);
         }
-        item.body.into_iter().for_each(|body| self.remove_pipe(body));
+        item.body.into_iter().for_each(|body| self.remove_stream(body));
     }
 
     pub(super) fn run_each(&mut self, id: NodeId) {
@@ -145,9 +148,9 @@ impl Execution {
         let contents = node.step().contents;
         let unwanted = !node.outs.is_empty() && node.outs.iter().all(|&out| self.streams.is_unwanted(out));
         if unwanted && !contents.has(Contents::SINK) && !contents.has(Contents::ONCE) && !self.each(id).stopping {
-            self.mark_each(id);
+            self.checkpoint_each(id);
             self.each(id).stopping = true;
-            if !contents.has(Contents::COMMAND) && !self.nodes[id].step().tainted {
+            if !contents.has(Contents::COMMAND) && !self.nodes[id].step().nondeterministic {
                 return self.finish(id, End::Short, Bytes::new(), Cut::new());
             }
             self.stop_joining(id);
@@ -168,11 +171,11 @@ impl Execution {
         let read = self.streams.pos(self.items_reader(id)).end;
         let each = self.each(id);
         let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
-        self.nodes[id].trouble = std::mem::take(&mut each.trouble);
+        self.nodes[id].uncaught = std::mem::take(&mut each.uncaught);
         self.finish_ports(id, |port| if stopped { End::Short } else { ends[port].max(read) }, Bytes::new(), sinks);
     }
 
-    pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Mark>) {
+    pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Checkpoint>) {
         let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let each = self.each(id);
         let item = &mut each.items[(number - each.head) as usize];
@@ -203,12 +206,12 @@ impl Execution {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         let item = number.checked_sub(each.head).and_then(|at| each.items.get(at as usize));
         for join in item.into_iter().flat_map(|item| &item.joins) {
-            self.streams.set_eager(self.streams.pipe_of(join.reader), eager);
+            self.streams.set_eager(self.streams.stream_of(join.reader), eager);
         }
     }
 
-    /// The pipe that an `each` is copying a file's body to.
-    pub(super) fn body_being_filled(&self, id: NodeId) -> Option<&PipeId> {
+    /// The stream that an `each` is copying a file's body to.
+    pub(super) fn body_being_filled(&self, id: NodeId) -> Option<&StreamId> {
         let State::Each(each) = &self.nodes[id].state else { return None };
         each.filling.as_ref()
     }
@@ -230,36 +233,46 @@ impl Execution {
         self.each(id).items.front().map_or(read, |item| item.start)
     }
 
-    /// Marks a running `each` before its head item, if it can start there.
-    pub(super) fn mark_each(&mut self, id: NodeId) {
+    /// Checkpoints a running `each` before its head item, if it can start there.
+    pub(super) fn checkpoint_each(&mut self, id: NodeId) {
         let node = &self.nodes[id];
         let State::Each(each) = &node.state else { return };
-        let outer_tainted =
-            node.inputs()[1..].iter().any(|&reader| self.streams.is_tainted(self.streams.pipe_of(reader)));
-        if each.marked == each.head || each.stopping || outer_tainted || !each.sinks.is_empty() || each.has_failed() {
+        let outer_nondeterministic =
+            node.inputs()[1..].iter().any(|&reader| self.streams.is_nondeterministic(self.streams.stream_of(reader)));
+        if each.checkpointed == each.head
+            || each.stopping
+            || outer_nondeterministic
+            || !each.sinks.is_empty()
+            || each.has_failed()
+        {
             return;
         }
         let (state, outs) = (Bytes::copy_from_slice(&each.head.to_le_bytes()), each.head_outs.clone());
-        let (mut mark, items) =
-            (Mark { outs, sealed: node.step().tainted, ..self.mark_here(id, state) }, node.blocks_ended);
-        mark.ins[items] = self.head_start(id);
-        let progress = mark.progress().saturating_sub(self.nodes[id].marks.last().map_or(0, |mark| mark.progress()));
+        let (mut checkpoint, items) = (
+            Checkpoint { outs, aligned: node.step().nondeterministic, ..self.checkpoint_here(id, state) },
+            node.blocks_ended,
+        );
+        checkpoint.ins[items] = self.head_start(id);
+        let progress = checkpoint
+            .progress()
+            .saturating_sub(self.nodes[id].checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()));
         let each = self.each(id);
-        each.marked = each.head;
-        self.add_mark(id, mark);
+        each.checkpointed = each.head;
+        self.add_checkpoint(id, checkpoint);
         self.note_progress(progress / 2);
     }
 
-    /// Drops the marks inside joined items, unless they record acknowledged work and the items may be gone over again.
+    /// Drops the checkpoints inside joined items, unless they record acknowledged work and the items may be gone over
+    /// again.
     pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        let below = if each.has_failed() { each.marked } else { each.head };
+        let below = if each.has_failed() { each.checkpointed } else { each.head };
         (below > 0 && !self.remembers_items(id)).then(|| Update::ForgetItems { each: self.body_path(id), below })
     }
 
     fn remembers_items(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
-        node.step().acknowledges && (!node.outs.is_empty() || node.step().tainted)
+        node.step().acknowledges && (!node.outs.is_empty() || node.step().nondeterministic)
     }
 
     /// Ends the run if it must remember more items than the memory limit has room for.
@@ -274,7 +287,7 @@ impl Execution {
         }
     }
 
-    /// Whether a retraction of the stream of items leaves those that were joined alone.
+    /// Whether a rollback of the stream of items leaves those that were joined alone.
     pub(super) fn spares_joined_items(&self, id: NodeId, offset: u64) -> bool {
         let State::Each(each) = &self.nodes[id].state else { return false };
         let read = self.streams.pos(self.items_reader(id)).with_end(End::NotYet);
@@ -283,7 +296,7 @@ impl Execution {
     }
 
     /// Starts again the items that were read from `offset` on.
-    pub(super) fn retract_items(&mut self, id: NodeId, offset: u64) {
+    pub(super) fn roll_back_items(&mut self, id: NodeId, offset: u64) {
         let read = self.streams.pos(self.items_reader(id)).with_end(End::NotYet);
         let each = self.each(id);
         let ends = each.items.iter().skip(1).map(|item| item.start).chain([read]);
@@ -308,7 +321,7 @@ impl Execution {
 
     /// Drops the items from this one on, to read and run them again.
     fn redo_items(&mut self, id: NodeId, number: u64) {
-        self.flush_marks();
+        self.flush_checkpoints();
         let reader = self.items_reader(id);
         let read = self.streams.pos(reader).with_end(End::NotYet);
         let each = self.each(id);
@@ -322,7 +335,7 @@ impl Execution {
         self.streams.seek(reader, dropped.front().map_or(read, |item| item.start));
         dropped.into_iter().for_each(|item| self.drop_item(id, item));
         for (port, pos) in head_outs.into_iter().enumerate() {
-            self.streams.retract(self.nodes[id].outs[port], pos);
+            self.streams.roll_back(self.nodes[id].outs[port], pos);
         }
         self.limit_pools(id);
         self.wake(id);

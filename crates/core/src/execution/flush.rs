@@ -1,4 +1,4 @@
-//! Passes new marks up the tree, in batches. A node that comes and goes between two batches costs nothing.
+//! Passes new checkpoints up the tree, in batches. A node that comes and goes between two batches costs nothing.
 
 use super::{FrameId, NodeId, Parent};
 use crate::Time;
@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
-/// A fast stream doesn't wait for the interval: this many marks' worth of bytes goes straight to the root.
-const URGENT_MARKS: u64 = 4;
+/// A fast stream doesn't wait for the interval: this many checkpoints' worth of bytes goes straight to the root.
+const URGENT_CHECKPOINTS: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Flush {
@@ -48,10 +48,10 @@ impl Execution {
         }
     }
 
-    /// Counts the bytes that a new mark covers.
+    /// Counts the bytes that a new checkpoint covers.
     pub(super) fn note_progress(&mut self, bytes: u64) {
         self.flush.bytes += bytes;
-        self.flush.urgent |= self.flush.bytes >= URGENT_MARKS * self.limits.mark_every_bytes;
+        self.flush.urgent |= self.flush.bytes >= URGENT_CHECKPOINTS * self.limits.checkpoint_every_bytes;
     }
 
     pub(super) fn review_later(&mut self, frame: FrameId) {
@@ -65,7 +65,7 @@ impl Execution {
     pub(super) fn take_updates(&mut self, frame: FrameId, updates: impl IntoIterator<Item = Update>, urgent: bool) {
         let queue = self.flush.updates.entry(self.frames[frame].top).or_default();
         for update in updates {
-            self.marks.apply(update.clone());
+            self.checkpoints.apply(update.clone());
             queue.push(update);
         }
         self.flush.urgent |= urgent;
@@ -76,11 +76,11 @@ impl Execution {
         if self.flush.due.take_if(|&mut due| due <= self.now).is_none() {
             return;
         }
-        self.flush_marks();
+        self.flush_checkpoints();
         std::mem::take(&mut self.flush.reviews).into_iter().for_each(|frame| self.review(frame));
     }
 
-    pub fn flush_marks(&mut self) {
+    pub fn flush_checkpoints(&mut self) {
         for id in std::mem::take(&mut self.flush.nodes) {
             if self.nodes.contains_key(id) {
                 self.flush_node(id);
@@ -99,23 +99,26 @@ impl Execution {
         let Some(updates) = self.flush.updates.remove(&top).filter(|updates| !updates.is_empty()) else { return };
         match self.frames.get(top).map(|frame| &frame.parent) {
             Some(Parent::Run(_)) => self.unjournalled.extend(updates),
-            Some(_) => self.tell_owner(top, ToOwner::Marks { updates, urgent }),
+            Some(_) => self.tell_owner(top, ToOwner::Checkpoints { updates, urgent }),
             None => {}
         }
     }
 
     fn flush_node(&mut self, id: NodeId) {
-        self.mark_each(id);
+        self.checkpoint_each(id);
         let (path, forget) = (self.node_path(id), self.forget_items(id));
         let node = &mut self.nodes[id];
         node.dirty = false;
-        // A scope's other marks are cuts of what is inside it, whose marks go up on their own.
-        let new = node.marks.iter().filter(|mark| mark.progress() > node.flushed && (mark.done || !node.is_scope()));
-        let marks: Vec<_> = new.cloned().collect();
+        // A scope's other checkpoints are cuts of what is inside it, whose checkpoints go up on their own.
+        let new = node
+            .checkpoints
+            .iter()
+            .filter(|checkpoint| checkpoint.progress() > node.flushed && (checkpoint.done || !node.is_scope()));
+        let checkpoints: Vec<_> = new.cloned().collect();
         let keep = node.flushed;
-        node.flushed = marks.last().map_or(keep, |mark| mark.progress());
+        node.flushed = checkpoints.last().map_or(keep, |checkpoint| checkpoint.progress());
         let frame = node.frame;
-        self.take_updates(frame, [Update::Marks { path, keep, marks }].into_iter().chain(forget), false);
+        self.take_updates(frame, [Update::Checkpoints { path, keep, checkpoints }].into_iter().chain(forget), false);
     }
 
     pub(super) fn report_redone(&mut self) {

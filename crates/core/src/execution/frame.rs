@@ -3,12 +3,12 @@
 use super::agenda::Task;
 use super::groups::GroupState;
 use super::{Event, FrameId, NodeId};
-use crate::checkpoints::{Mark, Path};
+use crate::checkpoints::{Checkpoint, Path};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::placement::GuestId;
 use crate::plan::{Plan, PlanId};
-use crate::streams::{PipeId, ReaderId};
+use crate::streams::{ReaderId, StreamId};
 use crate::wire::Place;
 use offshoot_graph::{Value, eval};
 use offshoot_treatment::Fault;
@@ -25,7 +25,7 @@ pub(super) enum Parent {
     Run(Path),
     /// The scope or `if` that runs it here.
     Scope { node: NodeId, branch: Option<u64> },
-    /// `key` stands for the item's value, if that is tainted.
+    /// `key` stands for the item's value, if that is nondeterministic.
     Item { node: NodeId, number: u64, key: Option<u64> },
     /// It was handed to this engine.
     Guest(Box<Guest>),
@@ -39,7 +39,7 @@ pub(super) struct Guest {
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,
     /// One for each output.
-    pub slots: Vec<ReaderId>,
+    pub senders: Vec<ReaderId>,
 }
 
 #[derive(Debug)]
@@ -53,7 +53,7 @@ pub(super) struct Frame {
     in_item: bool,
     pub variables: Vec<Value>,
     /// By wire. Those of its inputs and outputs belong to whoever started it.
-    pub pipes: Vec<PipeId>,
+    pub streams: Vec<StreamId>,
     pub nodes: Vec<NodeId>,
     /// How many of `nodes` aren't done.
     pub unfinished: usize,
@@ -63,14 +63,14 @@ pub(super) struct Frame {
 }
 
 impl Execution {
-    /// Starts a plan on pipes that exist, from whatever marks this engine has for it.
+    /// Starts a plan on streams that exist, from whatever checkpoints this engine has for it.
     pub(super) fn start_frame(
         &mut self,
         plan_id: PlanId,
         parent: Parent,
         variables: Vec<Value>,
-        inputs: &[PipeId],
-        outputs: &[PipeId],
+        inputs: &[StreamId],
+        outputs: &[StreamId],
     ) -> FrameId {
         let plan = self.plans[&plan_id].clone();
         let (top, depth, in_item) = match &parent {
@@ -90,7 +90,7 @@ impl Execution {
             depth,
             in_item,
             variables,
-            pipes: Vec::with_capacity(plan.wires.len()),
+            streams: Vec::with_capacity(plan.wires.len()),
             nodes: Vec::with_capacity(plan.steps.len()),
             unfinished: plan.steps.len(),
             done: false,
@@ -98,20 +98,23 @@ impl Execution {
         });
         for (number, wire) in (0..).zip(&plan.wires) {
             let output = plan.outputs.iter().position(|&output| output == number).map(|port| &outputs[port]);
-            let pipe = match inputs.get(number as usize).or(output) {
+            let stream = match inputs.get(number as usize).or(output) {
                 Some(&shared) => shared,
-                None => self.add_pipe(Producer::Node(NodeId::default()), wire),
+                None => self.add_stream(Producer::Node(NodeId::default()), wire),
             };
-            self.streams.describe(pipe, wire);
-            self.frames[id].pipes.push(pipe);
+            self.streams.describe(stream, wire);
+            self.frames[id].streams.push(stream);
         }
         if let Err(fault) = self.evaluate_values(id) {
             self.fail(super::node::outcome(&self.frame_name(id), fault));
         }
-        let path = (!self.marks.is_empty()).then(|| self.frame_path(id)).filter(|path| self.marks.has_any_under(path));
+        let path = (!self.checkpoints.is_empty())
+            .then(|| self.frame_path(id))
+            .filter(|path| self.checkpoints.has_any_under(path));
         for step in 0..plan.steps.len() {
-            let marks = path.as_ref().map(|path| self.marks.marks(&[&path[..], &[step as u64]].concat()));
-            self.add_node(id, step, marks.unwrap_or_default());
+            let checkpoints =
+                path.as_ref().map(|path| self.checkpoints.checkpoints(&[&path[..], &[step as u64]].concat()));
+            self.add_node(id, step, checkpoints.unwrap_or_default());
         }
         self.item_nodes += if in_item { plan.steps.len() as u64 } else { 0 };
         if plan.steps.is_empty() {
@@ -132,17 +135,17 @@ impl Execution {
         Ok(())
     }
 
-    /// Stops everything in the frame. Its output pipes go back to `producer`.
+    /// Stops everything in the frame. Its output streams go back to `producer`.
     pub(super) fn drop_frame(&mut self, id: FrameId, producer: Producer) {
         for at in (0..self.frames[id].nodes.len()).rev() {
             self.remove_node(self.frames[id].nodes[at]);
         }
         let frame = self.frames.remove(id).expect("the frame exists");
-        for (wire, pipe) in (0..).zip(frame.pipes).skip(frame.plan.inputs as usize) {
+        for (wire, stream) in (0..).zip(frame.streams).skip(frame.plan.inputs as usize) {
             if frame.plan.outputs.contains(&wire) {
-                self.producers[pipe] = producer;
+                self.producers[stream] = producer;
             } else {
-                self.remove_pipe(pipe);
+                self.remove_stream(stream);
             }
         }
         frame.groups.iter().filter_map(|group| group.committing).for_each(|commit| _ = self.commits.remove(&commit));
@@ -164,24 +167,24 @@ impl Execution {
         let frame = &self.frames[id];
         let delivered = match &frame.parent {
             Parent::Guest(guest) => {
-                frame.unfinished == 0 && guest.slots.iter().all(|&slot| self.streams.is_delivered(slot))
+                frame.unfinished == 0 && guest.senders.iter().all(|&sender| self.streams.is_delivered(sender))
             }
             _ => frame.unfinished == 0,
         };
-        if let Some(mark) = (delivered && !frame.done).then(|| self.final_mark(id)).flatten() {
+        if let Some(checkpoint) = (delivered && !frame.done).then(|| self.final_checkpoint(id)).flatten() {
             self.frames[id].done = true;
-            self.pass_seal(id, mark);
+            self.pass_aligned(id, checkpoint);
         }
     }
 
-    /// Gives a mark of the whole frame to whatever it stands in.
-    pub(super) fn pass_seal(&mut self, id: FrameId, mark: Mark) {
+    /// Gives a checkpoint of the whole frame to whatever it stands in.
+    pub(super) fn pass_aligned(&mut self, id: FrameId, checkpoint: Checkpoint) {
         match self.frames[id].parent {
-            Parent::Run(_) => self.events.push_back(Event::Ended(mark.trouble.outcome())),
-            Parent::Scope { node, .. } => self.seal_scope(node, mark),
-            Parent::Item { node, number, .. } if mark.done => self.set_item_done(node, number, Some(mark)),
+            Parent::Run(_) => self.events.push_back(Event::Ended(checkpoint.uncaught.outcome())),
+            Parent::Scope { node, .. } => self.checkpoint_scope(node, checkpoint),
+            Parent::Item { node, number, .. } if checkpoint.done => self.set_item_done(node, number, Some(checkpoint)),
             Parent::Item { .. } => {}
-            Parent::Guest(_) => self.seal_guest(id, mark),
+            Parent::Guest(_) => self.checkpoint_guest(id, checkpoint),
         }
     }
 }

@@ -3,11 +3,11 @@
 use super::agenda::Errand;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
-use crate::checkpoints::Mark;
+use crate::checkpoints::Checkpoint;
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
-use crate::streams::{PipeId, ReaderId};
-use crate::wire::{Source, Start, ToHost, ToOwner};
+use crate::streams::{ReaderId, StreamId};
+use crate::wire::{Source, Start, ToDelegate, ToOwner};
 use offshoot_graph::{Needs, Op, Place};
 use slotmap::Key;
 use std::sync::Arc;
@@ -46,7 +46,7 @@ impl Execution {
         self.set_done(id, false);
         let site = std::mem::replace(&mut self.scope(id).site, Site::Nowhere);
         self.leave_site(id, site);
-        self.nodes[id].marks.clear();
+        self.nodes[id].checkpoints.clear();
         self.nodes[id].outs.iter().for_each(|&out| self.streams.set_source(out, Source::Unknown));
     }
 
@@ -60,38 +60,38 @@ impl Execution {
             Event::Unplaced(_) => self.unplace(id),
             Event::Placed(_) => {
                 self.scope(id).site = Site::Away;
-                self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_slot(input));
+                self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_sender(input));
                 self.agenda.defer(Errand::Ship(hand_off));
             }
             _ if self.nodes[id].done => self.placement.cancel_move(hand_off),
             _ => {
-                self.flush_marks();
+                self.flush_checkpoints();
                 self.placement.complete_move(hand_off);
             }
         }
     }
 
     pub(super) fn ship(&mut self, hand_off: HandOffId) {
-        let Some(job) = self.placement.begin_shipping(hand_off) else { return };
+        let Some(attempt) = self.placement.begin_shipping(hand_off) else { return };
         let id = self.hand_offs[hand_off];
         let (plan, args) = (self.scope(id).body, self.scope(id).args.clone());
-        let slots = self.nodes[id].inputs().to_vec();
-        let inputs = slots.iter().map(|&slot| self.new_offer(slot).unwrap_or_default()).collect();
-        let suspects = slots.iter().map(|&slot| self.suspect(self.streams.pipe_of(slot))).collect();
+        let senders = self.nodes[id].inputs().to_vec();
+        let inputs = senders.iter().map(|&sender| self.new_offer(sender).unwrap_or_default()).collect();
+        let suspects = senders.iter().map(|&sender| self.suspect(self.streams.stream_of(sender))).collect();
         let place = self.body_place(id);
-        let mut marks = self.marks.export(&place.path);
-        marks.retain(|update| update.path().len() > place.path.len());
+        let mut checkpoints = self.checkpoints.export(&place.path);
+        checkpoints.retain(|update| update.path().len() > place.path.len());
         let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
-        let mut start = Start { plans, plan, place, args, digest: 0, inputs, suspects, marks, pooled };
-        start.digest = start.compute_digest(job);
-        self.placement.tell_host(hand_off, ToHost::Start(Box::new(start)));
+        let mut start = Start { plans, plan, place, args, digest: 0, inputs, suspects, checkpoints, pooled };
+        start.digest = start.compute_digest(attempt);
+        self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
     }
 
-    /// The plan and all that it runs, less what the host has.
+    /// The plan and all that it runs, less what the delegate has.
     fn unsent_plans(&mut self, hand_off: HandOffId, plan: PlanId) -> Vec<(PlanId, Arc<Plan>)> {
         let (mut unsent, mut needed) = (Vec::new(), vec![plan]);
         while let Some(id) = needed.pop() {
-            if self.placement.host_lacks(hand_off, id) {
+            if self.placement.delegate_lacks(hand_off, id) {
                 needed.extend(self.plans[&id].bodies());
                 unsent.push((id, self.plans[&id].clone()));
             }
@@ -99,26 +99,26 @@ impl Execution {
         unsent
     }
 
-    fn new_offer(&mut self, slot: ReaderId) -> Option<Source> {
-        let pipe = self.streams.pipe_of(slot);
-        let is_local = !self.streams.is_inbound(pipe);
-        let unplaced = matches!(self.producers[pipe], Producer::Node(node) if is_local && self.is_unplaced(node));
-        self.streams.new_offer(slot, unplaced)
+    fn new_offer(&mut self, sender: ReaderId) -> Option<Source> {
+        let stream = self.streams.stream_of(sender);
+        let is_local = !self.streams.is_inbound(stream);
+        let unplaced = matches!(self.producers[stream], Producer::Node(node) if is_local && self.is_unplaced(node));
+        self.streams.new_offer(sender, unplaced)
     }
 
-    /// Tells the consumers on other engines where the pipe is, if that has changed.
-    pub(super) fn announce(&mut self, pipe: PipeId) {
-        for slot in self.streams.slots_to_announce(pipe) {
-            match self.consumers[slot] {
+    /// Tells the consumers on other engines where the stream is, if that has changed.
+    pub(super) fn announce(&mut self, stream: StreamId) {
+        for sender in self.streams.senders_to_announce(stream) {
+            match self.consumers[sender] {
                 Consumer::Node(id) => {
                     let shipped = self.scope(id).hand_off.filter(|&hand_off| self.placement.is_shipped(hand_off));
-                    if let Some((hand_off, source)) = shipped.and_then(|it| Some((it, self.new_offer(slot)?))) {
-                        let port = self.nodes[id].inputs().iter().position(|&it| it == slot).expect("it reads it");
-                        self.placement.tell_host(hand_off, ToHost::Input { port: port as u32, source });
+                    if let Some((hand_off, source)) = shipped.and_then(|it| Some((it, self.new_offer(sender)?))) {
+                        let port = self.nodes[id].inputs().iter().position(|&it| it == sender).expect("it reads it");
+                        self.placement.tell_delegate(hand_off, ToDelegate::Input { port: port as u32, source });
                     }
                 }
                 Consumer::Output(frame, port) => {
-                    if let Some(source) = self.new_offer(slot) {
+                    if let Some(source) = self.new_offer(sender) {
                         self.tell_owner(frame, ToOwner::Output { port, source });
                     }
                 }
@@ -127,14 +127,14 @@ impl Execution {
     }
 
     /// A reader needs data whose producer had finished on another engine.
-    pub(super) fn revive_source(&mut self, pipe: PipeId) {
-        match self.producers[pipe] {
+    pub(super) fn revive_source(&mut self, stream: StreamId) {
+        match self.producers[stream] {
             Producer::Port(frame, port) => self.tell_owner(frame, ToOwner::NeedInput { port }),
             Producer::Node(id) => match &self.nodes[id].state {
                 State::Finished { .. } => self.reset(id),
                 State::Scope(scope) if let Some(hand_off) = scope.hand_off => {
-                    let port = self.nodes[id].port_of(pipe) as u32;
-                    self.placement.tell_host(hand_off, ToHost::NeedOutput { port });
+                    let port = self.nodes[id].port_of(stream) as u32;
+                    self.placement.tell_delegate(hand_off, ToDelegate::NeedOutput { port });
                 }
                 _ => {}
             },
@@ -142,31 +142,31 @@ impl Execution {
         }
     }
 
-    pub fn on_host_news(&mut self, job: u64, news: ToOwner) {
-        let Some(hand_off) = self.placement.hand_off_of(job) else { return };
+    pub fn on_delegate_news(&mut self, attempt: u64, news: ToOwner) {
+        let Some(hand_off) = self.placement.hand_off_of(attempt) else { return };
         let id = self.hand_offs[hand_off];
         let node = &self.nodes[id];
         match news {
             ToOwner::Output { port, source } => self.streams.set_source(node.outs[port as usize], source),
             ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),
-            ToOwner::Marks { updates, urgent } => self.take_updates(node.frame, updates, urgent),
-            ToOwner::Sealed(mark) if mark.done => {
+            ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
+            ToOwner::Aligned(checkpoint) if checkpoint.done => {
                 self.placement.note_finished(hand_off);
-                self.on_job_finished(id, Arc::unwrap_or_clone(mark));
+                self.on_attempt_finished(id, Arc::unwrap_or_clone(checkpoint));
             }
-            ToOwner::Sealed(mark) => self.seal_scope(id, Arc::unwrap_or_clone(mark)),
+            ToOwner::Aligned(checkpoint) => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit { origin, id, cut } => self.pass_commit(node.frame, origin, id, cut),
-            ToOwner::Displaced => self.placement.replace_host(hand_off),
+            ToOwner::Displaced => self.placement.replace_delegate(hand_off),
         }
     }
 
-    fn on_job_finished(&mut self, id: NodeId, mark: Mark) {
-        let mark = self.with_blocks(id, mark);
+    fn on_attempt_finished(&mut self, id: NodeId, checkpoint: Checkpoint) {
+        let checkpoint = self.with_blocks(id, checkpoint);
         self.halt(id);
         for (port, &out) in self.nodes[id].outs.iter().enumerate() {
-            self.streams.set_source(out, Source::Ended(mark.ending(port)));
+            self.streams.set_source(out, Source::Ended(checkpoint.ending(port)));
         }
-        self.stand_in(id, &mark);
+        self.stand_in(id, &checkpoint);
     }
 
     /// Starts moving the scopes here whose name is, or ends in, `name`. Says whether there are any.

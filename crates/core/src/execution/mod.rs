@@ -1,8 +1,8 @@
 //! Running graphs. A *frame* is one running plan, and a *node* is one of its steps.
 //!
-//! Every node has the same life. It waits for its blocks, starts from its latest mark, runs, ends its outputs, and is
-//! done once its tainted inputs have ended too. Starting, recovering, moving and resuming differ only in which marks
-//! it finds.
+//! Every node has the same life. It waits for its blocks, starts from its latest checkpoint, runs, ends its outputs,
+//! and is done once its nondeterministic inputs have ended too. Starting, recovering, moving and resuming differ only
+//! in which checkpoints it finds.
 //!
 //! This part calls down into `streams`, `placement` and `checkpoints`, and hears from them by events. It knows nothing
 //! of leases or the journal.
@@ -28,11 +28,11 @@ mod stalls;
 mod status;
 mod validation;
 
-use crate::checkpoints::{Cut, MarkStore, Path, Update};
+use crate::checkpoints::{CheckpointStore, Cut, Path, Update};
 use crate::outbox::Outbox;
 use crate::placement::{GuestId, HandOffId, Placement};
 use crate::plan::{Plan, PlanId, Wire};
-use crate::streams::{PipeId, ReaderId, Streams};
+use crate::streams::{ReaderId, StreamId, Streams};
 use crate::{Limits, Outcome, Peer, Setup, Time};
 use agenda::Agenda;
 use flush::Flush;
@@ -64,7 +64,7 @@ pub(crate) enum Event {
         id: u64,
         cut: Cut,
     },
-    /// Root only: a retraction has reached below what this sink has acknowledged.
+    /// Root only: a rollback has reached below what this sink has acknowledged.
     Contradicted {
         sink: String,
     },
@@ -90,7 +90,7 @@ enum Consumer {
 pub(crate) struct Execution {
     streams: Streams,
     placement: Placement,
-    marks: MarkStore,
+    checkpoints: CheckpointStore,
 
     limits: Limits,
     /// Whether every `on` is ignored.
@@ -107,7 +107,7 @@ pub(crate) struct Execution {
     nodes: SlotMap<NodeId, Node>,
     /// How many of the nodes are inside items of an `each`.
     item_nodes: u64,
-    producers: SecondaryMap<PipeId, Producer>,
+    producers: SecondaryMap<StreamId, Producer>,
     /// A reader that only keeps data has none.
     consumers: SecondaryMap<ReaderId, Consumer>,
     hand_offs: SecondaryMap<HandOffId, NodeId>,
@@ -126,18 +126,18 @@ pub(crate) struct Execution {
     main: FrameId,
     /// Root only: by the sink's path without keys, since every attempt stages in the same place.
     staged: BTreeMap<Path, Staged>,
-    /// Root only: updates that are in `marks`, but not yet in the journal.
+    /// Root only: updates that are in `checkpoints`, but not yet in the journal.
     unjournalled: Vec<Update>,
 }
 
 impl Execution {
-    pub fn new(setup: Setup, root: Peer, plans: Plans, marks: MarkStore, now: Time) -> Self {
+    pub fn new(setup: Setup, root: Peer, plans: Plans, checkpoints: CheckpointStore, now: Time) -> Self {
         let outbox = || Outbox::new(setup.me, root);
         Self {
             streams: Streams::new(outbox(), &setup.settings, now),
             placement: Placement::new(outbox(), setup.settings.lease, now),
             outbox: outbox(),
-            marks,
+            checkpoints,
             limits: setup.settings.limits,
             single: setup.settings.single,
             registry: setup.registry,
@@ -182,8 +182,8 @@ impl Execution {
         &self.placement
     }
 
-    pub fn marks(&self) -> &MarkStore {
-        &self.marks
+    pub fn checkpoints(&self) -> &CheckpointStore {
+        &self.checkpoints
     }
 
     /// Root only: starts `main` or `finally`.
@@ -198,27 +198,27 @@ impl Execution {
     }
 
     /// Root only: forgets all that could be contradicted.
-    pub fn drop_provisional_marks(&mut self) {
-        self.marks.remove(&[], |mark, floor| mark.tainted && !floor);
+    pub fn drop_provisional_checkpoints(&mut self) {
+        self.checkpoints.remove(&[], |checkpoint, committed| checkpoint.nondeterministic && !committed);
     }
 
     pub fn take_unjournalled(&mut self) -> Vec<Update> {
         std::mem::take(&mut self.unjournalled)
     }
 
-    fn add_pipe(&mut self, producer: Producer, wire: &Wire) -> PipeId {
-        let id = self.streams.add_pipe(wire);
+    fn add_stream(&mut self, producer: Producer, wire: &Wire) -> StreamId {
+        let id = self.streams.add_stream(wire);
         self.producers.insert(id, producer);
         id
     }
 
-    fn remove_pipe(&mut self, id: PipeId) {
-        self.streams.remove_pipe(id);
+    fn remove_stream(&mut self, id: StreamId) {
+        self.streams.remove_stream(id);
         self.producers.remove(id);
     }
 
-    fn add_reader(&mut self, pipe: PipeId, consumer: Consumer) -> ReaderId {
-        let id = self.streams.add_reader(pipe);
+    fn add_reader(&mut self, stream: StreamId, consumer: Consumer) -> ReaderId {
+        let id = self.streams.add_reader(stream);
         self.consumers.insert(id, consumer);
         id
     }

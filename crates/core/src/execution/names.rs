@@ -5,7 +5,7 @@ use crate::checkpoints::{self, Path};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::plan::Contents;
-use crate::streams::PipeId;
+use crate::streams::StreamId;
 use crate::wire::Place;
 
 /// How many connections upstream a command is looked for.
@@ -59,10 +59,10 @@ impl Execution {
         path
     }
 
-    /// The path under which the marks of what is inside a running node are kept.
+    /// The path under which the checkpoints of what is inside a running node are kept.
     pub(super) fn body_path(&self, id: NodeId) -> Path {
         let (node, mut path) = (&self.nodes[id], self.node_path(id));
-        if node.step().tainted_blocks {
+        if node.step().nondeterministic_blocks {
             let digests = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader).digest);
             path.push(checkpoints::key(digests.fold(0, |all, digest| all.rotate_left(23).wrapping_mul(31) ^ digest)));
         }
@@ -88,7 +88,7 @@ impl Execution {
     }
 
     /// A connection is named after its producer.
-    pub(super) fn pipe_name(&self, id: PipeId) -> String {
+    pub(super) fn stream_name(&self, id: StreamId) -> String {
         match self.producers[id] {
             Producer::Node(node) => self.node_name(node),
             Producer::Item(node, number) => format!("{}[{number}]", self.node_name(node)),
@@ -96,15 +96,15 @@ impl Execution {
         }
     }
 
-    /// The name of the nearest command upstream of an untainted pipe, which is what can make a replay differ.
-    pub(super) fn suspect(&self, id: PipeId) -> Option<String> {
-        let (mut pipes, mut at) = (vec![id], 0);
-        while let Some(&pipe) = pipes.get(at).filter(|_| at < SUSPECTS_MAX) {
+    /// The name of the nearest command upstream of a deterministic stream, which is what can make a replay differ.
+    pub(super) fn suspect(&self, id: StreamId) -> Option<String> {
+        let (mut streams, mut at) = (vec![id], 0);
+        while let Some(&stream) = streams.get(at).filter(|_| at < SUSPECTS_MAX) {
             at += 1;
-            let node = match self.producers[pipe] {
+            let node = match self.producers[stream] {
                 Producer::Node(node) => node,
                 Producer::Item(each, _) => {
-                    pipes.push(self.streams.pipe_of(self.nodes[each].inputs()[0]));
+                    streams.push(self.streams.stream_of(self.nodes[each].inputs()[0]));
                     continue;
                 }
                 Producer::Port(frame, port) => match &self.frames[frame].parent {
@@ -118,8 +118,8 @@ impl Execution {
                 return Some(self.node_name(node));
             }
             for &reader in &self.nodes[node].readers {
-                if !pipes.contains(&self.streams.pipe_of(reader)) {
-                    pipes.push(self.streams.pipe_of(reader));
+                if !streams.contains(&self.streams.stream_of(reader)) {
+                    streams.push(self.streams.stream_of(reader));
                 }
             }
         }

@@ -8,11 +8,11 @@ use super::evaluator::Evaluator;
 use super::scope::Scope;
 use super::{Consumer, FrameId, NodeId, Parent};
 use crate::Outcome;
-use crate::checkpoints::{self, Cut, End, Mark, Pos, Staging, Trouble};
+use crate::checkpoints::{self, Checkpoint, Cut, End, Pos, Staging, Uncaught};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::plan::{self, Plan, Step};
-use crate::streams::{Next, PipeId, ReaderId};
+use crate::streams::{Next, ReaderId, StreamId};
 use bytes::Bytes;
 use offshoot_graph::{Op, Piece, Value, item};
 use offshoot_treatment::Fault;
@@ -25,7 +25,7 @@ pub(super) enum State {
     Command(Box<CommandRun>),
     Scope(Box<Scope>),
     Each(Box<Each>),
-    /// Its outputs have ended. These go into its last mark, once its inputs have ended too.
+    /// Its outputs have ended. These go into its last checkpoint, once its inputs have ended too.
     Finished {
         state: Bytes,
         sinks: Cut,
@@ -38,20 +38,20 @@ pub(super) struct Node {
     pub index: usize,
     /// Of its blocks, and then of its inputs.
     pub readers: Vec<ReaderId>,
-    pub outs: Vec<PipeId>,
+    pub outs: Vec<StreamId>,
     /// The values of its blocks so far, and how many of those have ended.
     pub values: Vec<Value>,
     pub blocks_ended: usize,
     pub state: State,
     /// In order. It starts from the last.
-    pub marks: Vec<Arc<Mark>>,
-    /// The progress up to which the engine's store has the same marks.
+    pub checkpoints: Vec<Arc<Checkpoint>>,
+    /// The progress up to which the engine's store has the same checkpoints.
     pub flushed: u64,
     pub dirty: bool,
     /// How often its command has ended with a status that wasn't accepted.
     pub failures: i64,
     /// Once it has finished, what failed in it.
-    pub trouble: Trouble,
+    pub uncaught: Uncaught,
     pub done: bool,
     queued: bool,
 }
@@ -65,9 +65,9 @@ impl Node {
         &self.readers[self.step().node.blocks.len()..]
     }
 
-    /// Which of its outputs a pipe is.
-    pub fn port_of(&self, out: PipeId) -> usize {
-        self.outs.iter().position(|&other| other == out).expect("it produces the pipe")
+    /// Which of its outputs a stream is.
+    pub fn port_of(&self, out: StreamId) -> usize {
+        self.outs.iter().position(|&other| other == out).expect("it produces the stream")
     }
 
     pub(super) fn is_scope(&self) -> bool {
@@ -85,10 +85,10 @@ pub(super) fn outcome(name: &str, fault: Fault) -> Outcome {
 }
 
 impl Execution {
-    pub(super) fn add_node(&mut self, frame: FrameId, index: usize, marks: Vec<Arc<Mark>>) {
+    pub(super) fn add_node(&mut self, frame: FrameId, index: usize, checkpoints: Vec<Arc<Checkpoint>>) {
         let plan = self.frames[frame].plan.clone();
         let step = &plan.steps[index].node;
-        let outs: Vec<PipeId> = step.outputs.iter().map(|&wire| self.frames[frame].pipes[wire as usize]).collect();
+        let outs: Vec<StreamId> = step.outputs.iter().map(|&wire| self.frames[frame].streams[wire as usize]).collect();
         let id = self.nodes.insert(Node {
             frame,
             plan: plan.clone(),
@@ -98,18 +98,18 @@ impl Execution {
             values: Vec::new(),
             blocks_ended: 0,
             state: State::Waiting,
-            flushed: marks.last().map_or(0, |mark| mark.progress()),
-            marks,
+            flushed: checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()),
+            checkpoints,
             dirty: false,
             failures: 0,
-            trouble: Trouble::default(),
+            uncaught: Uncaught::default(),
             done: false,
             queued: false,
         });
         self.frames[frame].nodes.push(id);
         self.nodes[id].outs.iter().for_each(|&out| self.producers[out] = Producer::Node(id));
-        let readers =
-            plan::reads(step).map(|wire| self.add_reader(self.frames[frame].pipes[wire as usize], Consumer::Node(id)));
+        let readers = plan::reads(step)
+            .map(|wire| self.add_reader(self.frames[frame].streams[wire as usize], Consumer::Node(id)));
         let readers = readers.collect();
         self.nodes[id].readers = readers;
         self.restore(id);
@@ -153,7 +153,7 @@ impl Execution {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let Some(node) = self.nodes.get_mut(id) else { return };
         node.queued = false;
-        self.follow_retractions(id);
+        self.follow_rollbacks(id);
         let result = self.advance_node(id);
         self.check(id, result);
     }
@@ -178,13 +178,13 @@ impl Execution {
     }
 
     fn begin(&mut self, id: NodeId) -> Result<(), Fault> {
-        if !self.is_past_gate(id) || !self.read_blocks(id) || self.drop_foreign_marks(id) {
+        if !self.is_past_gate(id) || !self.read_blocks(id) || self.drop_foreign_checkpoints(id) {
             return Ok(());
         }
         let node = &self.nodes[id];
-        // Readers may need an earlier mark than the last, so let them say, unless one of them is already waiting.
+        // Readers may need an earlier checkpoint than the last, so let them say, unless one of them is already waiting.
         let unsought = || node.outs.iter().any(|&out| self.streams.has_unsought(out));
-        if !node.marks.is_empty() && unsought() && !node.outs.iter().any(|&out| self.streams.is_awaited(out)) {
+        if !node.checkpoints.is_empty() && unsought() && !node.outs.iter().any(|&out| self.streams.is_awaited(out)) {
             return Ok(());
         }
         if self.skip_if_doomed(id) {
@@ -219,7 +219,7 @@ impl Execution {
             let reader = self.nodes[id].readers[self.nodes[id].blocks_ended];
             match self.streams.peek(reader, u64::MAX) {
                 Next::Wait => return false,
-                Next::Boundary => {}
+                Next::Barrier => {}
                 Next::End => self.nodes[id].blocks_ended += 1,
                 Next::Pieces(pieces) => {
                     let (Piece::Data(mut encoded), pos) = pieces[0].clone() else { unreachable!("a block is an item") };
@@ -241,11 +241,12 @@ impl Execution {
         self.finish(id, End::Full, Bytes::new(), Cut::new());
     }
 
-    /// Sets the node's inputs to where its last mark has them.
+    /// Sets the node's inputs to where its last checkpoint has them.
     pub(super) fn seek_inputs(&mut self, id: NodeId) {
         for at in self.nodes[id].step().node.blocks.len()..self.nodes[id].readers.len() {
             let node = &self.nodes[id];
-            self.streams.seek(node.readers[at], node.marks.last().map_or(Pos::START, |mark| mark.ins[at]));
+            self.streams
+                .seek(node.readers[at], node.checkpoints.last().map_or(Pos::START, |checkpoint| checkpoint.ins[at]));
         }
     }
 
@@ -264,13 +265,13 @@ impl Execution {
     pub(super) fn finish_ports(&mut self, id: NodeId, end: impl Fn(usize) -> End, state: Bytes, sinks: Cut) {
         self.halt(id);
         self.release_pools(id);
-        (0..self.nodes[id].outs.len()).for_each(|port| self.streams.end_pipe(self.nodes[id].outs[port], end(port)));
+        (0..self.nodes[id].outs.len()).for_each(|port| self.streams.end_stream(self.nodes[id].outs[port], end(port)));
         (0..self.nodes[id].readers.len()).for_each(|at| self.streams.stop(self.nodes[id].readers[at]));
         self.nodes[id].state = State::Finished { state, sinks };
         self.conclude(id);
     }
 
-    /// Takes a finished node's last mark, if its inputs have all ended.
+    /// Takes a finished node's last checkpoint, if its inputs have all ended.
     fn conclude(&mut self, id: NodeId) {
         let count = self.nodes[id].readers.len();
         if self.nodes[id].done
@@ -281,42 +282,47 @@ impl Execution {
         let node = &self.nodes[id];
         let State::Finished { state, sinks } = &node.state else { unreachable!("it has finished") };
         let saved = node.outs.iter().map(|&out| self.streams.whole(out)).collect();
-        let mut mark =
-            Mark { done: true, sealed: true, saved, inner: sinks.clone(), ..self.mark_here(id, state.clone()) };
-        mark.trouble = self.trouble_of(id);
+        let mut checkpoint = Checkpoint {
+            done: true,
+            aligned: true,
+            saved,
+            inner: sinks.clone(),
+            ..self.checkpoint_here(id, state.clone())
+        };
+        checkpoint.uncaught = self.uncaught_of(id);
         // A sink that was skipped has nothing to acknowledge.
-        mark.sink.take_if(|_| mark.state.is_empty());
-        self.add_mark(id, mark);
+        checkpoint.sink.take_if(|_| checkpoint.state.is_empty());
+        self.add_checkpoint(id, checkpoint);
         self.set_done(id, true);
     }
 
-    /// A mark at the node's present positions.
-    pub(super) fn mark_here(&self, id: NodeId, state: Bytes) -> Mark {
+    /// A checkpoint at the node's present positions.
+    pub(super) fn checkpoint_here(&self, id: NodeId, state: Bytes) -> Checkpoint {
         let node = &self.nodes[id];
         let staging = if self.outbox.is_root() { Staging::OnRoot } else { Staging::Elsewhere };
-        Mark {
+        Checkpoint {
             ins: node.readers.iter().map(|&reader| self.streams.pos(reader)).collect(),
             outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
             state,
-            tainted: node.step().tainted,
+            nondeterministic: node.step().nondeterministic,
             sink: node.is_sink().then_some(staging),
-            ..Mark::default()
+            ..Checkpoint::default()
         }
     }
 
-    pub(super) fn add_mark(&mut self, id: NodeId, mut mark: Mark) {
+    pub(super) fn add_checkpoint(&mut self, id: NodeId, mut checkpoint: Checkpoint) {
         let steps = self.nodes.len();
         let node = &mut self.nodes[id];
-        // To start from the middle it would need its blocks again, and a tainted one might then differ.
-        mark.sealed &= mark.done || !node.step().tainted_blocks;
-        let sealed = mark.sealed;
-        checkpoints::push(&mut node.marks, Arc::new(mark));
-        let before = node.marks.len().checked_sub(2).map_or(0, |at| node.marks[at].progress());
+        // To start from the middle it would need its blocks again, and a nondeterministic one might then differ.
+        checkpoint.aligned &= checkpoint.done || !node.step().nondeterministic_blocks;
+        let aligned = checkpoint.aligned;
+        checkpoints::push(&mut node.checkpoints, Arc::new(checkpoint));
+        let before = node.checkpoints.len().checked_sub(2).map_or(0, |at| node.checkpoints[at].progress());
         node.flushed = node.flushed.min(before);
-        checkpoints::thin_in_a_crowd(&mut node.marks, steps);
+        checkpoints::thin_in_a_crowd(&mut node.checkpoints, steps);
         self.note_dirty(id);
-        if sealed {
-            self.note_seal(id);
+        if aligned {
+            self.note_aligned(id);
         }
     }
 
@@ -335,7 +341,7 @@ impl Execution {
             return;
         }
         frame.unfinished += 1;
-        node.marks.pop_if(|mark| mark.done);
+        node.checkpoints.pop_if(|checkpoint| checkpoint.done);
         self.reopen_group(id);
         let frame = &mut self.frames[frame_id];
         match frame.parent {

@@ -2,7 +2,7 @@
 
 use super::agenda::{Errand, Task};
 use super::{Consumer, Event, Execution, Producer};
-use crate::streams::{self, Backlog, PipeId};
+use crate::streams::{self, Backlog, StreamId};
 use crate::wire::{FromRoot, ToRoot};
 use crate::{Action, Outcome, Status, Time};
 
@@ -32,17 +32,17 @@ impl Execution {
         if let Some(task) = self.agenda.next_task() {
             match task {
                 Task::Node(node) => self.run_node(node),
-                Task::Pipe(pipe) => self.streams.serve(pipe),
+                Task::Stream(stream) => self.streams.serve(stream),
                 Task::Frame(frame) => self.review_frame(frame),
             }
         } else if let Some(errand) = self.agenda.next_errand() {
             match errand {
-                Errand::Announce(pipe) => self.announce(pipe),
+                Errand::Announce(stream) => self.announce(stream),
                 Errand::Ship(hand_off) => self.ship(hand_off),
                 Errand::Pool(pool) => self.placement.serve_pool(pool),
             }
         } else if self.flush.is_urgent() {
-            self.flush_marks();
+            self.flush_checkpoints();
         } else {
             return false;
         }
@@ -84,47 +84,47 @@ impl Execution {
     fn on_stream_event(&mut self, event: streams::Event) {
         use streams::Event::*;
         match event {
-            Due(pipe) => self.agenda.push(Task::Pipe(pipe)),
-            Unannounced(pipe) => self.agenda.defer(Errand::Announce(pipe)),
+            Due(stream) => self.agenda.push(Task::Stream(stream)),
+            Unannounced(stream) => self.agenda.defer(Errand::Announce(stream)),
             Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),
-            Readable(reader) | Retracted(reader) | Delivering(reader) => match (event, self.consumers.get(reader)) {
+            Readable(reader) | RolledBack(reader) | Delivering(reader) => match (event, self.consumers.get(reader)) {
                 (Readable(_), Some(&Consumer::Node(node))) => self.wake(node),
-                (Retracted(_), Some(&Consumer::Node(node))) if self.streams.retraction(reader).is_some() => {
+                (RolledBack(_), Some(&Consumer::Node(node))) if self.streams.rollback(reader).is_some() => {
                     self.set_done(node, false);
                     self.wake(node);
                 }
                 (Delivering(_), Some(&Consumer::Output(frame, _))) => self.review(frame),
                 _ => {}
             },
-            Writable(pipe) | Missing(pipe, _) | SourceNeeded(pipe) | Diverged(pipe) | Overflowed(pipe)
-                if !self.streams.contains(pipe) => {}
-            Writable(pipe) => {
-                if let Producer::Node(node) | Producer::Item(node, _) = self.producers[pipe] {
+            Writable(stream) | Missing(stream, _) | SourceNeeded(stream) | Diverged(stream) | Overflowed(stream)
+                if !self.streams.contains(stream) => {}
+            Writable(stream) => {
+                if let Producer::Node(node) | Producer::Item(node, _) = self.producers[stream] {
                     self.wake_producer(node);
                 }
             }
-            Missing(pipe, offset) => match self.producers[pipe] {
-                Producer::Node(node) => self.rewind_node(node, pipe, offset),
+            Missing(stream, offset) => match self.producers[stream] {
+                Producer::Node(node) => self.rewind_node(node, stream, offset),
                 Producer::Item(node, number) => self.reread_item(node, number),
                 Producer::Port(..) => unreachable!("a port is inbound"),
             },
-            SourceNeeded(pipe) => self.revive_source(pipe),
-            Diverged(pipe) => {
+            SourceNeeded(stream) => self.revive_source(stream),
+            Diverged(stream) => {
                 let message = "it is meant to be repeatable, but gave different data when it ran again";
-                let name = self.suspect(pipe).unwrap_or_else(|| self.pipe_name(pipe));
+                let name = self.suspect(stream).unwrap_or_else(|| self.stream_name(stream));
                 self.fail(Outcome::of(&name, Status::Diverged, message));
             }
-            Overflowed(pipe) => self.fail_for_overflow(pipe),
+            Overflowed(stream) => self.fail_for_overflow(stream),
         }
     }
 
-    fn fail_for_overflow(&mut self, pipe: PipeId) {
+    fn fail_for_overflow(&mut self, stream: StreamId) {
         let message = format!(
             "one reader of this connection fell behind another by more than the spool holds ({} bytes), and the data \
              can't be made again",
             self.streams.spool_quota()
         );
-        self.fail(Outcome::of(&self.pipe_name(pipe), Status::OverLimit, &message));
+        self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
     }
 
     /// Takes all that the root says, except that this engine is to end.
@@ -149,7 +149,7 @@ impl Execution {
                 let found = self.move_named(&name);
                 self.outbox.tell_root(ToRoot::Moving { query, found });
             }
-            FromRoot::Shutdown { .. } | FromRoot::Part => unreachable!("the engine itself takes these"),
+            FromRoot::Shutdown { .. } | FromRoot::StopCommands => unreachable!("the engine itself takes these"),
         }
     }
 }

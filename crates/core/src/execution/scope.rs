@@ -1,11 +1,11 @@
-//! A scope runs a plan on its own pipes: here, or on another engine. Its neighbours can't tell which.
+//! A scope runs a plan on its own streams: here, or on another engine. Its neighbours can't tell which.
 
 use super::evaluator::Evaluator;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
-use crate::checkpoints::Mark;
+use crate::checkpoints::Checkpoint;
 use crate::placement::{HandOffId, Home};
 use crate::plan::{PlanId, is_remote_path};
-use crate::streams::PipeId;
+use crate::streams::StreamId;
 use offshoot_graph::{Place, Value};
 use offshoot_treatment::Fault;
 
@@ -66,7 +66,7 @@ impl Execution {
 
     pub(super) fn run_here(&mut self, id: NodeId, scope: Scope, branch: Option<u64>) {
         let (readers, outs) = (self.nodes[id].inputs().to_vec(), self.nodes[id].outs.clone());
-        let inputs: Vec<PipeId> = readers.iter().map(|&reader| self.streams.pipe_of(reader)).collect();
+        let inputs: Vec<StreamId> = readers.iter().map(|&reader| self.streams.stream_of(reader)).collect();
         let frame =
             self.start_frame(scope.body, Parent::Scope { node: id, branch }, scope.args.clone(), &inputs, &outs);
         readers.into_iter().for_each(|reader| self.streams.idle(reader));
@@ -90,7 +90,7 @@ impl Execution {
         }
         for at in 0..self.nodes[id].inputs().len() {
             let reader = self.nodes[id].inputs()[at];
-            self.streams.close_slot(reader);
+            self.streams.close_sender(reader);
             self.streams.unseek(reader);
         }
     }
@@ -100,21 +100,21 @@ impl Execution {
         self.nodes[id].is_scope() && matches!(self.nodes[id].state, State::Waiting)
     }
 
-    /// A mark of a scope's frame, as a mark of the scope.
-    pub(super) fn with_blocks(&self, id: NodeId, mut mark: Mark) -> Mark {
+    /// A checkpoint of a scope's frame, as a checkpoint of the scope.
+    pub(super) fn with_blocks(&self, id: NodeId, mut checkpoint: Checkpoint) -> Checkpoint {
         let node = &self.nodes[id];
-        mark.ins.splice(..0, node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader)));
-        mark.tainted = node.step().tainted;
-        mark
+        checkpoint.ins.splice(..0, node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader)));
+        checkpoint.nondeterministic = node.step().nondeterministic;
+        checkpoint
     }
 
-    pub(super) fn seal_scope(&mut self, id: NodeId, mark: Mark) {
-        // A retraction of its blocks is on its way.
-        if self.nodes[id].readers.iter().any(|&reader| self.streams.retraction(reader).is_some()) {
+    pub(super) fn checkpoint_scope(&mut self, id: NodeId, checkpoint: Checkpoint) {
+        // A rollback of its blocks is on its way.
+        if self.nodes[id].readers.iter().any(|&reader| self.streams.rollback(reader).is_some()) {
             return;
         }
-        let done = mark.done;
-        self.add_mark(id, self.with_blocks(id, mark));
+        let done = checkpoint.done;
+        self.add_checkpoint(id, self.with_blocks(id, checkpoint));
         self.set_done(id, done);
     }
 }

@@ -1,50 +1,59 @@
 //! What the root's own sinks have staged, against which every cut is checked before it is acknowledged.
 
 use super::{Execution, NodeId, Parent};
-use crate::checkpoints::{Cut, Mark, Path, Staging, Update, without_keys};
+use crate::checkpoints::{Checkpoint, Cut, Path, Staging, Update, without_keys};
 use crate::wire::ToOwner;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(super) enum Staged {
-    /// Once `checked`, it holds what the node's sealed marks say.
+    /// Once `checked`, it holds what the node's aligned checkpoints say.
     Running { node: NodeId, checked: bool },
-    /// With its last mark.
-    Complete(Arc<Mark>),
+    /// With its last checkpoint.
+    Complete(Arc<Checkpoint>),
 }
 
 impl Execution {
-    /// Makes a cut's marks the floors of their steps, and gives them, if its sinks hold what it says.
+    /// Makes a cut's checkpoints the committed checkpoints of their steps, and gives them, if its sinks hold what it
+    /// says.
     pub fn accept_cut(&mut self, mut cut: Cut) -> Option<Cut> {
-        if !cut.iter().all(|(path, mark)| mark.sink != Some(Staging::OnRoot) || self.is_staged(path, mark)) {
+        if !cut
+            .iter()
+            .all(|(path, checkpoint)| checkpoint.sink != Some(Staging::OnRoot) || self.is_staged(path, checkpoint))
+        {
             return None;
         }
         // A sink's state says what is published, so the root takes nobody's word for that of its own sinks.
-        for (path, mark) in cut.iter_mut().filter(|(_, mark)| mark.sink == Some(Staging::OnRoot)) {
-            if let Some(own) = self.own_mark(path, mark).filter(|own| own.state != mark.state) {
-                Arc::make_mut(mark).state = own.state.clone();
+        for (path, checkpoint) in cut.iter_mut().filter(|(_, checkpoint)| checkpoint.sink == Some(Staging::OnRoot)) {
+            if let Some(own) = self.own_checkpoint(path, checkpoint).filter(|own| own.state != checkpoint.state) {
+                Arc::make_mut(checkpoint).state = own.state.clone();
             }
         }
-        // Earlier updates must not undo these floors when the journal is replayed.
+        // Earlier updates must not undo these committed checkpoints when the journal is replayed.
         self.pass_updates(self.main, false);
-        for (path, mark) in cut.iter().cloned() {
+        for (path, checkpoint) in cut.iter().cloned() {
             let place = without_keys(&path);
-            if mark.sink.is_some() && mark.done && matches!(self.staged.get(&place), Some(Staged::Complete(_))) {
+            if checkpoint.sink.is_some()
+                && checkpoint.done
+                && matches!(self.staged.get(&place), Some(Staged::Complete(_)))
+            {
                 self.staged.remove(&place);
             }
-            self.marks.apply(Update::Floor { path, mark });
+            self.checkpoints.apply(Update::Committed { path, checkpoint });
         }
         Some(cut)
     }
 
-    /// Whether a sink's staged data is what `mark` says, and no less than what is acknowledged.
-    fn is_staged(&self, path: &Path, mark: &Mark) -> bool {
-        let pos = mark.ins[0];
-        match self.marks.floor(path) {
-            Some(floor) if floor.ins[0].rank() >= pos.rank() => floor.ins[0] == pos && (mark.done || !floor.done),
+    /// Whether a sink's staged data is what `checkpoint` says, and no less than what is acknowledged.
+    fn is_staged(&self, path: &Path, checkpoint: &Checkpoint) -> bool {
+        let pos = checkpoint.ins[0];
+        match self.checkpoints.committed(path) {
+            Some(committed) if committed.ins[0].rank() >= pos.rank() => {
+                committed.ins[0] == pos && (checkpoint.done || !committed.done)
+            }
             _ => match self.staged.get(&without_keys(path)) {
                 Some(&Staged::Running { node, checked }) => {
-                    checked && self.nodes[node].marks.iter().any(|own| own.sealed && own.ins[0] == pos)
+                    checked && self.nodes[node].checkpoints.iter().any(|own| own.aligned && own.ins[0] == pos)
                 }
                 Some(Staged::Complete(last)) => last.ins[0] == pos,
                 None => false,
@@ -52,15 +61,17 @@ impl Execution {
         }
     }
 
-    /// The mark that the root's sink made itself at the same point.
-    fn own_mark(&self, path: &Path, mark: &Mark) -> Option<&Arc<Mark>> {
+    /// The checkpoint that the root's sink made itself at the same point.
+    fn own_checkpoint(&self, path: &Path, checkpoint: &Checkpoint) -> Option<&Arc<Checkpoint>> {
         let staged = match self.staged.get(&without_keys(path)) {
-            Some(Staged::Running { node, .. }) => &self.nodes[*node].marks[..],
+            Some(Staged::Running { node, .. }) => &self.nodes[*node].checkpoints[..],
             Some(Staged::Complete(last)) => std::slice::from_ref(last),
             None => &[],
         };
-        let is_same = |own: &&Arc<Mark>| (own.ins[0], own.done, own.sink) == (mark.ins[0], mark.done, mark.sink);
-        staged.iter().chain(self.marks.floor(path)).find(is_same)
+        let is_same = |own: &&Arc<Checkpoint>| {
+            (own.ins[0], own.done, own.sink) == (checkpoint.ins[0], checkpoint.done, checkpoint.sink)
+        };
+        staged.iter().chain(self.checkpoints.committed(path)).find(is_same)
     }
 
     fn staged(&mut self, id: NodeId) -> Option<(&mut BTreeMap<Path, Staged>, Path)> {
@@ -95,9 +106,12 @@ impl Execution {
     }
 
     pub(super) fn on_sink_dropped(&mut self, id: NodeId) {
-        let acknowledged = self.marks.floor(&self.node_path(id)).is_some_and(|floor| floor.done);
-        let last =
-            self.nodes[id].marks.last().filter(|mark| mark.done && mark.sink.is_some() && !acknowledged).cloned();
+        let acknowledged = self.checkpoints.committed(&self.node_path(id)).is_some_and(|committed| committed.done);
+        let last = self.nodes[id]
+            .checkpoints
+            .last()
+            .filter(|checkpoint| checkpoint.done && checkpoint.sink.is_some() && !acknowledged)
+            .cloned();
         let Some((staged, path)) = self.staged(id) else { return };
         if matches!(staged.get(&path), Some(&Staged::Running { node, .. }) if node == id) {
             match last {

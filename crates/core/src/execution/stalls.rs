@@ -1,21 +1,21 @@
-//! Works out why a pipe is full, from what the steps around it wait for. `streams` decides what follows.
+//! Works out why a stream is full, from what the steps around it wait for. `streams` decides what follows.
 
 use super::{Consumer, Execution, NodeId, Producer, State};
-use crate::streams::{Diagnosis, PipeId, ReaderId, Waiting};
+use crate::streams::{Diagnosis, ReaderId, StreamId, Waiting};
 
 /// A chain of blocked steps longer than this is taken to be stuck, which at worst spools more.
 const CHAIN_LENGTH_MAX: u32 = 64;
 
 impl Execution {
     pub(super) fn review_stalls(&mut self) {
-        for pipe in self.streams.take_stalled() {
-            let diagnose = |slow| Diagnosis { stuck: self.is_stuck(slow, 0), starving: self.starves_another(pipe) };
-            let diagnosis = self.streams.slow_reader(pipe).map(diagnose).unwrap_or_default();
-            self.streams.review_stall(pipe, diagnosis);
+        for stream in self.streams.take_stalled() {
+            let diagnose = |slow| Diagnosis { stuck: self.is_stuck(slow, 0), starving: self.starves_another(stream) };
+            let diagnosis = self.streams.slow_reader(stream).map(diagnose).unwrap_or_default();
+            self.streams.review_stall(stream, diagnosis);
         }
     }
 
-    fn starves_another(&self, id: PipeId) -> bool {
+    fn starves_another(&self, id: StreamId) -> bool {
         match self.producers[id] {
             Producer::Node(node) if !self.streams.is_inbound(id) => {
                 self.nodes[node].outs.iter().any(|&out| self.streams.is_awaited(out))
@@ -29,7 +29,7 @@ impl Execution {
             return stuck;
         }
         let Some(&Consumer::Node(node)) = self.consumers.get(id) else { return true };
-        let blocked_by_stuck = |&out: &PipeId| {
+        let blocked_by_stuck = |&out: &StreamId| {
             self.streams
                 .slow_reader(out)
                 .is_some_and(|next| depth == CHAIN_LENGTH_MAX || self.is_stuck(next, depth + 1))
@@ -47,7 +47,7 @@ impl Execution {
             State::Waiting => true,
             State::Scope(ref scope) => scope.hand_off.is_some_and(|id| self.placement.is_in_full_pool(id)),
             State::Each(_) => {
-                node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.pipe_of(outer)))
+                node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.stream_of(outer)))
             }
             _ => node.readers.iter().any(hungry),
         }

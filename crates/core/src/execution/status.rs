@@ -38,8 +38,8 @@ impl Execution {
             State::Scope(scope) => match scope.site {
                 Site::Here(_) => return None,
                 Site::Nowhere | Site::Away => {
-                    let host = scope.hand_off.and_then(|id| self.placement.host_of(id));
-                    host.map_or(Wait::Engine(String::new()), Wait::Delegate)
+                    let delegate = scope.hand_off.and_then(|id| self.placement.delegate_of(id));
+                    delegate.map_or(Wait::Engine(String::new()), Wait::Delegate)
                 }
             },
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,

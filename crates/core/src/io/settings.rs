@@ -45,9 +45,9 @@ pub struct Limits {
     pub chunk_bytes_max: u64,
     /// What is spooled in one write.
     pub page_bytes: u64,
-    /// How much a treatment reads and writes between two marks.
-    pub mark_every_bytes: u64,
-    /// A complete connection up to this size travels inside control messages and marks.
+    /// How much a treatment reads and writes between two checkpoints.
+    pub checkpoint_every_bytes: u64,
+    /// A complete connection up to this size travels inside control messages and checkpoints.
     pub whole_bytes_max: u64,
     /// How many finished items one `each` may have to remember, because they saved output. A count, not a size.
     pub saved_items_max: u64,
@@ -69,7 +69,7 @@ impl Limits {
             window_bytes_min: 4 * KIB,
             chunk_bytes_max: (buffer_bytes / 64).min(MIB),
             page_bytes: (buffer_bytes / 32).min(2 * MIB),
-            mark_every_bytes: 4 * MIB,
+            checkpoint_every_bytes: 4 * MIB,
             whole_bytes_max: 4 * KIB,
             // An item with a command and a sink takes 3 KiB while the journal is being rewritten.
             saved_items_max: memory.saturating_sub(32 * MIB) / (4 * KIB),

@@ -1,10 +1,10 @@
-//! The owner's side of a hand-off: getting a host, talking to it, and replacing it.
+//! The owner's side of a hand-off: getting a delegate, talking to it, and replacing it.
 
 use super::moving::Move;
 use super::{Event, HandOffId, Placement, PoolId, Purpose};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
-use crate::wire::{Body, Lease, ToHost, ToRoot};
+use crate::wire::{Body, Lease, ToDelegate, ToRoot};
 use crate::{EngineId, MoveReason, Peer};
 use offshoot_fleet::Want;
 use offshoot_graph::Needs;
@@ -37,15 +37,15 @@ pub(super) enum Site {
     Nowhere,
     /// On this engine, until the one that it is moving to arrives.
     Here,
-    /// `job` is new for each attempt, so that nothing from an earlier one is taken.
-    On { host: Peer, job: u64, stage: Stage },
+    /// `attempt` is new for each attempt, so that nothing from an earlier one is taken.
+    On { delegate: Peer, attempt: u64, stage: Stage },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Unshipped,
     Running,
-    /// The host has dropped it.
+    /// The delegate has dropped it.
     Finished,
 }
 
@@ -64,10 +64,10 @@ pub(super) struct HandOff {
 }
 
 impl Placement {
-    /// Starts looking for a host.
+    /// Starts looking for a delegate.
     pub fn hand_off(&mut self, subgraph: Subgraph, home: Home) -> HandOffId {
         let id = self.add_hand_off(subgraph, home, Site::Nowhere);
-        self.find_host(id);
+        self.find_delegate(id);
         id
     }
 
@@ -76,22 +76,22 @@ impl Placement {
         self.hand_offs.insert(HandOff { subgraph, home, site, want: None, moving: None, move_reason, ran_short: false })
     }
 
-    /// Ends the job, if there is one, and looks for another host.
-    pub fn replace_host(&mut self, id: HandOffId) {
-        self.end_job(id);
+    /// Ends the attempt, if there is one, and looks for another delegate.
+    pub fn replace_delegate(&mut self, id: HandOffId) {
+        self.end_attempt(id);
         self.events.push_back(Event::Unplaced(id));
-        self.find_host(id);
+        self.find_delegate(id);
     }
 
-    fn find_host(&mut self, id: HandOffId) {
+    fn find_delegate(&mut self, id: HandOffId) {
         match self.hand_offs[id].home.clone() {
-            Home::Root => self.start_job(id, self.outbox.root),
+            Home::Root => self.start_attempt(id, self.outbox.root),
             Home::Pool(pool) => self.wait_in_pool(pool, id),
             Home::Engine(needs) => self.hand_offs[id].want = Some(self.want(id, Purpose::HandOff(id), needs, false)),
         }
     }
 
-    /// The host says that it has run the subgraph to its end.
+    /// The delegate says that it has run the subgraph to its end.
     pub fn note_finished(&mut self, id: HandOffId) {
         if let Site::On { stage, .. } = &mut self.hand_offs[id].site {
             *stage = Stage::Finished;
@@ -104,7 +104,7 @@ impl Placement {
         if let HandOff { home: Home::Pool(pool), site: Site::Nowhere, .. } = self.hand_offs[id] {
             self.stop_waiting_in_pool(pool, id);
         }
-        self.end_job(id);
+        self.end_attempt(id);
         self.hand_offs.remove(id);
     }
 
@@ -140,7 +140,7 @@ impl Placement {
             Purpose::HandOff(id) => {
                 self.hand_offs[id].want = None;
                 match self.hand_offs[id].site {
-                    Site::Nowhere => self.start_job(id, engine),
+                    Site::Nowhere => self.start_attempt(id, engine),
                     Site::Here | Site::On { .. } => self.begin_move(id, engine),
                 }
             }
@@ -148,26 +148,26 @@ impl Placement {
         }
     }
 
-    pub(super) fn start_job(&mut self, id: HandOffId, host: Peer) {
-        assert!(matches!(self.hand_offs[id].site, Site::Nowhere), "a hand-off has one job at a time");
-        let job = self.outbox.new_id();
-        self.jobs.insert(job, id);
-        self.hand_offs[id].site = Site::On { host, job, stage: Stage::Unshipped };
-        if host != self.outbox.root {
+    pub(super) fn start_attempt(&mut self, id: HandOffId, delegate: Peer) {
+        assert!(matches!(self.hand_offs[id].site, Site::Nowhere), "a hand-off has one attempt at a time");
+        let attempt = self.outbox.new_id();
+        self.attempts.insert(attempt, id);
+        self.hand_offs[id].site = Site::On { delegate, attempt, stage: Stage::Unshipped };
+        if delegate != self.outbox.root {
             let subgraph = self.hand_offs[id].subgraph.name.clone();
-            let items = self.hand_offs[self.oldest_on(host.id).unwrap_or(id)].subgraph.items.clone();
-            self.outbox.tell_root(ToRoot::Started { engine: host.id, subgraph, items });
+            let items = self.hand_offs[self.oldest_on(delegate.id).unwrap_or(id)].subgraph.items.clone();
+            self.outbox.tell_root(ToRoot::Started { engine: delegate.id, subgraph, items });
         }
         self.events.push_back(Event::Placed(id));
     }
 
-    pub fn hand_off_of(&self, job: u64) -> Option<HandOffId> {
-        self.jobs.get(&job).copied()
+    pub fn hand_off_of(&self, attempt: u64) -> Option<HandOffId> {
+        self.attempts.get(&attempt).copied()
     }
 
-    pub fn host_of(&self, id: HandOffId) -> Option<EngineId> {
-        let Site::On { host, .. } = self.hand_offs[id].site else { return None };
-        Some(host.id)
+    pub fn delegate_of(&self, id: HandOffId) -> Option<EngineId> {
+        let Site::On { delegate, .. } = self.hand_offs[id].site else { return None };
+        Some(delegate.id)
     }
 
     pub fn is_pooled(&self, id: HandOffId) -> bool {
@@ -178,41 +178,42 @@ impl Placement {
         matches!(self.hand_offs[id].site, Site::On { stage: Stage::Running, .. })
     }
 
-    /// Gives the job's number if it has yet to be shipped, which must then follow at once.
+    /// Gives the attempt's number if it has yet to be shipped, which must then follow at once.
     pub fn begin_shipping(&mut self, id: HandOffId) -> Option<u64> {
-        let Site::On { job, stage: stage @ Stage::Unshipped, .. } = &mut self.hand_offs.get_mut(id)?.site else {
+        let Site::On { attempt, stage: stage @ Stage::Unshipped, .. } = &mut self.hand_offs.get_mut(id)?.site else {
             return None;
         };
         *stage = Stage::Running;
-        Some(*job)
+        Some(*attempt)
     }
 
-    /// Whether the host has yet to be sent a plan. This is said once. The root has them all.
-    pub fn host_lacks(&mut self, id: HandOffId, plan: PlanId) -> bool {
-        let child = self.host_of(id).and_then(|host| self.children.get_mut(&host));
+    /// Whether the delegate has yet to be sent a plan. This is said once. The root has them all.
+    pub fn delegate_lacks(&mut self, id: HandOffId, plan: PlanId) -> bool {
+        let child = self.delegate_of(id).and_then(|delegate| self.children.get_mut(&delegate));
         child.is_some_and(|child| child.plans.insert(plan))
     }
 
-    pub fn tell_host(&mut self, id: HandOffId, order: ToHost) {
-        if let Site::On { host, job, stage: Stage::Running } = self.hand_offs[id].site {
-            self.outbox.send(host, Body::ToHost { job, order });
+    pub fn tell_delegate(&mut self, id: HandOffId, order: ToDelegate) {
+        if let Site::On { delegate, attempt, stage: Stage::Running } = self.hand_offs[id].site {
+            self.outbox.send(delegate, Body::ToDelegate { attempt, order });
         }
     }
 
     /// Ends an attempt on another engine, and lets that engine go if it has nothing else to do.
-    pub(super) fn end_job(&mut self, id: HandOffId) {
-        let Site::On { host, job, stage } = std::mem::replace(&mut self.hand_offs[id].site, Site::Nowhere) else {
+    pub(super) fn end_attempt(&mut self, id: HandOffId) {
+        let Site::On { delegate, attempt, stage } = std::mem::replace(&mut self.hand_offs[id].site, Site::Nowhere)
+        else {
             return;
         };
-        self.jobs.remove(&job);
-        match self.children.get(&host.id).map(|child| child.purpose) {
-            Some(Purpose::HandOff(_)) => return self.release_child(host.id),
-            Some(Purpose::Pool(pool)) => self.free_pool_slot(pool, host.id, id),
-            _ if host != self.outbox.root => return,
+        self.attempts.remove(&attempt);
+        match self.children.get(&delegate.id).map(|child| child.purpose) {
+            Some(Purpose::HandOff(_)) => return self.release_child(delegate.id),
+            Some(Purpose::Pool(pool)) => self.free_pool_slot(pool, delegate.id, id),
+            _ if delegate != self.outbox.root => return,
             _ => {}
         }
         if stage == Stage::Running {
-            self.outbox.send(host, Body::ToHost { job, order: ToHost::Abort });
+            self.outbox.send(delegate, Body::ToDelegate { attempt, order: ToDelegate::Abort });
         }
     }
 
@@ -228,7 +229,7 @@ impl Placement {
         let lost = match child.purpose {
             Purpose::Idle => Vec::new(),
             Purpose::Pool(pool) => self.leave_pool(pool, engine),
-            Purpose::HandOff(id) if self.host_of(id) == Some(engine) => vec![id],
+            Purpose::HandOff(id) if self.delegate_of(id) == Some(engine) => vec![id],
             Purpose::HandOff(id) => {
                 self.restart_move(id);
                 Vec::new()
@@ -239,7 +240,7 @@ impl Placement {
         for id in lost {
             // The new request comes first, so that it gets whichever engine the move had on its way.
             let want = self.hand_offs[id].want.take();
-            self.replace_host(id);
+            self.replace_delegate(id);
             want.into_iter().for_each(|want| self.unwant(want));
             self.cancel_move(id);
         }

@@ -1,9 +1,9 @@
 //! Where subgraphs run: the tree of engines, with its hand-offs, pools, moves and leases. Nothing here knows stream
 //! data, or what is inside a subgraph.
 //!
-//! A parent gets an engine from the root, ships it a subgraph, keeps its lease, and replaces it. The engine that hands a
-//! subgraph off is its *owner*, and the one that runs it is its *host*: a child or, for sources and sinks, the root.
-//! To its owner the subgraph is a *hand-off*, and to its host a *guest*. One attempt at it is a *job*.
+//! A parent gets an engine from the root, ships it a subgraph, keeps its lease, and replaces it. The engine that hands
+//! a subgraph off is its *owner*, and the one that runs it is its *delegate*: a child or, for sources and sinks, the
+//! root. To its owner the subgraph is a *hand-off*, and to its delegate a *guest*. Each *attempt* at it has a number.
 
 mod guests;
 mod hand_offs;
@@ -34,9 +34,9 @@ slotmap::new_key_type! {
 /// What the subgraphs must hear. A hand-off may be gone by the time that they do.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
-    /// Its job, if it had one, is over.
+    /// Its attempt, if it had one, is over.
     Unplaced(HandOffId),
-    /// It has a new job, which is to be shipped.
+    /// It has a new attempt, which is to be shipped.
     Placed(HandOffId),
     /// Its new engine is ready. [`Placement::complete_move`] or [`Placement::cancel_move`] answers.
     MayMove(HandOffId),
@@ -81,12 +81,12 @@ pub(crate) struct Placement {
     next_expiry: Time,
     wants: BTreeMap<u64, Purpose>,
     hand_offs: SlotMap<HandOffId, HandOff>,
-    jobs: BTreeMap<u64, HandOffId>,
-    /// Each guest's owner and job, and the other way round.
+    attempts: BTreeMap<u64, HandOffId>,
+    /// Each guest's owner and attempt, and the other way round.
     guests: SlotMap<GuestId, (Peer, u64)>,
-    guests_by_job: BTreeMap<(EngineId, u64), GuestId>,
-    /// The highest job that each owner has started here.
-    latest_jobs: BTreeMap<EngineId, u64>,
+    guests_by_attempt: BTreeMap<(EngineId, u64), GuestId>,
+    /// The highest attempt that each owner has started here.
+    latest_attempts: BTreeMap<EngineId, u64>,
     pools: SlotMap<PoolId, Pool>,
     /// Hand-offs that wait for the root's leave to move.
     freezes: BTreeMap<u64, HandOffId>,
@@ -109,10 +109,10 @@ impl Placement {
             next_expiry: Time::MAX,
             wants: BTreeMap::new(),
             hand_offs: SlotMap::default(),
-            jobs: BTreeMap::new(),
+            attempts: BTreeMap::new(),
             guests: SlotMap::default(),
-            guests_by_job: BTreeMap::new(),
-            latest_jobs: BTreeMap::new(),
+            guests_by_attempt: BTreeMap::new(),
+            latest_attempts: BTreeMap::new(),
             pools: SlotMap::default(),
             freezes: BTreeMap::new(),
             peers: BTreeSet::new(),
@@ -144,7 +144,7 @@ impl Placement {
     /// Whether it waits for more engines than it has at work, or for very many.
     pub fn is_mostly_waiting(&self) -> bool {
         const CROWD: usize = 8;
-        self.wants.len() > self.jobs.len().min(CROWD)
+        self.wants.len() > self.attempts.len().min(CROWD)
     }
 
     pub fn note_peer(&mut self, peer: Peer) {
@@ -153,7 +153,7 @@ impl Placement {
 
     /// The engine is gone.
     pub fn forget(&mut self, engine: EngineId) {
-        self.latest_jobs.remove(&engine);
+        self.latest_attempts.remove(&engine);
         if self.peers.remove(&engine) {
             self.outbox.act(Action::Forget(engine));
         }

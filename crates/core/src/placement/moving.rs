@@ -1,5 +1,5 @@
 //! Moves a running subgraph to a fresh engine. The old place works on until the new engine is there, and then the
-//! move is a restart from the latest marks like any other.
+//! move is a restart from the latest checkpoints like any other.
 
 use super::hand_offs::{HandOff, Site};
 use super::{Event, HandOffId, Home, Placement, Purpose, Subgraph};
@@ -67,7 +67,9 @@ impl Placement {
     fn ask_to_move(&mut self, id: HandOffId) {
         match &self.hand_offs[id] {
             HandOff { site: Site::Nowhere, .. } | HandOff { want: Some(_), .. } | HandOff { moving: Some(_), .. } => {}
-            &HandOff { home: Home::Pool(pool), site: Site::On { host, .. }, .. } => self.vacate_member(pool, host.id),
+            &HandOff { home: Home::Pool(pool), site: Site::On { delegate, .. }, .. } => {
+                self.vacate_member(pool, delegate.id)
+            }
             HandOff { home: Home::Engine(needs), .. } => {
                 self.hand_offs[id].want = Some(self.want(id, Purpose::HandOff(id), needs.clone(), true));
             }
@@ -94,10 +96,10 @@ impl Placement {
     pub fn complete_move(&mut self, id: HandOffId) {
         let moving = self.hand_offs[id].moving.take().expect("it is moving");
         self.report_move(id);
-        self.end_job(id);
+        self.end_attempt(id);
         self.events.push_back(Event::Unplaced(id));
         self.thaw(moving);
-        self.start_job(id, moving.engine);
+        self.start_attempt(id, moving.engine);
     }
 
     pub fn cancel_move(&mut self, id: HandOffId) {
@@ -109,7 +111,7 @@ impl Placement {
 
     /// Comes before the subgraph leaves its place.
     pub(super) fn report_move(&mut self, id: HandOffId) {
-        let from = self.host_of(id).unwrap_or(self.outbox.me.id);
+        let from = self.delegate_of(id).unwrap_or(self.outbox.me.id);
         let hand_off = &mut self.hand_offs[id];
         let reason = std::mem::replace(&mut hand_off.move_reason, MoveReason::Drain);
         self.outbox.tell_root(ToRoot::Moved { subgraph: hand_off.subgraph.name.clone(), from, reason });

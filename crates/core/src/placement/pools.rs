@@ -207,7 +207,7 @@ impl Placement {
             let member = pool.members.get_mut(&engine).expect("it is a member");
             member.running.push(hand_off);
             (member.used, pool.placed_at) = (pool.items, self.now);
-            self.start_job(hand_off, self.children[&engine].peer);
+            self.start_attempt(hand_off, self.children[&engine].peer);
         }
         self.shrink_pool(id);
     }
@@ -227,7 +227,7 @@ impl Placement {
 
     fn requeue(&mut self, hand_off: HandOffId) {
         self.report_move(hand_off);
-        self.replace_host(hand_off);
+        self.replace_delegate(hand_off);
     }
 
     /// Asks for engines while there are items to place, up to the pool's size. The run can't do without the first.

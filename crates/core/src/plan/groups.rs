@@ -20,7 +20,7 @@ pub(super) fn find(plan: &mut Plan, blanket: bool) {
     let outside = plan.steps.len();
     let mut sets = DisjointSets((0..=outside).collect());
     let mut edges = Vec::new();
-    for (wire, ends) in (0..).zip(&terminals).filter(|&(wire, _)| plan.wires[wire as usize].tainted) {
+    for (wire, ends) in (0..).zip(&terminals).filter(|&(wire, _)| plan.wires[wire as usize].nondeterministic) {
         if wire < plan.inputs || plan.outputs.contains(&wire) {
             sets.join(ends[0].step as usize, outside);
         }
@@ -35,8 +35,8 @@ pub(super) fn find(plan: &mut Plan, blanket: bool) {
 
     let mut numbers = BTreeMap::new();
     for (at, step) in plan.steps.iter_mut().enumerate() {
-        // An untainted sink is a group of one, and every mark of it can be acknowledged.
-        if !step.tainted && !step.is_sink() {
+        // A deterministic sink is a group of one, and every checkpoint of it can be acknowledged.
+        if !step.nondeterministic && !step.is_sink() {
             continue;
         }
         let number = *numbers.entry(sets.root(at)).or_insert(plan.groups.len());

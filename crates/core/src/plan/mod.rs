@@ -1,8 +1,8 @@
 //! Plans: a program's graphs, each specialised for the place that it runs in and annotated for recovery.
 //!
-//! A connection is *tainted* if it could differ between attempts, because an unrepeatable command is upstream of it
-//! by data or by control. Steps joined by tainted connections form a *group*, which is acknowledged as one. A group
-//! that reaches outside its graph is *open*: there the whole graph counts as one member of a larger group.
+//! A connection is *nondeterministic* if it could differ between attempts, because an unrepeatable command is upstream
+//! of it by data or by control. Steps joined by nondeterministic connections form a *group*, which is acknowledged as
+//! one. A group that reaches outside its graph is *open*: there the whole graph counts as one member of a larger group.
 
 mod contents;
 mod groups;
@@ -45,8 +45,8 @@ pub(crate) struct Wire {
     pub file_form: offshoot_graph::FileForm,
     /// Whether anything reads it.
     pub read: bool,
-    pub tainted: bool,
-    /// Whether it is tainted by the items of an `each`, so that its last part may be retracted alone.
+    pub nondeterministic: bool,
+    /// Whether it is nondeterministic only by the items of an `each`, so that its last part may be rolled back alone.
     pub itemised: bool,
     /// Whether making it again means running a command again.
     pub costly: bool,
@@ -64,9 +64,9 @@ pub(crate) struct Step {
     pub contents: Contents,
     /// Whether it holds a sink, or a command whose outputs the root stores.
     pub acknowledges: bool,
-    pub tainted: bool,
+    pub nondeterministic: bool,
     /// Whether the values that it starts with could differ between attempts.
-    pub tainted_blocks: bool,
+    pub nondeterministic_blocks: bool,
     pub group: Option<u32>,
     /// It waits until the group of this step is acknowledged.
     pub after: Option<u32>,
@@ -75,7 +75,7 @@ pub(crate) struct Step {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Group {
     pub members: Vec<u32>,
-    /// Pairs that must be at the same position for a set of marks to be consistent.
+    /// Pairs that must be at the same position for a set of checkpoints to be consistent.
     pub edges: Vec<[Terminal; 2]>,
     pub open: bool,
     /// Whether somebody watches one of its sinks grow.

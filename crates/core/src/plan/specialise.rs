@@ -13,9 +13,9 @@ use std::sync::Arc;
 struct Context {
     /// How many arguments it starts with.
     args: u32,
-    /// Whether its arguments, or the decision to run it, are tainted.
+    /// Whether its arguments, or the decision to run it, are nondeterministic.
     blanket: bool,
-    tainted_inputs: Vec<bool>,
+    nondeterministic_inputs: Vec<bool>,
     itemised_inputs: Vec<bool>,
     /// `None` for an output that nobody reads.
     outputs: Vec<Option<Use>>,
@@ -23,7 +23,7 @@ struct Context {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Use {
-    tainted: bool,
+    nondeterministic: bool,
     feeds_once: bool,
     /// Whether its reader may be lost and ask for it again.
     at_risk: bool,
@@ -37,7 +37,7 @@ struct Demand {
     at_risk: bool,
     /// Whether a command on another engine reads it.
     remote_command: bool,
-    tainted_outside: bool,
+    nondeterministic_outside: bool,
 }
 
 struct Planner<'a> {
@@ -84,10 +84,22 @@ impl Planner<'_> {
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
             let shape = Arc::new(shape);
-            Wire { shape, file_form, read, direct, tainted: false, itemised: false, costly: false, retained: false }
+            Wire {
+                shape,
+                file_form,
+                read,
+                direct,
+                nondeterministic: false,
+                itemised: false,
+                costly: false,
+                retained: false,
+            }
         };
         let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
-        wires.iter_mut().zip(&context.tainted_inputs).for_each(|(wire, &tainted)| wire.tainted = tainted);
+        wires
+            .iter_mut()
+            .zip(&context.nondeterministic_inputs)
+            .for_each(|(wire, &nondeterministic)| wire.nondeterministic = nondeterministic);
         wires.iter_mut().zip(&context.itemised_inputs).for_each(|(wire, &itemised)| wire.itemised = itemised);
         let mut steps: Vec<Step> =
             nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context.blanket)).collect();
@@ -107,7 +119,7 @@ impl Planner<'_> {
         draft.graph.outputs.retain(|_| uses.next().is_some_and(Option::is_some));
         if id as usize >= self.first_wrapper {
             let is_sink = self.inventory.of(&draft.graph.nodes[0].op).has(Contents::SINK);
-            if is_sink && !context.blanket && !context.tainted_inputs.contains(&true) {
+            if is_sink && !context.blanket && !context.nondeterministic_inputs.contains(&true) {
                 draft.gate_result(variables);
             }
             return draft;
@@ -140,7 +152,8 @@ impl Planner<'_> {
         let mut demands: Vec<Demand> = counts.map(|readers| Demand { readers, ..Demand::default() }).collect();
         for (&wire, used) in draft.graph.outputs.iter().zip(context.outputs.iter().flatten()) {
             let demand = &mut demands[wire as usize];
-            (demand.feeds_once, demand.at_risk, demand.tainted_outside) = (used.feeds_once, used.at_risk, used.tainted);
+            (demand.feeds_once, demand.at_risk, demand.nondeterministic_outside) =
+                (used.feeds_once, used.at_risk, used.nondeterministic);
         }
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
@@ -164,40 +177,51 @@ impl Planner<'_> {
     fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], blanket: bool) -> Step {
         let contents = self.inventory.of(&node.op);
         let composite = super::bodies(&node.op).next().is_some();
-        let tainted_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].tainted);
-        let tainted_in = blanket || reads(&node).any(|wire| wires[wire as usize].tainted);
+        let nondeterministic_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].nondeterministic);
+        let nondeterministic_in = blanket || reads(&node).any(|wire| wires[wire as usize].nondeterministic);
         let stored = feeds_once(&node, demands);
-        let taints = tainted_in || (contents.has(Contents::UNREPEATABLE) && !(composite && stored));
+        let varies = nondeterministic_in || (contents.has(Contents::UNREPEATABLE) && !(composite && stored));
         let costly_in = node.inputs.iter().any(|&wire| wires[wire as usize].costly);
         let costly = contents.has(Contents::COMMAND) || (costly_in && !contents.has(Contents::HAND_OFF));
         let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);
         let mut uses = Vec::new();
         for &id in &node.outputs {
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
-            wire.tainted = wire.read && (taints || demand.tainted_outside);
-            wire.itemised = wire.tainted && itemised;
+            wire.nondeterministic = wire.read && (varies || demand.nondeterministic_outside);
+            wire.itemised = wire.nondeterministic && itemised;
             // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile);
             // A build's output stays with the parent, so that losing a test doesn't redo the build.
             wire.direct &= !(costly && demand.remote_command);
             let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });
-            uses.push(wire.read.then_some(Use { tainted: wire.tainted, feeds_once: stored, at_risk }));
+            uses.push(wire.read.then_some(Use {
+                nondeterministic: wire.nondeterministic,
+                feeds_once: stored,
+                at_risk,
+            }));
         }
-        let tainted = if composite { tainted_in } else { taints } || uses.iter().flatten().any(|used| used.tainted);
+        let nondeterministic = if composite { nondeterministic_in } else { varies }
+            || uses.iter().flatten().any(|used| used.nondeterministic);
         if composite {
             node.outputs.retain(|&wire| wires[wire as usize].read);
             let inputs = node.inputs.iter().map(|&wire| &wires[wire as usize]);
-            let (tainted_inputs, itemised_inputs) = inputs.map(|wire| (wire.tainted, wire.itemised)).unzip();
+            let (nondeterministic_inputs, itemised_inputs) =
+                inputs.map(|wire| (wire.nondeterministic, wire.itemised)).unzip();
             let args = node.args.len() as u32;
-            let context =
-                Context { args, blanket: blanket || tainted_blocks, tainted_inputs, itemised_inputs, outputs: uses };
+            let context = Context {
+                args,
+                blanket: blanket || nondeterministic_blocks,
+                nondeterministic_inputs,
+                itemised_inputs,
+                outputs: uses,
+            };
             self.plan_bodies(&mut node, context, wires);
         }
         let stored = stored || contents.has(Contents::KEEPS_GOING);
         let stores = contents.has(Contents::ONCE) || (stored && contents.has(Contents::UNREPEATABLE));
         let acknowledges = stores || contents.has(Contents::SINK);
-        Step { node, contents, acknowledges, tainted, tainted_blocks, group: None, after: None }
+        Step { node, contents, acknowledges, nondeterministic, nondeterministic_blocks, group: None, after: None }
     }
 
     fn plan_bodies(&mut self, node: &mut Node, mut context: Context, wires: &[Wire]) {
@@ -209,9 +233,9 @@ impl Planner<'_> {
             }
             Op::Each { body, .. } => {
                 context.args += 1;
-                context.blanket |= context.tainted_inputs[0];
+                context.blanket |= context.nondeterministic_inputs[0];
                 if *wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
-                    context.tainted_inputs.remove(0);
+                    context.nondeterministic_inputs.remove(0);
                     context.itemised_inputs.remove(0);
                 }
                 *body = self.id(*body, context);

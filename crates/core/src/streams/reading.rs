@@ -1,7 +1,7 @@
-//! What a step or a slot does with its reader.
+//! What a step or a sender does with its reader.
 
 use super::buffer::Found;
-use super::{Check, Mode, Pipe, PipeId, Reader, ReaderId, Streams, Waiting};
+use super::{Check, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
 use bytes::Bytes;
 use offshoot_graph::Piece;
@@ -13,72 +13,72 @@ pub(crate) enum Next {
     /// Each with the position after it. The reader stays where it is until it is advanced.
     Pieces(Vec<(Piece, Pos)>),
     /// An item of an `each` ended here. This is said once.
-    Boundary,
+    Barrier,
     /// The reader is now past the end.
     End,
     /// Its step will be woken.
     Wait,
 }
 
-impl Pipe {
+impl Stream {
     /// Whether a repeatable producer has now failed short of what it once gave a reader, which then fails too.
     pub(super) fn fails_before(&self, pos: Pos) -> bool {
-        self.head.end == End::Failed && !self.tainted && !pos.ended() && pos.offset > self.head.offset
+        self.head.end == End::Failed && !self.nondeterministic && !pos.ended() && pos.offset > self.head.offset
     }
 
-    fn boundary_after(&self, offset: u64) -> Option<Pos> {
-        self.boundaries.get(self.boundaries.partition_point(|boundary| boundary.offset <= offset)).copied()
+    fn barrier_after(&self, offset: u64) -> Option<Pos> {
+        self.barriers.get(self.barriers.partition_point(|barrier| barrier.offset <= offset)).copied()
     }
 
-    pub(super) fn has_boundary_for(&self, reader: &Reader) -> bool {
+    pub(super) fn has_barrier_for(&self, reader: &Reader) -> bool {
         let offset = reader.pos.offset;
-        reader.boundary < offset && self.boundary_after(offset - 1).is_some_and(|boundary| boundary.offset == offset)
+        reader.barrier < offset && self.barrier_after(offset - 1).is_some_and(|barrier| barrier.offset == offset)
     }
 }
 
 impl Streams {
-    pub fn add_reader(&mut self, pipe: PipeId) -> ReaderId {
+    pub fn add_reader(&mut self, stream: StreamId) -> ReaderId {
         let id = self.readers.insert(Reader {
-            pipe,
-            slot: None,
+            stream,
+            sender: None,
             rereads_from: None,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
             check: Check::Good,
             waiting: Waiting::No,
-            retracted: None,
+            rolled_back: None,
             abandoned: false,
             news_from: None,
-            boundary: 0,
+            barrier: 0,
         });
-        self.pipes[pipe].readers.push(id);
+        self.streams[stream].readers.push(id);
         id
     }
 
     pub fn remove_reader(&mut self, id: ReaderId) {
-        self.close_slot(id);
-        let pipe = self.readers.remove(id).expect("the reader exists").pipe;
-        self.pipes[pipe].readers.retain(|&other| other != id);
-        self.touch(pipe);
+        self.close_sender(id);
+        let stream = self.readers.remove(id).expect("the reader exists").stream;
+        self.streams[stream].readers.retain(|&other| other != id);
+        self.touch(stream);
     }
 
     /// Starts reading at `pos`, once that is checked.
     pub fn seek(&mut self, id: ReaderId, pos: Pos) {
         let reader = &mut self.readers[id];
-        let pipe = &mut self.pipes[reader.pipe];
-        (reader.pos, reader.pin, reader.boundary) = (pos, pos.offset, pos.offset);
+        let stream = &mut self.streams[reader.stream];
+        (reader.pos, reader.pin, reader.barrier) = (pos, pos.offset, pos.offset);
         reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
-        (reader.retracted, reader.news_from) = (None, Some(pipe.served));
-        pipe.furthest = pipe.furthest.max(pos.offset);
+        (reader.rolled_back, reader.news_from) = (None, Some(stream.served));
+        stream.furthest = stream.furthest.max(pos.offset);
         self.set_mode(id, Mode::Active);
     }
 
     pub(super) fn set_mode(&mut self, id: ReaderId, mode: Mode) {
         let reader = &mut self.readers[id];
         (reader.mode, reader.waiting) = (mode, Waiting::No);
-        let pipe = reader.pipe;
-        self.touch(pipe);
+        let stream = reader.stream;
+        self.touch(stream);
     }
 
     /// Has the reader not count, while others read in its place.
@@ -90,7 +90,7 @@ impl Streams {
         self.readers[id].mode == Mode::Idle
     }
 
-    /// The reader wants no more data. One that is retracted stays so, since its step is about to go back.
+    /// The reader wants no more data. One that is rolled back stays so, since its step is about to go back.
     pub fn stop(&mut self, id: ReaderId) {
         if matches!(self.readers[id].mode, Mode::Active | Mode::Idle) {
             self.set_mode(id, Mode::Stopped);
@@ -103,15 +103,15 @@ impl Streams {
         self.set_mode(id, Mode::Stopped);
     }
 
-    /// The reader will seek again, so all that the pipe has is kept for it.
+    /// The reader will seek again, so all that the stream has is kept for it.
     pub fn unseek(&mut self, id: ReaderId) {
         self.set_mode(id, Mode::Unsought);
         self.readers[id].pin = 0;
     }
 
     /// The reader's step has gone back.
-    pub fn clear_retraction(&mut self, id: ReaderId) {
-        self.readers[id].retracted = None;
+    pub fn clear_rollback(&mut self, id: ReaderId) {
+        self.readers[id].rolled_back = None;
     }
 
     /// Has what the reader takes after `offset` retained, because its step may have to go back there.
@@ -119,8 +119,8 @@ impl Streams {
         self.readers[id].rereads_from = offset;
     }
 
-    pub fn pipe_of(&self, id: ReaderId) -> PipeId {
-        self.readers[id].pipe
+    pub fn stream_of(&self, id: ReaderId) -> StreamId {
+        self.readers[id].stream
     }
 
     pub fn pos(&self, id: ReaderId) -> Pos {
@@ -132,51 +132,52 @@ impl Streams {
     }
 
     /// The offset that the reader's step must go back to, if it must.
-    pub fn retraction(&self, id: ReaderId) -> Option<u64> {
-        self.readers[id].retracted
+    pub fn rollback(&self, id: ReaderId) -> Option<u64> {
+        self.readers[id].rolled_back
     }
 
     /// Looks at what comes next: about `bytes_max` of data at most, and none if that is 0.
     pub fn peek(&mut self, id: ReaderId, bytes_max: u64) -> Next {
         let reader = &mut self.readers[id];
-        let (pipe_id, pos) = (reader.pipe, reader.pos);
-        let pipe = &self.pipes[pipe_id];
-        // The room that a reader had before it waited for the disk is still its own: the page itself may have used it up.
+        let (stream_id, pos) = (reader.stream, reader.pos);
+        let stream = &self.streams[stream_id];
+        // The room that a reader had before it waited for the disk is still its own: the page itself may have used it
+        // up.
         let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
         reader.abandoned &= bytes_max == 0;
-        if reader.mode == Mode::Active && pipe.fails_before(pos) {
-            (reader.check, reader.boundary) = (Check::Good, u64::MAX);
-            self.advance(id, pipe.head);
+        if reader.mode == Mode::Active && stream.fails_before(pos) {
+            (reader.check, reader.barrier) = (Check::Good, u64::MAX);
+            self.advance(id, stream.head);
             return Next::End;
         }
-        let trusted = (reader.check == Check::Good && !pipe.presumed) || (pos.ended() && !pipe.tainted);
+        let trusted = (reader.check == Check::Good && !stream.presumed) || (pos.ended() && !stream.nondeterministic);
         if reader.mode != Mode::Active || !trusted {
             return self.wait(id, bytes_max > 0);
         }
         if pos.ended() {
             return Next::End;
         }
-        if pipe.has_boundary_for(reader) {
-            reader.boundary = pos.offset;
-            return Next::Boundary;
+        if stream.has_barrier_for(reader) {
+            reader.barrier = pos.offset;
+            return Next::Barrier;
         }
-        if pos.offset == pipe.head.offset && pipe.head.end.is_final() {
-            self.advance(id, pipe.head);
+        if pos.offset == stream.head.offset && stream.head.end.is_final() {
+            self.advance(id, stream.head);
             return Next::End;
         }
         if bytes_max == 0 {
             return self.wait(id, false);
         }
-        match pipe.buffer.find(pos.offset) {
+        match stream.buffer.find(pos.offset) {
             Found::Missing => self.wait(id, true),
             Found::OnDisk(page) => {
                 reader.waiting = Waiting::Disk;
-                self.load_page(pipe_id, page);
+                self.load_page(stream_id, page);
                 Next::Wait
             }
             Found::Cells(cells, first) => {
                 reader.waiting = Waiting::No;
-                let stop = pipe.boundary_after(pos.offset).map_or(u64::MAX, |boundary| boundary.offset);
+                let stop = stream.barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
                 let (mut pieces, mut at) = (Vec::new(), pos);
                 for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
                     let left = bytes_max.saturating_sub(at.offset - pos.offset);
@@ -185,13 +186,13 @@ impl Streams {
                     if cell.start.offset > at.offset || at.offset == stop || (too_large && !pieces.is_empty()) {
                         break;
                     }
-                    if too_large && pipe.is_raw() && matches!(cell.piece, Piece::Data(_)) {
+                    if too_large && stream.is_raw() && matches!(cell.piece, Piece::Data(_)) {
                         to = at.offset + left;
                     }
                     let mut piece = cell.slice(at.offset, to);
                     // A small slice would keep the whole cell alive after the budget has stopped counting it.
                     if let Piece::Data(part) = &mut piece
-                        && pipe.is_raw()
+                        && stream.is_raw()
                         && part.len() * 2 < cell.piece.size()
                     {
                         *part = Bytes::copy_from_slice(part);
@@ -202,7 +203,7 @@ impl Streams {
                         break;
                     }
                 }
-                self.prefetch(pipe_id, pos.offset);
+                self.prefetch(stream_id, pos.offset);
                 Next::Pieces(pieces)
             }
         }
@@ -212,8 +213,8 @@ impl Streams {
         let reader = &mut self.readers[id];
         let waiting = if hungry { Waiting::Data } else { Waiting::No };
         if std::mem::replace(&mut reader.waiting, waiting) != waiting && hungry {
-            let pipe = reader.pipe;
-            self.touch(pipe);
+            let stream = reader.stream;
+            self.touch(stream);
         }
         Next::Wait
     }
@@ -222,64 +223,67 @@ impl Streams {
     pub fn advance(&mut self, id: ReaderId, pos: Pos) {
         self.readers[id].pin = pos.offset;
         self.advance_pinned(id, pos);
-        self.touch(self.readers[id].pipe);
+        self.touch(self.readers[id].stream);
     }
 
-    /// Moves past data, and has the pipe let go of it now if nothing else needs it.
+    /// Moves past data, and has the stream let go of it now if nothing else needs it.
     pub fn release(&mut self, id: ReaderId, pos: Pos) {
         self.advance(id, pos);
-        self.trim(self.readers[id].pipe);
+        self.trim(self.readers[id].stream);
     }
 
-    /// Moves past data that is still on its way, and so stays in the pipe.
+    /// Moves past data that is still on its way, and so stays in the stream.
     pub fn advance_pinned(&mut self, id: ReaderId, pos: Pos) {
         let reader = &mut self.readers[id];
         (reader.pos, reader.waiting) = (pos, Waiting::No);
-        let pipe = &mut self.pipes[reader.pipe];
-        pipe.served = pipe.served.max(pos.rank());
+        let stream = &mut self.streams[reader.stream];
+        stream.served = stream.served.max(pos.rank());
     }
 
     /// Whether what the reader takes from `from` on comes from a new attempt at a command. This is said once, and
-    /// its step should retract its outputs at their heads: a reader that is beyond those saw an older attempt.
+    /// its step should roll back its outputs at their heads: a reader that is beyond those saw an older attempt.
     pub fn take_news(&mut self, id: ReaderId, from: Pos) -> bool {
         let reader = &mut self.readers[id];
-        self.pipes[reader.pipe].fresh_from.is_some() && reader.news_from.take_if(|rank| from.rank() >= *rank).is_some()
+        self.streams[reader.stream].fresh_from.is_some()
+            && reader.news_from.take_if(|rank| from.rank() >= *rank).is_some()
     }
 
-    /// For a stopped reader: whether it needs nothing more. On a tainted pipe that means moving to the end.
+    /// For a stopped reader: whether it needs nothing more. On a nondeterministic stream that means moving to the end.
     pub fn finish_reading(&mut self, id: ReaderId) -> bool {
         let reader = &mut self.readers[id];
-        let pipe = &self.pipes[reader.pipe];
-        if !pipe.tainted {
+        let stream = &self.streams[reader.stream];
+        if !stream.nondeterministic {
             return true;
         }
-        if reader.mode == Mode::Stopped && reader.check == Check::Good && pipe.head.ended() && !pipe.presumed {
-            (reader.pos, reader.waiting) = (pipe.head, Waiting::No);
+        if reader.mode == Mode::Stopped && reader.check == Check::Good && stream.head.ended() && !stream.presumed {
+            (reader.pos, reader.waiting) = (stream.head, Waiting::No);
             return true;
         }
         self.wait(id, true);
         false
     }
 
-    /// Whether the pipe has readers, and none needs its producer to go on.
-    pub fn is_unwanted(&self, id: PipeId) -> bool {
-        let pipe = &self.pipes[id];
+    /// Whether the stream has readers, and none needs its producer to go on.
+    pub fn is_unwanted(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
         let mut readers = self.counted_readers(id).peekable();
         readers.peek().is_some()
-            && readers.all(|reader| reader.mode == Mode::Stopped && (reader.check == Check::Good || !pipe.tainted))
+            && readers
+                .all(|reader| reader.mode == Mode::Stopped && (reader.check == Check::Good || !stream.nondeterministic))
     }
 
     /// Whether a reader has nothing to do until more is produced. A block is always awaited.
-    pub fn is_awaited(&self, id: PipeId) -> bool {
-        let pipe = &self.pipes[id];
-        !pipe.head.ended() && self.counted_readers(id).any(|reader| pipe.is_block() || reader.waiting == Waiting::Data)
+    pub fn is_awaited(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        !stream.head.ended()
+            && self.counted_readers(id).any(|reader| stream.is_block() || reader.waiting == Waiting::Data)
     }
 
-    pub fn has_unsought(&self, id: PipeId) -> bool {
+    pub fn has_unsought(&self, id: StreamId) -> bool {
         self.counted_readers(id).any(|reader| reader.mode == Mode::Unsought)
     }
 
-    pub(super) fn counted_readers(&self, id: PipeId) -> impl Iterator<Item = &Reader> {
-        self.pipes[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.mode != Mode::Idle)
+    pub(super) fn counted_readers(&self, id: StreamId) -> impl Iterator<Item = &Reader> {
+        self.streams[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.mode != Mode::Idle)
     }
 }

@@ -1,8 +1,8 @@
-//! The consumer's end of a channel: a pipe whose data comes from another engine.
+//! The consumer's end of a channel: a stream whose data comes from another engine.
 
-use super::{Check, Event, Mode, PipeId, Reader, Streams};
-use crate::checkpoints::{End, Pos, screen_files};
-use crate::validation::{Sense, require};
+use super::{Check, Event, Mode, Reader, StreamId, Streams};
+use crate::checkpoints::{End, Pos, validate_files};
+use crate::validation::{Validity, require};
 use crate::wire::{Batch, Body, Credit, Downstream, Source, Upstream};
 use crate::{Peer, Time};
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ pub(super) struct Inbound {
 #[derive(Debug)]
 pub(super) struct Channel {
     pub producer: Peer,
-    slot: u64,
+    sender: u64,
     /// New for each seek, so that nothing sent for an earlier one is taken.
     id: u64,
     pub next_batch: u64,
@@ -31,85 +31,86 @@ pub(super) struct Channel {
 }
 
 impl Streams {
-    fn inbound_channel(&mut self, id: PipeId) -> Option<&mut Channel> {
-        self.pipes[id].inbound.as_mut()?.channel.as_mut()
+    fn inbound_channel(&mut self, id: StreamId) -> Option<&mut Channel> {
+        self.streams[id].inbound.as_mut()?.channel.as_mut()
     }
 
-    pub(super) fn close_channel(&mut self, id: PipeId) {
-        if let Some(channel) = self.pipes[id].inbound.as_mut().and_then(|inbound| inbound.channel.take()) {
+    pub(super) fn close_channel(&mut self, id: StreamId) {
+        if let Some(channel) = self.streams[id].inbound.as_mut().and_then(|inbound| inbound.channel.take()) {
             self.channels.remove(&channel.id);
         }
         self.touch(id);
     }
 
-    /// Seeks, if the pipe's source is known and some reader has said where it starts.
-    pub(super) fn pull(&mut self, id: PipeId) {
+    /// Seeks, if the stream's source is known and some reader has said where it starts.
+    pub(super) fn pull(&mut self, id: StreamId) {
         let stopped = self.wants_only_the_end(id);
         if self.inbound_channel(id).is_some_and(|channel| channel.granted.stopped && !stopped) {
             self.close_channel(id);
         }
-        let pipe = &self.pipes[id];
-        let Some(Inbound { source: Source::At { engine, slot, ticket }, channel: None }) = pipe.inbound.as_deref()
+        let stream = &self.streams[id];
+        let Some(Inbound { source: Source::At { engine, sender, token }, channel: None }) = stream.inbound.as_deref()
         else {
             return;
         };
-        if !pipe.is_block()
-            && !pipe.head.ended()
+        if !stream.is_block()
+            && !stream.head.ended()
             && self.counted_readers(id).all(|reader| reader.mode == Mode::Unsought)
         {
             return;
         }
-        let (producer, slot, mut ticket) = (*engine, *slot, ticket.clone());
+        let (producer, sender, mut token) = (*engine, *sender, token.clone());
         // With no data to keep, start wherever the hindmost reader is. The producer checks its digest.
-        let needs_check = |reader: &Reader| pipe.tainted && reader.mode == Mode::Stopped && reader.check != Check::Good;
+        let needs_check =
+            |reader: &Reader| stream.nondeterministic && reader.mode == Mode::Stopped && reader.check != Check::Good;
         let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
         let start = claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank());
         if let Some(start) =
-            start.filter(|&start| start != pipe.head && pipe.buffer.base().is_none() && !pipe.is_block())
+            start.filter(|&start| start != stream.head && stream.buffer.base().is_none() && !stream.is_block())
         {
             self.restart_at(id, start);
-            self.pipes[id].presumed = self.pipes[id].tainted && start.ended();
+            self.streams[id].presumed = self.streams[id].nondeterministic && start.ended();
             self.check_readers(id);
         }
         let (channel, credit) = (self.outbox.new_id(), self.credit(id));
-        ticket.push(channel);
+        token.push(channel);
         self.channels.insert(channel, id);
-        let pipe = &mut self.pipes[id];
+        let stream = &mut self.streams[id];
         let early = BTreeMap::new();
-        pipe.inbound.as_mut().expect("it is inbound").channel = Some(Channel {
+        stream.inbound.as_mut().expect("it is inbound").channel = Some(Channel {
             producer,
-            slot,
+            sender,
             id: channel,
             next_batch: 0,
             early,
             granted: credit,
             owes_confirmation: false,
-            in_file: (pipe.head.offset == 0).then_some(false),
+            in_file: (stream.head.offset == 0).then_some(false),
             round_trip: Time::MAX,
         });
-        let pos = pipe.head;
-        self.outbox.send(producer, Body::Upstream(Upstream::Seek { slot, ticket, channel, pos, credit }));
+        let pos = stream.head;
+        self.outbox.send(producer, Body::Upstream(Upstream::Seek { sender, token, channel, pos, credit }));
     }
 
-    fn wants_only_the_end(&self, id: PipeId) -> bool {
-        let pipe = &self.pipes[id];
-        pipe.inbound.is_some() && (pipe.head.ended() || (!pipe.is_block() && self.is_unwanted(id)))
+    fn wants_only_the_end(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        stream.inbound.is_some() && (stream.head.ended() || (!stream.is_block() && self.is_unwanted(id)))
     }
 
-    fn credit(&mut self, id: PipeId) -> Credit {
+    fn credit(&mut self, id: StreamId) -> Credit {
         let (limit, window) = self.intake(id);
-        let pipe = &self.pipes[id];
+        let stream = &self.streams[id];
         Credit {
-            received: pipe.head,
+            received: stream.head,
             limit,
             window,
             stopped: self.wants_only_the_end(id),
-            stuck: pipe.stall.stuck,
+            stuck: stream.stall.stuck,
             sent: self.now,
         }
     }
 
-    pub(super) fn grant_credit(&mut self, id: PipeId) {
+    pub(super) fn grant_credit(&mut self, id: StreamId) {
         if self.inbound_channel(id).is_none() {
             return;
         }
@@ -124,7 +125,7 @@ impl Streams {
         if std::mem::take(&mut channel.owes_confirmation) || changed || (worth_sending && !credit.stopped) {
             channel.granted = credit;
             let (to, message) =
-                (channel.producer, Upstream::Credit { slot: channel.slot, channel: channel.id, credit });
+                (channel.producer, Upstream::Credit { sender: channel.sender, channel: channel.id, credit });
             self.outbox.send(to, Body::Upstream(message));
         }
     }
@@ -132,7 +133,7 @@ impl Streams {
     pub fn on_downstream(&mut self, channel: u64, news: Downstream) {
         let Some(&id) = self.channels.get(&channel) else { return };
         match news {
-            Downstream::Retract(offset) => self.take_retraction(id, offset),
+            Downstream::RollBack(offset) => self.take_rollback(id, offset),
             Downstream::Batch(batch) => {
                 let waited = self.now.saturating_sub(batch.echo);
                 let channel = self.inbound_channel(id).expect("it has a channel");
@@ -159,54 +160,54 @@ impl Streams {
         self.touch(id);
     }
 
-    /// It does the part of the screening that needs the batches in order.
-    fn take_batch(&mut self, id: PipeId, batch: Batch) -> Sense {
+    /// It does the part of the validation that needs the batches in order.
+    fn take_batch(&mut self, id: StreamId, batch: Batch) -> Validity {
         let channel = self.inbound_channel(id).expect("it has a channel");
         let (skipping, mut in_file) = (channel.granted.stopped, channel.in_file);
         let end = batch.end.filter(|_| !skipping).map_or(End::NotYet, |end| end.end);
-        screen_files(&self.pipes[id].shape, &mut in_file, &batch.pieces, end)?;
+        validate_files(&self.streams[id].shape, &mut in_file, &batch.pieces, end)?;
         self.inbound_channel(id).expect("it has a channel").in_file = in_file;
         if batch.fresh {
             self.freshen(id);
         }
         if let Some(after) = batch.after {
-            let before = self.pipes[id].head;
+            let before = self.streams[id].head;
             require(!before.ended(), "data after the end of its connection")?;
             self.produce(id, batch.pieces);
-            if self.pipes[id].head != after {
+            if self.streams[id].head != after {
                 self.truncate(id, before);
                 return Err("data that doesn't match its digest");
             }
         }
-        if batch.boundary {
-            self.mark_boundary(id);
+        if batch.barrier {
+            self.checkpoint_barrier(id);
         }
         let Some(end) = batch.end else { return Ok(()) };
-        let pipe = &mut self.pipes[id];
-        let fails_earlier = end.end == End::Failed && !pipe.tainted && end.offset < pipe.head.offset;
+        let stream = &mut self.streams[id];
+        let fails_earlier = end.end == End::Failed && !stream.nondeterministic && end.offset < stream.head.offset;
         if !fails_earlier {
-            let is_here = end.with_end(End::NotYet) == pipe.head.with_end(End::NotYet);
-            require(is_here || (skipping && end.offset > pipe.head.offset), "an end that doesn't match its data")?;
-            pipe.head = end;
+            let is_here = end.with_end(End::NotYet) == stream.head.with_end(End::NotYet);
+            require(is_here || (skipping && end.offset > stream.head.offset), "an end that doesn't match its data")?;
+            stream.head = end;
         }
-        self.end_pipe(id, end.end);
+        self.end_stream(id, end.end);
         Ok(())
     }
 
-    fn take_retraction(&mut self, id: PipeId, offset: u64) {
+    fn take_rollback(&mut self, id: StreamId, offset: u64) {
         self.close_channel(id);
-        if self.pipes[id].head.is_past(offset) {
+        if self.streams[id].head.is_past(offset) {
             // The next seek has the producer check whatever is kept.
             match self.pos_at(id, offset) {
-                Some(pos) => return self.retract(id, pos),
+                Some(pos) => return self.roll_back(id, pos),
                 None => self.restart_at(id, Pos::START),
             }
         }
-        self.retract_readers(id, offset);
+        self.roll_back_readers(id, offset);
     }
 
-    /// Gets the pipe's data again, from wherever its hindmost reader is.
-    pub(super) fn refetch(&mut self, id: PipeId) {
+    /// Gets the stream's data again, from wherever its hindmost reader is.
+    pub(super) fn refetch(&mut self, id: StreamId) {
         self.close_channel(id);
         self.restart_at(id, Pos::START);
         self.revive_source(id);

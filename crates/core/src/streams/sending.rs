@@ -5,12 +5,12 @@ use crate::Peer;
 use crate::wire::{Batch, Body, Credit, Downstream, Source, Upstream};
 
 #[derive(Debug)]
-pub(super) struct Slot {
+pub(super) struct Sender {
     pub(super) id: u64,
-    /// What its consumer was last told, before a ticket was added.
+    /// What its consumer was last told, before a token was added.
     pub(super) announced: Source,
     /// The highest that has been seen.
-    ticket: Vec<u64>,
+    token: Vec<u64>,
     pub(super) channel: Option<Channel>,
 }
 
@@ -25,38 +25,38 @@ pub(super) struct Channel {
 }
 
 impl Streams {
-    /// Turns a reader into a slot.
-    pub fn open_slot(&mut self, reader: ReaderId) {
+    /// Turns a reader into a sender.
+    pub fn open_sender(&mut self, reader: ReaderId) {
         let id = self.outbox.new_id();
-        let slot = Slot { id, announced: Source::Unknown, ticket: Vec::new(), channel: None };
-        self.slots.insert(id, reader);
-        self.readers[reader].slot = Some(Box::new(slot));
+        let sender = Sender { id, announced: Source::Unknown, token: Vec::new(), channel: None };
+        self.senders.insert(id, reader);
+        self.readers[reader].sender = Some(Box::new(sender));
         self.set_mode(reader, Mode::Unsought);
     }
 
-    /// Turns a slot back into a reader that hasn't sought, keeping what its consumer hadn't confirmed.
-    pub fn close_slot(&mut self, reader: ReaderId) {
-        if let Some(slot) = self.readers[reader].slot.take() {
-            self.slots.remove(&slot.id);
+    /// Turns a sender back into a reader that hasn't sought, keeping what its consumer hadn't confirmed.
+    pub fn close_sender(&mut self, reader: ReaderId) {
+        if let Some(sender) = self.readers[reader].sender.take() {
+            self.senders.remove(&sender.id);
             self.set_mode(reader, Mode::Unsought);
         }
     }
 
     pub fn on_upstream(&mut self, from: Peer, message: Upstream) {
-        let (Upstream::Seek { slot, .. } | Upstream::Credit { slot, .. }) = message;
-        let Some(&id) = self.slots.get(&slot) else { return };
-        let slot = self.readers[id].slot.as_mut().expect("it is a slot");
+        let (Upstream::Seek { sender, .. } | Upstream::Credit { sender, .. }) = message;
+        let Some(&id) = self.senders.get(&sender) else { return };
+        let sender = self.readers[id].sender.as_mut().expect("it is a sender");
         let credit = match message {
-            Upstream::Seek { ticket, channel, pos, credit, .. } if ticket >= slot.ticket => {
-                slot.ticket = ticket;
-                slot.channel =
+            Upstream::Seek { token, channel, pos, credit, .. } if token >= sender.token => {
+                sender.token = token;
+                sender.channel =
                     Some(Channel { consumer: from, id: channel, batches: 0, credit, confirming: pos.offset });
                 self.seek(id, pos);
                 credit
             }
             Upstream::Credit { channel: number, credit, .. } => {
                 let current = |channel: &&mut Channel| (channel.consumer.id, channel.id) == (from.id, number);
-                let Some(channel) = slot.channel.as_mut().filter(current) else { return };
+                let Some(channel) = sender.channel.as_mut().filter(current) else { return };
                 channel.credit = credit;
                 credit
             }
@@ -68,13 +68,13 @@ impl Streams {
         if credit.stopped {
             reader.mode = Mode::Stopped;
         }
-        let pipe = reader.pipe;
-        self.pipes[pipe].window = self.pipes[pipe].window.max(credit.window.saturating_add(first_window));
-        self.touch(pipe);
+        let stream = reader.stream;
+        self.streams[stream].window = self.streams[stream].window.max(credit.window.saturating_add(first_window));
+        self.touch(stream);
     }
 
     fn channel(&mut self, id: ReaderId) -> Option<&mut Channel> {
-        self.readers[id].slot.as_mut()?.channel.as_mut()
+        self.readers[id].sender.as_mut()?.channel.as_mut()
     }
 
     /// Sends all that the credit allows.
@@ -91,17 +91,18 @@ impl Streams {
     fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
         let Channel { credit, batches: sent, .. } = *self.channel(id)?;
         let reader = &self.readers[id];
-        let (pipe, from) = (reader.pipe, reader.pos);
+        let (stream, from) = (reader.stream, reader.pos);
         if reader.mode == Mode::Stopped {
             // A consumer that sought the very end is told that it was right.
-            let ended =
-                self.pipes[pipe].tainted && self.finish_reading(id) && (self.readers[id].pos != from || sent == 0);
+            let ended = self.streams[stream].nondeterministic
+                && self.finish_reading(id)
+                && (self.readers[id].pos != from || sent == 0);
             return ended.then(|| Batch { end: Some(self.readers[id].pos), confirm: true, ..Batch::default() });
         }
         if from.ended() {
             return None;
         }
-        let window = self.shared_window(pipe).min(credit.window);
+        let window = self.shared_window(stream).min(credit.window);
         let has_credit = from.offset < credit.limit && from.offset - reader.pin < window;
         let mut batch = Batch::default();
         let mut bytes_max = if has_credit { self.chunk(window) } else { 0 };
@@ -113,7 +114,7 @@ impl Streams {
                     batch.after = Some(after);
                     batch.pieces = pieces.into_iter().map(|(piece, _)| piece).collect();
                 }
-                Next::Boundary => batch.boundary = true,
+                Next::Barrier => batch.barrier = true,
                 Next::End => batch.end = Some(self.readers[id].pos),
                 Next::Wait => break,
             }
@@ -123,34 +124,34 @@ impl Streams {
         self.readers[id].pin = credit.received.offset.min(pos.offset);
         batch.fresh = pos != from && self.take_news(id, from);
         batch.limited = pos.offset >= credit.limit;
-        let window = window.min(self.window(pipe));
+        let window = window.min(self.window(stream));
         let channel = self.channel(id)?;
         batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > window / 4;
         if batch.confirm {
             channel.confirming = pos.offset;
         }
-        (pos != from || batch.boundary || batch.confirm).then_some(batch)
+        (pos != from || batch.barrier || batch.confirm).then_some(batch)
     }
 
-    pub(super) fn retract_slot(&mut self, id: ReaderId, offset: u64) {
-        if let Some(channel) = self.readers[id].slot.as_mut().and_then(|slot| slot.channel.take()) {
+    pub(super) fn roll_back_sender(&mut self, id: ReaderId, offset: u64) {
+        if let Some(channel) = self.readers[id].sender.as_mut().and_then(|sender| sender.channel.take()) {
             self.outbox
-                .send(channel.consumer, Body::Downstream { channel: channel.id, news: Downstream::Retract(offset) });
+                .send(channel.consumer, Body::Downstream { channel: channel.id, news: Downstream::RollBack(offset) });
         }
     }
 
-    /// Whether the slot's consumer has all that it wants of a pipe whose producer has finished.
+    /// Whether the sender's consumer has all that it wants of a stream whose producer has finished.
     pub fn is_delivered(&self, id: ReaderId) -> bool {
         let reader = &self.readers[id];
-        let pipe = &self.pipes[reader.pipe];
-        match &reader.slot.as_ref().expect("it is a slot").channel {
+        let stream = &self.streams[reader.stream];
+        match &reader.sender.as_ref().expect("it is a sender").channel {
             None => matches!(self.offer(id, false), Source::Ended(_)),
-            Some(channel) if channel.credit.stopped && !pipe.tainted => true,
+            Some(channel) if channel.credit.stopped && !stream.nondeterministic => true,
             Some(channel) => {
-                pipe.head.ended()
-                    && channel.credit.received == pipe.head
+                stream.head.ended()
+                    && channel.credit.received == stream.head
                     && reader.check == Check::Good
-                    && !pipe.presumed
+                    && !stream.presumed
             }
         }
     }

@@ -1,10 +1,10 @@
-//! Moves pipes' data between memory and disk, a page at a time.
+//! Moves streams' data between memory and disk, a page at a time.
 //!
 //! The spool is a cache. A page that is lost, damaged or evicted leaves a gap, and a reader that reaches a gap has
 //! the data made again. Pages that every reader has passed are evicted first.
 
 use super::buffer::Cell;
-use super::{Mode, PipeId, Streams};
+use super::{Mode, StreamId, Streams};
 use crate::{Action, Time};
 use offshoot_graph::Piece;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,13 +17,13 @@ const WRITES_MAX: usize = 4;
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// A page that was read back stays this long under pressure, so that its reader can get room to use it.
 const LOADED_PATIENCE: Duration = Duration::from_millis(200);
-/// A reader that is further behind than this has no use for older boundaries.
-const PASSED_BOUNDARIES_MAX: usize = 64;
+/// A reader that is further behind than this has no use for older barriers.
+const PASSED_BARRIERS_MAX: usize = 64;
 
 #[derive(Debug)]
 struct Record {
     /// `None` once it is dropped, while a write or a read is still under way.
-    pipe: Option<PipeId>,
+    stream: Option<StreamId>,
     start: u64,
     bytes: u64,
     busy: bool,
@@ -38,8 +38,8 @@ pub(super) struct Spool {
     writes: usize,
     writing_bytes: u64,
     loading_bytes: u64,
-    /// Pipes whose reads wait for memory.
-    waiting: Vec<PipeId>,
+    /// Streams whose reads wait for memory.
+    waiting: Vec<StreamId>,
     /// Whether the last page that it tried to write was over the quota.
     refused: bool,
     /// A lower quota, and when it was set.
@@ -70,33 +70,33 @@ impl Streams {
     }
 
     /// Lets go of what no reader needs.
-    pub(super) fn trim(&mut self, id: PipeId) {
+    pub(super) fn trim(&mut self, id: StreamId) {
         let pin = self.pin(id);
-        let retained_from = self.retained_from(&self.pipes[id]);
-        let pipe = &mut self.pipes[id];
-        let kept_from = retained_from.filter(|_| pipe.stall.overflows == 0);
-        if kept_from != Some(0) && pipe.head.offset > self.limits.whole_bytes_max {
-            pipe.buffer.trim(kept_from.map_or(pin, |from| from.min(pin)), &mut self.spool.dropped);
+        let retained_from = self.retained_from(&self.streams[id]);
+        let stream = &mut self.streams[id];
+        let kept_from = retained_from.filter(|_| stream.stall.overflows == 0);
+        if kept_from != Some(0) && stream.head.offset > self.limits.whole_bytes_max {
+            stream.buffer.trim(kept_from.map_or(pin, |from| from.min(pin)), &mut self.spool.dropped);
         }
-        while pipe.boundaries.get(PASSED_BOUNDARIES_MAX).is_some_and(|boundary| boundary.offset < pin) {
-            pipe.boundaries.pop_front();
+        while stream.barriers.get(PASSED_BARRIERS_MAX).is_some_and(|barrier| barrier.offset < pin) {
+            stream.barriers.pop_front();
         }
         self.drop_pages();
         self.unload_pages(id, false);
     }
 
     /// Frees the memory of saved pages: all of them, or those that no reader is in or just before.
-    fn unload_pages(&mut self, id: PipeId, all: bool) {
-        let pipe = &mut self.pipes[id];
+    fn unload_pages(&mut self, id: StreamId, all: bool) {
+        let stream = &mut self.streams[id];
         let reach = self.limits.page_bytes * 2;
-        pipe.loaded.retain(|&start| {
-            let pages = &pipe.buffer.pages;
+        stream.loaded.retain(|&start| {
+            let pages = &stream.buffer.pages;
             let Ok(at) = pages.binary_search_by_key(&start, |page| page.start.offset) else { return false };
             let near = start.saturating_sub(reach)..pages[at].end.offset;
-            let mut readers = pipe.readers.iter().map(|&reader| &self.readers[reader]);
+            let mut readers = stream.readers.iter().map(|&reader| &self.readers[reader]);
             let used = !all && readers.any(|reader| reader.mode == Mode::Active && near.contains(&reader.pos.offset));
             if !used && pages[at].saved {
-                pipe.buffer.unload(at);
+                stream.buffer.unload(at);
             }
             used
         });
@@ -105,7 +105,7 @@ impl Streams {
     pub(super) fn drop_pages(&mut self) {
         while let Some(page) = self.spool.dropped.pop() {
             match self.spool.pages.get_mut(&page) {
-                Some(record) if record.busy => record.pipe = None,
+                Some(record) if record.busy => record.stream = None,
                 Some(_) => self.free_page(page),
                 None => {}
             }
@@ -135,27 +135,28 @@ impl Streams {
 
     fn write_page(&mut self, pressed: bool) -> bool {
         let limits = &self.limits;
-        let candidates = self.pipes.iter().filter(|(_, pipe)| {
+        let candidates = self.streams.iter().filter(|(_, stream)| {
             let waits_long =
-                self.retained_from(pipe).is_some() || pipe.eager || pipe.stall.draining || pipe.head.ended();
-            pipe.buffer.loose_bytes > if pipe.stall.draining { 0 } else { limits.whole_bytes_max }
-                && (pressed || waits_long || pipe.usage.unread > pipe.window)
+                self.retained_from(stream).is_some() || stream.eager || stream.stall.draining || stream.head.ended();
+            stream.buffer.loose_bytes > if stream.stall.draining { 0 } else { limits.whole_bytes_max }
+                && (pressed || waits_long || stream.usage.unread > stream.window)
         });
-        let Some((id, _)) = candidates.max_by_key(|(_, pipe)| pipe.buffer.loose_bytes) else { return false };
+        let Some((id, _)) = candidates.max_by_key(|(_, stream)| stream.buffer.loose_bytes) else { return false };
         // With many readers, each can only use a window's worth of a page before another needs the memory. But the
         // index of pages must stay a small part of the buffer.
         let for_index = self.spool.bytes / (limits.buffer_bytes / BUFFER_BYTES_A_PAGE).max(1);
         let page_bytes = self.share().max(PAGE_BYTES_MIN).max(for_index).min(limits.page_bytes);
-        self.spool.refused = self.spool.bytes + self.pipes[id].buffer.next_page_bytes(page_bytes) > self.spool_quota();
+        self.spool.refused =
+            self.spool.bytes + self.streams[id].buffer.next_page_bytes(page_bytes) > self.spool_quota();
         if self.spool.refused {
             return false;
         }
         let page = self.outbox.new_id();
-        let buffer = &mut self.pipes[id].buffer;
+        let buffer = &mut self.streams[id].buffer;
         let pieces = buffer.begin_page(page, page_bytes);
         let start = buffer.pages.back().expect("it was just added").start.offset;
         let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
-        self.spool.pages.insert(page, Record { pipe: Some(id), start, bytes, busy: true });
+        self.spool.pages.insert(page, Record { stream: Some(id), start, bytes, busy: true });
         self.spool.bytes += bytes;
         self.spool.writing_bytes += bytes;
         self.spool.writes += 1;
@@ -163,10 +164,12 @@ impl Streams {
         true
     }
 
-    /// Frees the saved pages of the pipe that has had them longest, if that is at least `age`.
+    /// Frees the saved pages of the stream that has had them longest, if that is at least `age`.
     fn unload_some(&mut self, age: Duration) -> bool {
-        let loaded = self.pipes.iter().filter(|(_, pipe)| !pipe.loaded.is_empty() && self.now >= pipe.loaded_at + age);
-        let Some((id, _)) = loaded.filter(|(_, pipe)| !pipe.queued).min_by_key(|(_, pipe)| pipe.loaded_at) else {
+        let loaded =
+            self.streams.iter().filter(|(_, stream)| !stream.loaded.is_empty() && self.now >= stream.loaded_at + age);
+        let Some((id, _)) = loaded.filter(|(_, stream)| !stream.queued).min_by_key(|(_, stream)| stream.loaded_at)
+        else {
             return false;
         };
         self.unload_pages(id, true);
@@ -174,35 +177,37 @@ impl Streams {
         true
     }
 
-    /// At the quota: drops the oldest data of the pipe that retains the most behind its readers.
+    /// At the quota: drops the oldest data of the stream that retains the most behind its readers.
     fn evict(&mut self) -> bool {
         if !self.is_at_quota() {
             return false;
         }
         let limits = &self.limits;
-        let passed = |id: PipeId| {
-            let pipe = &self.pipes[id];
-            let oldest =
-                pipe.buffer.oldest_end().filter(|_| !pipe.is_block() && pipe.head.offset > limits.whole_bytes_max)?;
-            Some((self.pin(id).min(pipe.head.offset).checked_sub(oldest)?, id, oldest))
+        let passed = |id: StreamId| {
+            let stream = &self.streams[id];
+            let oldest = stream
+                .buffer
+                .oldest_end()
+                .filter(|_| !stream.is_block() && stream.head.offset > limits.whole_bytes_max)?;
+            Some((self.pin(id).min(stream.head.offset).checked_sub(oldest)?, id, oldest))
         };
-        let Some((_, id, oldest)) = self.pipes.keys().filter_map(passed).max() else { return false };
-        self.pipes[id].buffer.trim(oldest, &mut self.spool.dropped);
+        let Some((_, id, oldest)) = self.streams.keys().filter_map(passed).max() else { return false };
+        self.streams[id].buffer.trim(oldest, &mut self.spool.dropped);
         self.drop_pages();
         self.account(id);
         true
     }
 
-    /// Ends a write or a read. Gives the page's pipe and its place there, unless it was dropped meanwhile.
-    fn page_is_idle(&mut self, page: u64) -> Option<(PipeId, usize)> {
+    /// Ends a write or a read. Gives the page's stream and its place there, unless it was dropped meanwhile.
+    fn page_is_idle(&mut self, page: u64) -> Option<(StreamId, usize)> {
         let record = self.spool.pages.get_mut(&page)?;
         record.busy = false;
-        let Some(id) = record.pipe else {
+        let Some(id) = record.stream else {
             self.free_page(page);
             return None;
         };
         let start = record.start;
-        let at = self.pipes[id].buffer.pages.partition_point(|other| other.start.offset < start);
+        let at = self.streams[id].buffer.pages.partition_point(|other| other.start.offset < start);
         self.touch(id);
         Some((id, at))
     }
@@ -212,13 +217,13 @@ impl Streams {
         self.spool.writing_bytes -= self.spool.pages[&page].bytes;
         self.spool.fruitless_at = None;
         if let Some((id, at)) = self.page_is_idle(page) {
-            let pipe = &mut self.pipes[id];
-            pipe.buffer.pages[at].saved = saved;
+            let stream = &mut self.streams[id];
+            stream.buffer.pages[at].saved = saved;
             if saved {
-                pipe.loaded.push(pipe.buffer.pages[at].start.offset);
+                stream.loaded.push(stream.buffer.pages[at].start.offset);
             } else {
-                if at + 1 == pipe.buffer.pages.len() {
-                    pipe.buffer.undo_page();
+                if at + 1 == stream.buffer.pages.len() {
+                    stream.buffer.undo_page();
                 }
                 self.free_page(page);
             }
@@ -229,9 +234,9 @@ impl Streams {
         // Producers that wait for memory may go on.
         for at in 0..self.blocked.len() {
             if self
-                .pipes
+                .streams
                 .get(self.blocked[at])
-                .is_some_and(|pipe| pipe.eager || self.retained_from(pipe).is_some() || pipe.stall.draining)
+                .is_some_and(|stream| stream.eager || self.retained_from(stream).is_some() || stream.stall.draining)
             {
                 self.touch(self.blocked[at]);
             }
@@ -244,13 +249,13 @@ impl Streams {
         self.usage.paged + coming <= buffer / 4 && self.usage.memory + coming <= buffer
     }
 
-    pub(super) fn load_page(&mut self, id: PipeId, at: usize) {
-        if self.pipes[id].buffer.pages[at].loading {
+    pub(super) fn load_page(&mut self, id: StreamId, at: usize) {
+        if self.streams[id].buffer.pages[at].loading {
             return;
         }
         while self.spool.loading_bytes == 0 && !self.has_room_for_page() && self.unload_some(Duration::ZERO) {}
         let has_room = self.has_room_for_page();
-        let page = &mut self.pipes[id].buffer.pages[at];
+        let page = &mut self.streams[id].buffer.pages[at];
         let record = self.spool.pages.get_mut(&page.id).expect("a saved page has a record");
         if self.spool.loading_bytes > 0 && !has_room {
             if !self.spool.waiting.contains(&id) {
@@ -265,8 +270,8 @@ impl Streams {
     }
 
     /// Starts reading the page after the one that holds `offset`, if there is memory to spare.
-    pub(super) fn prefetch(&mut self, id: PipeId, offset: u64) {
-        let pages = &self.pipes[id].buffer.pages;
+    pub(super) fn prefetch(&mut self, id: StreamId, offset: u64) {
+        let pages = &self.streams[id].buffer.pages;
         let next = pages.partition_point(|page| page.start.offset <= offset);
         if self.has_room_for_page() && pages.get(next).is_some_and(|page| page.cells.is_none()) {
             self.load_page(id, next);
@@ -278,21 +283,21 @@ impl Streams {
         let place = self.page_is_idle(page);
         std::mem::take(&mut self.spool.waiting).into_iter().for_each(|id| self.touch(id));
         let Some((id, at)) = place else { return };
-        let pipe = &mut self.pipes[id];
-        let page = &mut pipe.buffer.pages[at];
+        let stream = &mut self.streams[id];
+        let page = &mut stream.buffer.pages[at];
         page.loading = false;
         let mut end = page.start;
         let cell = |piece| {
-            let after = end.after_in(pipe.file_form, &piece);
+            let after = end.after_in(stream.file_form, &piece);
             Cell { start: std::mem::replace(&mut end, after), end: after, piece }
         };
         let cells: VecDeque<Cell> = pieces.into_iter().flatten().map(cell).collect();
         if end == page.end || end.offset > page.end.offset {
-            pipe.loaded.push(page.start.offset);
-            pipe.loaded_at = self.now;
-            pipe.buffer.load(at, cells);
+            stream.loaded.push(page.start.offset);
+            stream.loaded_at = self.now;
+            stream.buffer.load(at, cells);
         } else {
-            self.spool.dropped.push(pipe.buffer.remove_page(at));
+            self.spool.dropped.push(stream.buffer.remove_page(at));
             self.drop_pages();
         }
         self.account(id);

@@ -1,14 +1,14 @@
-//! Screens what the two ends of a channel say to each other.
+//! Validates what the two ends of a channel say to each other.
 
 use super::receiving::Channel;
-use super::{PipeId, Streams};
+use super::{StreamId, Streams};
 use crate::Peer;
-use crate::checkpoints::{OFFSET_MAX, Pos, screen_ending};
-use crate::validation::{Sense, require};
+use crate::checkpoints::{OFFSET_MAX, Pos, validate_ending};
+use crate::validation::{Validity, require};
 use crate::wire::{Batch, Downstream, Upstream};
 use offshoot_graph::Shape;
 
-/// At one offset a producer sends at most a boundary, an end, a request to confirm, and the data that starts there.
+/// At one offset a producer sends at most a barrier, an end, a request to confirm, and the data that starts there.
 const BATCHES_AN_OFFSET_MAX: u64 = 4;
 
 /// Where a batch's pieces start, if it has any and that is possible.
@@ -17,16 +17,16 @@ fn start_of(batch: &Batch) -> Option<u64> {
 }
 
 impl Streams {
-    pub fn screen_upstream(&self, from: Peer, message: &Upstream) -> Sense {
-        let (Upstream::Seek { slot, channel, credit, .. } | Upstream::Credit { slot, channel, credit }) = message;
-        self.outbox.screen_id(*slot)?;
+    pub fn validate_upstream(&self, from: Peer, message: &Upstream) -> Validity {
+        let (Upstream::Seek { sender, channel, credit, .. } | Upstream::Credit { sender, channel, credit }) = message;
+        self.outbox.validate_id(*sender)?;
         let limits = &self.limits;
         let windows = limits.window_bytes_min..=limits.window_bytes_max.max(limits.window_bytes_min);
         require(credit.received.is_possible() && windows.contains(&credit.window), "an impossible credit")?;
-        let open = self.slots.get(slot).and_then(|&reader| self.readers[reader].slot.as_ref()?.channel.as_ref());
+        let open = self.senders.get(sender).and_then(|&reader| self.readers[reader].sender.as_ref()?.channel.as_ref());
         match (message, open.filter(|open| (open.consumer.id, open.id) == (from.id, *channel))) {
-            (Upstream::Seek { pos, ticket, .. }, open) => {
-                let agrees = *pos == credit.received && (ticket.first(), ticket.last()) == (Some(slot), Some(channel));
+            (Upstream::Seek { pos, token, .. }, open) => {
+                let agrees = *pos == credit.received && (token.first(), token.last()) == (Some(sender), Some(channel));
                 require(agrees && open.is_none(), "a seek that contradicts itself")
             }
             (Upstream::Credit { .. }, Some(open)) => {
@@ -37,20 +37,20 @@ impl Streams {
         }
     }
 
-    pub fn screen_downstream(&self, from: Peer, channel: u64, news: &Downstream) -> Sense {
-        let Some(&id) = self.channels.get(&channel) else { return self.outbox.screen_id(channel) };
-        let channel = self.pipes[id].inbound.as_ref().and_then(|it| it.channel.as_ref()).expect("it has a channel");
+    pub fn validate_downstream(&self, from: Peer, channel: u64, news: &Downstream) -> Validity {
+        let Some(&id) = self.channels.get(&channel) else { return self.outbox.validate_id(channel) };
+        let channel = self.streams[id].inbound.as_ref().and_then(|it| it.channel.as_ref()).expect("it has a channel");
         require(channel.producer.id == from.id, "data on another engine's channel")?;
         match news {
-            Downstream::Batch(batch) => self.screen_batch(id, channel, batch),
-            &Downstream::Retract(offset) => require(offset <= OFFSET_MAX, "an impossible position"),
+            Downstream::Batch(batch) => self.validate_batch(id, channel, batch),
+            &Downstream::RollBack(offset) => require(offset <= OFFSET_MAX, "an impossible position"),
         }
     }
 
-    fn screen_batch(&self, id: PipeId, channel: &Channel, batch: &Batch) -> Sense {
-        let (shape, head) = (&*self.pipes[id].shape, self.pipes[id].head.offset);
+    fn validate_batch(&self, id: StreamId, channel: &Channel, batch: &Batch) -> Validity {
+        let (shape, head) = (&*self.streams[id].shape, self.streams[id].head.offset);
         require(batch.pieces.iter().all(|piece| piece.fits(shape)), "data that isn't of its connection's type")?;
-        batch.end.into_iter().try_for_each(|end| screen_ending(shape, end, None))?;
+        batch.end.into_iter().try_for_each(|end| validate_ending(shape, end, None))?;
         require(batch.pieces.is_empty() == batch.after.is_none(), "data without a digest")?;
         if let Some(after) = batch.after {
             // Credit bounds the batches that overtook another only if none overlap.

@@ -4,7 +4,7 @@
 //! ahead of its reader, on its way to the spool. When the buffer is full every window shrinks to the reserved
 //! minimum, which is never refused, so that one connection can't starve another.
 
-use super::{Check, Mode, PipeId, Reader, Streams};
+use super::{Check, Mode, Reader, StreamId, Streams};
 use crate::Time;
 
 /// Enough to keep the threads on both sides of a hop busy, unless its round trip is long.
@@ -24,7 +24,7 @@ pub(super) struct Usage {
     pub paged: u64,
     /// Bytes that a reader has yet to take, in memory or in the spool.
     pub unread: u64,
-    /// Pipes that take a share.
+    /// Streams that take a share.
     flowing: u64,
 }
 
@@ -38,51 +38,52 @@ impl Usage {
 }
 
 impl Streams {
-    /// Brings the engine's totals up to date with one pipe.
-    pub(super) fn account(&mut self, id: PipeId) {
-        let pipe = &self.pipes[id];
-        let pulling = pipe.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
-        let serving = || !pipe.is_block() && pipe.readers.iter().any(|&reader| self.readers[reader].slot.is_some());
+    /// Brings the engine's totals up to date with one stream.
+    pub(super) fn account(&mut self, id: StreamId) {
+        let stream = &self.streams[id];
+        let pulling = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
+        let serving =
+            || !stream.is_block() && stream.readers.iter().any(|&reader| self.readers[reader].sender.is_some());
         let started =
-            pulling || (pipe.inbound.is_none() && (pipe.head.offset > self.limits.window_bytes_min || serving()));
+            pulling || (stream.inbound.is_none() && (stream.head.offset > self.limits.window_bytes_min || serving()));
         let unread = self.lag(id);
-        // What is on its way to another engine is in memory, even if the pipe has ended and its pages are on disk.
-        let flowing = u64::from((started && !pipe.head.ended()) || (unread > 0 && serving()));
-        let usage = Usage { memory: pipe.buffer.memory(), paged: pipe.buffer.paged_bytes, unread, flowing };
-        self.usage.replace(std::mem::replace(&mut self.pipes[id].usage, usage), usage);
+        // What is on its way to another engine is in memory, even if the stream has ended and its pages are on disk.
+        let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
+        let usage = Usage { memory: stream.buffer.memory(), paged: stream.buffer.paged_bytes, unread, flowing };
+        self.usage.replace(std::mem::replace(&mut self.streams[id].usage, usage), usage);
     }
 
-    /// The reader that holds the oldest data in the pipe.
-    pub(super) fn hindmost(&self, id: PipeId) -> Option<(super::ReaderId, &Reader)> {
-        let pipe = &self.pipes[id];
+    /// The reader that holds the oldest data in the stream.
+    pub(super) fn hindmost(&self, id: StreamId) -> Option<(super::ReaderId, &Reader)> {
+        let stream = &self.streams[id];
         let pins = |reader: &Reader| match reader.mode {
             Mode::Idle => false,
             Mode::Unsought | Mode::Active => !reader.abandoned,
-            Mode::Stopped => pipe.tainted && reader.check != Check::Good,
+            Mode::Stopped => stream.nondeterministic && reader.check != Check::Good,
         };
-        let readers = pipe.readers.iter().map(|&reader| (reader, &self.readers[reader]));
+        let readers = stream.readers.iter().map(|&reader| (reader, &self.readers[reader]));
         readers.filter(|(_, reader)| pins(reader)).min_by_key(|(_, reader)| reader.needs_from())
     }
 
     /// The lowest offset that some reader still needs.
-    pub(super) fn pin(&self, id: PipeId) -> u64 {
+    pub(super) fn pin(&self, id: StreamId) -> u64 {
         self.hindmost(id).map_or(u64::MAX, |(_, reader)| reader.needs_from())
     }
 
-    pub(super) fn lag(&self, id: PipeId) -> u64 {
-        let pipe = &self.pipes[id];
-        pipe.buffer.base().map_or(0, |base| pipe.head.offset.saturating_sub(self.pin(id).max(base)))
+    pub(super) fn lag(&self, id: StreamId) -> u64 {
+        let stream = &self.streams[id];
+        stream.buffer.base().map_or(0, |base| stream.head.offset.saturating_sub(self.pin(id).max(base)))
     }
 
-    /// Above this, data that will wait goes to the spool. If it waits for an engine that will take seconds, so there
-    /// is less point in keeping it at hand, and still less when it is the tails of many streams: each may be a slice that
+    /// Above this, data that will wait goes to the spool. If it waits for an engine that will take seconds, so there is
+    /// less point in keeping it at hand, and still less when it is the tails of many streams: each may be a slice that
     /// keeps a larger allocation alive.
     pub(super) fn spill_memory(&self) -> u64 {
         let buffer = self.limits.buffer_bytes;
         if self.backlog.is_mostly_waiting { buffer / self.backlog.pending.clamp(8, 64) } else { buffer / 8 * 5 }
     }
 
-    /// Above this, pipes that run ahead wait for the spool.
+    /// Above this, streams that run ahead wait for the spool.
     pub(super) fn run_ahead_memory(&self) -> u64 {
         self.spill_memory() + self.limits.buffer_bytes / 8
     }
@@ -96,16 +97,16 @@ impl Streams {
         self.limits.buffer_bytes / 2 / sharers.max(1)
     }
 
-    /// The window that the pipe would like, as far as its share allows.
-    pub(super) fn shared_window(&self, id: PipeId) -> u64 {
+    /// The window that the stream would like, as far as its share allows.
+    pub(super) fn shared_window(&self, id: StreamId) -> u64 {
         let limits = &self.limits;
         let full = self.usage.memory >= limits.buffer_bytes;
         let share = if full { 0 } else { self.share() };
-        share.min(self.pipes[id].window).min(limits.window_bytes_max).max(limits.window_bytes_min)
+        share.min(self.streams[id].window).min(limits.window_bytes_max).max(limits.window_bytes_min)
     }
 
     /// An engine that doesn't exist yet has no credit, so waiting for one costs only the minimum.
-    pub(super) fn window(&self, id: PipeId) -> u64 {
+    pub(super) fn window(&self, id: StreamId) -> u64 {
         if self.has_unsought(id) { self.limits.window_bytes_min } else { self.shared_window(id) }
     }
 
@@ -114,9 +115,9 @@ impl Streams {
         (window / 2).max(limits.window_bytes_min).min(limits.chunk_bytes_max)
     }
 
-    /// How much the pipe's producer should emit now. If that is 0, it is woken when there is room.
-    pub fn room(&mut self, id: PipeId) -> u64 {
-        if self.pipes[id].is_block() {
+    /// How much the stream's producer should emit now. If that is 0, it is woken when there is room.
+    pub fn room(&mut self, id: StreamId) -> u64 {
+        if self.streams[id].is_block() {
             return self.chunk(self.shared_window(id));
         }
         if self.waits_for_spool(id) {
@@ -131,10 +132,10 @@ impl Streams {
         if self.may_run_ahead(id) { self.chunk(self.shared_window(id)) } else { 0 }
     }
 
-    /// For an inbound pipe: the offset up to which it can take data, and its window.
-    pub(super) fn intake(&mut self, id: PipeId) -> (u64, u64) {
-        let head = self.pipes[id].head.offset;
-        if self.pipes[id].is_block() {
+    /// For an inbound stream: the offset up to which it can take data, and its window.
+    pub(super) fn intake(&mut self, id: StreamId) -> (u64, u64) {
+        let head = self.streams[id].head.offset;
+        if self.streams[id].is_block() {
             return (u64::MAX, self.shared_window(id));
         }
         let (window, lag) = (self.window(id), self.lag(id));
@@ -153,10 +154,10 @@ impl Streams {
     }
 
     /// The producer ran out of credit. If the readers had run out of data too, the round trip needs more window.
-    pub(super) fn widen_if_starved(&mut self, id: PipeId, round_trip: Time) {
+    pub(super) fn widen_if_starved(&mut self, id: StreamId, round_trip: Time) {
         let window = self.shared_window(id);
         if self.lag(id) < window / 2 && window < (round_trip.as_secs_f64() * LINK_BYTES_A_SECOND_MAX) as u64 {
-            self.pipes[id].window = self.pipes[id].window.max(window * 2);
+            self.streams[id].window = self.streams[id].window.max(window * 2);
         }
     }
 }

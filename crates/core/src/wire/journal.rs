@@ -1,5 +1,5 @@
 //! The core's records in the run's journal. A record is a run of postcard [`Entry`]s. Replayed in order they give the
-//! root's store of marks. The order of fields and variants is the stored format.
+//! root's store of checkpoints. The order of fields and variants is the stored format.
 
 use crate::checkpoints::{Path, Update};
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@ mod encoding;
 pub(crate) mod journal;
 mod shallow;
 
-use crate::checkpoints::{Cut, Ending, Mark, Path, Pos, Update, digest_of};
+use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
 use crate::io::{MoveReason, Outcome, Part, Peer, Time};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
@@ -27,12 +27,12 @@ pub(crate) enum Body {
         news: Downstream,
     },
     /// From the engine that handed a scope off to the one that runs it.
-    ToHost {
-        job: u64,
-        order: ToHost,
+    ToDelegate {
+        attempt: u64,
+        order: ToDelegate,
     },
     ToOwner {
-        job: u64,
+        attempt: u64,
         news: ToOwner,
     },
     Lease(Lease),
@@ -41,9 +41,12 @@ pub(crate) enum Body {
 }
 
 impl Body {
-    /// Whether an engine that is parting still sends and takes it.
+    /// Whether an engine that is shutting down still sends and takes it.
     pub fn concerns_log(&self) -> bool {
-        matches!(self, Self::ToRoot(ToRoot::Log { .. } | ToRoot::Parted) | Self::FromRoot(FromRoot::Logged { .. }))
+        matches!(
+            self,
+            Self::ToRoot(ToRoot::Log { .. } | ToRoot::CommandsStopped) | Self::FromRoot(FromRoot::Logged { .. })
+        )
     }
 }
 
@@ -51,14 +54,14 @@ impl Body {
 pub(crate) enum Upstream {
     /// Send from `pos` on a new channel, if what you have before it is what I have.
     Seek {
-        slot: u64,
-        ticket: Vec<u64>,
+        sender: u64,
+        token: Vec<u64>,
         channel: u64,
         pos: Pos,
         credit: Credit,
     },
     Credit {
-        slot: u64,
+        sender: u64,
         channel: u64,
         credit: Credit,
     },
@@ -82,7 +85,7 @@ pub(crate) struct Credit {
 pub(crate) enum Downstream {
     Batch(Batch),
     /// What came from this offset on is no longer so. It closes the channel.
-    Retract(u64),
+    RollBack(u64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -96,7 +99,7 @@ pub(crate) struct Batch {
     /// Where the pieces end, if there are any. Damage is then found before they are used, and not only at the end.
     pub after: Option<Pos>,
     /// An item of `each` ends after the pieces.
-    pub boundary: bool,
+    pub barrier: bool,
     pub end: Option<Pos>,
     /// The producer wants a credit in answer.
     pub confirm: bool,
@@ -111,15 +114,16 @@ pub(crate) struct Batch {
 pub(crate) enum Source {
     #[default]
     Unknown,
-    /// A slot serves the highest ticket that it has seen. A ticket starts with its slot, and each engine that passes
-    /// the address on adds a number that it has never used, so a replacement always outranks the engine that it replaces.
-    At { engine: Peer, slot: u64, ticket: Vec<u64> },
+    /// A sender serves the highest token that it has seen. A token starts with its sender, and each engine that passes
+    /// the address on adds a number that it has never used, so a replacement always outranks the engine that it
+    /// replaces.
+    At { engine: Peer, sender: u64, token: Vec<u64> },
     /// Its producer has finished and is gone.
     Ended(Ending),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum ToHost {
+pub(crate) enum ToDelegate {
     Start(Box<Start>),
     Input {
         port: u32,
@@ -135,24 +139,25 @@ pub(crate) enum ToHost {
 /// All that an engine needs to run a scope.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Start {
-    /// Those that the host hasn't been sent yet.
+    /// Those that the delegate hasn't been sent yet.
     pub plans: Vec<(PlanId, Arc<Plan>)>,
     pub plan: PlanId,
     pub place: Place,
     pub args: Vec<Value>,
-    /// Of the job and the three above. A plan doesn't know the types of its arguments, so they can be checked only by this.
+    /// Of the attempt and the three above. A plan doesn't know the types of its arguments, so they can be checked only
+    /// by this.
     pub digest: u64,
     pub inputs: Vec<Source>,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,
-    pub marks: Vec<Update>,
-    /// Whether the host may be given more items afterwards.
+    pub checkpoints: Vec<Update>,
+    /// Whether the delegate may be given more items afterwards.
     pub pooled: bool,
 }
 
 impl Start {
-    pub fn compute_digest(&self, job: u64) -> u64 {
-        digest_of(&(job, self.plan, &self.place, &self.args))
+    pub fn compute_digest(&self, attempt: u64) -> u64 {
+        digest_of(&(attempt, self.plan, &self.place, &self.args))
     }
 }
 
@@ -174,12 +179,12 @@ pub(crate) enum ToOwner {
     NeedInput {
         port: u32,
     },
-    Marks {
+    Checkpoints {
         updates: Vec<Update>,
         urgent: bool,
     },
-    /// A cut of its open group. If it is done, the host has dropped it.
-    Sealed(Arc<Mark>),
+    /// A cut of its open group. If it is done, the delegate has dropped it.
+    Aligned(Arc<Checkpoint>),
     /// For the root, by way of every engine between.
     Commit {
         origin: Peer,
@@ -279,8 +284,8 @@ pub(crate) enum ToRoot {
         name: String,
         text: Bytes,
     },
-    /// Answers [`FromRoot::Part`], after the last of its log.
-    Parted,
+    /// Answers [`FromRoot::StopCommands`], after the last of its log.
+    CommandsStopped,
     Redone(u64),
     /// Which of these engines are gone?
     WhoIsGone(Vec<EngineId>),
@@ -351,7 +356,7 @@ pub(crate) enum FromRoot {
         orphaned: Option<String>,
     },
     /// Stop your commands, send what they still print, and exit.
-    Part,
+    StopCommands,
     /// Let go of idle engines: the run needs their places.
     Shed,
 }

@@ -1,4 +1,4 @@
-//! Values, expressions and marks nest, and `postcard` recurses as deep as its input says.
+//! Values, expressions and checkpoints nest, and `postcard` recurses as deep as its input says.
 
 use postcard::de_flavors::{Flavor, Slice};
 use postcard::{Deserializer, Error, Result};

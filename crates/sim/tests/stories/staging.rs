@@ -15,7 +15,7 @@ const ITEMS: &str = r#"
 
 fn marking_often(program: &str) -> Story {
     story(program).with(|it| {
-        it.settings.limits.mark_every_bytes = 32;
+        it.settings.limits.checkpoint_every_bytes = 32;
         // All of the long item passes before the first commit is due.
         (it.timing.control, it.timing.bulk) = (Duration::from_micros(100), Duration::from_micros(100));
     })

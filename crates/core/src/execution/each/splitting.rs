@@ -6,7 +6,7 @@ use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::execution::{Consumer, NodeId, Parent};
 use crate::plan::Contents;
-use crate::streams::{Next, PipeId, Remaking};
+use crate::streams::{Next, Remaking, StreamId};
 use offshoot_graph::{FileForm, Piece, Value, file, item};
 
 /// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
@@ -54,7 +54,7 @@ impl Execution {
         let start = self.streams.pos(reader);
         let piece = match self.streams.peek(reader, has_place.into()) {
             Next::Wait => return false,
-            Next::Boundary => return true,
+            Next::Barrier => return true,
             Next::End => {
                 self.each(id).exhausted = true;
                 return false;
@@ -72,15 +72,15 @@ impl Execution {
             Piece::FileStart(header) => (file::record_of(&header), Piece::FileStart(header)),
             Piece::FileEnd => unreachable!("a file ends only after it starts"),
         };
-        self.streams.advance(reader, start.after_in(self.streams.file_form(self.streams.pipe_of(reader)), &piece));
+        self.streams.advance(reader, start.after_in(self.streams.file_form(self.streams.stream_of(reader)), &piece));
         self.start_item(id, start, value, &piece);
         true
     }
 
     fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
-        let items = self.streams.pipe_of(self.items_reader(id));
+        let items = self.streams.stream_of(self.items_reader(id));
         let digest = || Pos::START.after_in(self.streams.file_form(items), piece).digest;
-        let key = self.streams.is_tainted(items).then(|| checkpoints::key(digest()));
+        let key = self.streams.is_nondeterministic(items).then(|| checkpoints::key(digest()));
         // Reading a body again starts its item again, which a `once` command wouldn't survive.
         let contents = self.nodes[id].step().contents;
         let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
@@ -90,21 +90,21 @@ impl Execution {
         let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
         let plan = self.plans[&plan_id].clone();
         let body = matches!(piece, Piece::FileStart(_)).then(|| {
-            let body = self.add_pipe(Producer::Item(id, number), &plan.wires[0]);
+            let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
             self.streams.set_retained(body, restarts);
             self.streams.set_remaking(body, Remaking::Restarting);
             self.produce_file_edge(body, piece.clone());
             body
         });
-        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.pipe_of(reader));
-        let inputs: Vec<PipeId> = body.into_iter().chain(outer).collect();
-        let output = |&wire: &u32| self.add_pipe(Producer::Node(id), &plan.wires[wire as usize]);
-        let outputs: Vec<PipeId> = plan.outputs.iter().map(output).collect();
-        let join = |&output: &PipeId| {
+        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.stream_of(reader));
+        let inputs: Vec<StreamId> = body.into_iter().chain(outer).collect();
+        let output = |&wire: &u32| self.add_stream(Producer::Node(id), &plan.wires[wire as usize]);
+        let outputs: Vec<StreamId> = plan.outputs.iter().map(output).collect();
+        let join = |&output: &StreamId| {
             self.streams.set_eager(output, eager);
             let reader = self.add_reader(output, Consumer::Node(id));
             self.streams.seek(reader, Pos::START);
-            Join { reader, boundaries: Vec::new() }
+            Join { reader, barriers: Vec::new() }
         };
         let joins = outputs.iter().map(join).collect();
         let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key }, args, &inputs, &outputs);
@@ -118,25 +118,25 @@ impl Execution {
     }
 
     /// An item gets its file's start and end, except in the first form, where it gets only the bytes.
-    fn produce_file_edge(&mut self, body: PipeId, piece: Piece) {
+    fn produce_file_edge(&mut self, body: StreamId, piece: Piece) {
         if self.streams.file_form(body) != FileForm::First {
             self.streams.produce(body, [piece]);
         }
     }
 
-    /// Moves the last item's body to its own pipe. While there is a place for another item that pipe runs ahead, or
+    /// Moves the last item's body to its own stream. While there is a place for another item that stream runs ahead, or
     /// the next item would wait behind this one's body.
-    fn fill_body(&mut self, id: NodeId, body: PipeId) -> bool {
+    fn fill_body(&mut self, id: NodeId, body: StreamId) -> bool {
         let reader = self.items_reader(id);
         let eager = self.has_place(id) && !self.each(id).stopping;
         self.streams.set_eager(body, eager);
         let (from, room) = (self.streams.pos(reader), self.streams.room(body));
         let pieces = match self.streams.peek(reader, room) {
             Next::Wait => return false,
-            Next::Boundary => return true,
+            Next::Barrier => return true,
             // Only a failure ends a stream inside a file.
             Next::End => {
-                self.streams.end_pipe(body, self.streams.pos(reader).end);
+                self.streams.end_stream(body, self.streams.pos(reader).end);
                 (self.each(id).filling, self.each(id).cut_short) = (None, true);
                 self.wake(id);
                 return true;
@@ -150,7 +150,7 @@ impl Execution {
             self.streams.advance(reader, pos);
             if piece == Piece::FileEnd {
                 self.produce_file_edge(body, piece);
-                self.streams.end_pipe(body, End::Full);
+                self.streams.end_stream(body, End::Full);
                 self.each(id).filling = None;
                 self.wake(id);
                 break;

@@ -1,21 +1,21 @@
-//! The failures that nothing caught. They rise with the last marks of whatever they are in, so those of an attempt
-//! that was lost or retracted are never reported.
+//! The failures that nothing caught. They rise with the last checkpoints of whatever they are in, so those of an
+//! attempt that was lost or rolled back are never reported.
 
 use crate::{Outcome, Status};
 use offshoot_graph::Failure;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Trouble {
+pub(crate) struct Uncaught {
     /// The first few, in the program's order.
     listed: Vec<Failure>,
     count: u64,
-    /// Whether a command failed, or something was skipped for that. `resume` tries these again, so such a mark is never part
-    /// of an acknowledged cut.
+    /// Whether a command failed, or something was skipped for that. `resume` tries these again, so such a checkpoint is
+    /// never part of an acknowledged cut.
     pub unfinished: bool,
 }
 
-impl Trouble {
+impl Uncaught {
     pub fn new(failure: Failure, unfinished: bool) -> Self {
         Self { listed: vec![failure], count: 1, unfinished }
     }

@@ -1,11 +1,11 @@
-//! What is known of one pipe, and of one of its readers.
+//! What is known of one stream, and of one of its readers.
 
 use super::buffer::Buffer;
 use super::receiving::Inbound;
-use super::sending::Slot;
+use super::sending::Sender;
 use super::stalls::Stall;
 use super::windows::Usage;
-use super::{PipeId, ReaderId};
+use super::{ReaderId, StreamId};
 use crate::Time;
 use crate::checkpoints::{End, Pos};
 use crate::plan::Wire;
@@ -13,7 +13,7 @@ use offshoot_graph::{FileForm, Shape, Type};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// What it takes to make a pipe's data again.
+/// What it takes to make a stream's data again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Remaking {
     Cheap,
@@ -24,7 +24,7 @@ pub(crate) enum Remaking {
 }
 
 #[derive(Debug)]
-pub(super) struct Pipe {
+pub(super) struct Stream {
     pub shape: Arc<Shape>,
     pub file_form: FileForm,
     pub inbound: Option<Box<Inbound>>,
@@ -34,9 +34,9 @@ pub(super) struct Pipe {
     /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
     pub presumed: bool,
     pub buffer: Buffer,
-    /// Where items of an `each` ended, in order: readers mark there, so that their marks line up.
-    pub boundaries: VecDeque<Pos>,
-    pub tainted: bool,
+    /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
+    pub barriers: VecDeque<Pos>,
+    pub nondeterministic: bool,
     pub remaking: Remaking,
     pub retained: bool,
     pub direct: bool,
@@ -44,7 +44,7 @@ pub(super) struct Pipe {
     pub eager: bool,
     /// The window that it would like.
     pub window: u64,
-    /// Where the latest retraction was: only this pipe's own readers can have seen what came after.
+    /// Where the latest rollback was: only this stream's own readers can have seen what came after.
     pub fresh_from: Option<u64>,
     /// The highest rank produced since then, and the highest that any reader has taken.
     pub produced: u64,
@@ -52,7 +52,7 @@ pub(super) struct Pipe {
     /// The highest offset that it is known ever to have reached, and how much it has carried again below that.
     pub furthest: u64,
     pub redone: u64,
-    /// How often a reader has had tainted data made again.
+    /// How often a reader has had nondeterministic data made again.
     pub remakes: u32,
     /// The starts of the saved pages that are in memory.
     pub loaded: Vec<u64>,
@@ -72,11 +72,12 @@ pub(super) enum Mode {
     /// It hasn't said where it starts, so everything from its pin is kept.
     Unsought,
     Active,
-    /// It wants no more data. On a tainted pipe it still waits for the end, so that both ends can be compared.
+    /// It wants no more data. On a nondeterministic stream it still waits for the end, so that both ends can be
+    /// compared.
     Stopped,
 }
 
-/// Whether a reader's position is known to lie in the pipe's data.
+/// Whether a reader's position is known to lie in the stream's data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Check {
     Good,
@@ -94,24 +95,24 @@ pub(crate) enum Waiting {
 
 #[derive(Debug)]
 pub(super) struct Reader {
-    pub pipe: PipeId,
-    pub slot: Option<Box<Slot>>,
+    pub stream: StreamId,
+    pub sender: Option<Box<Sender>>,
     pub mode: Mode,
     pub pos: Pos,
-    /// The lowest offset that must stay in the pipe for it: behind `pos` while data is on its way.
+    /// The lowest offset that must stay in the stream for it: behind `pos` while data is on its way.
     pub pin: u64,
     /// Its step may have to go back to here, so what it has read since is retained.
     pub rereads_from: Option<u64>,
     pub check: Check,
     pub waiting: Waiting,
-    /// The step must go back to a mark at or before this offset.
-    pub retracted: Option<u64>,
+    /// The step must go back to a checkpoint at or before this offset.
+    pub rolled_back: Option<u64>,
     /// The spool was full, so its data was dropped to let other readers on.
     pub abandoned: bool,
-    /// From this rank on, a fresh pipe's data is news to whatever is downstream. `None` once they have been told.
+    /// From this rank on, a fresh stream's data is news to whatever is downstream. `None` once they have been told.
     pub news_from: Option<u64>,
-    /// The offset of the last boundary that it was told of.
-    pub boundary: u64,
+    /// The offset of the last barrier that it was told of.
+    pub barrier: u64,
 }
 
 impl Reader {
@@ -121,9 +122,9 @@ impl Reader {
     }
 }
 
-impl Pipe {
+impl Stream {
     pub fn new(wire: &Wire, window: u64) -> Self {
-        let mut pipe = Self {
+        let mut stream = Self {
             shape: wire.shape.clone(),
             file_form: wire.file_form,
             inbound: None,
@@ -131,8 +132,8 @@ impl Pipe {
             head: Pos::START,
             presumed: false,
             buffer: Buffer::default(),
-            boundaries: VecDeque::new(),
-            tainted: false,
+            barriers: VecDeque::new(),
+            nondeterministic: false,
             remaking: Remaking::Cheap,
             retained: matches!(*wire.shape, Shape::Block(_)),
             direct: true,
@@ -151,12 +152,12 @@ impl Pipe {
             queued: false,
             announcing: false,
         };
-        pipe.describe(wire);
-        pipe
+        stream.describe(wire);
+        stream
     }
 
     pub fn describe(&mut self, wire: &Wire) {
-        self.tainted |= wire.tainted;
+        self.nondeterministic |= wire.nondeterministic;
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;
         self.direct &= wire.direct;
@@ -171,9 +172,9 @@ impl Pipe {
         matches!(*self.shape, Shape::Stream(Type::Byte | Type::File))
     }
 
-    pub fn add_boundary(&mut self, pos: Pos) {
-        if self.boundaries.back().map_or(0, |last| last.offset) < pos.offset {
-            self.boundaries.push_back(pos.with_end(End::NotYet));
+    pub fn add_barrier(&mut self, pos: Pos) {
+        if self.barriers.back().map_or(0, |last| last.offset) < pos.offset {
+            self.barriers.push_back(pos.with_end(End::NotYet));
         }
     }
 }
