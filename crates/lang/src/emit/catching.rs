@@ -1,90 +1,10 @@
 //! The steps that make the failures in one graph known to the `try` around it.
 
+use super::survey::{FILES, Survey};
 use super::{Owner, is_sink, numbered, walk};
-use crate::Edition;
 use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, Op, Shape, Type, Value, WireId};
-use offshoot_treatment::{Fails, Hidden, Registry};
+use offshoot_treatment::{Fails, Hidden};
 use std::collections::BTreeSet;
-
-const FILES: Shape = Shape::Stream(Type::File);
-
-/// What the graphs hold, before any is copied.
-pub struct Survey<'a> {
-    originals: &'a [(Graph, Owner)],
-    registry: &'a Registry,
-    /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
-    catches_all: bool,
-    /// For each original, whether a `try` around it must hear from it.
-    reports: Vec<bool>,
-}
-
-impl<'a> Survey<'a> {
-    pub fn new(edition: Edition, originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
-        let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
-        let mut survey = Self { originals, registry, catches_all, reports };
-        let (mut users, mut found) = (vec![Vec::new(); originals.len()], Vec::new());
-        for (id, (graph, _)) in originals.iter().enumerate() {
-            for node in &graph.nodes {
-                walk::bodies(&node.op).into_iter().for_each(|body| users[body as usize].push(id));
-                let can_fail = survey.fails(&node.op) != Fails::Never || !survey.risky(node).is_empty();
-                found.extend((can_fail || is_sink(&node.op, registry)).then_some(id));
-            }
-        }
-        while let Some(id) = found.pop() {
-            if !std::mem::replace(&mut survey.reports[id], true) {
-                found.extend(&users[id]);
-            }
-        }
-        survey
-    }
-
-    pub fn owner(&self, id: GraphId) -> Owner {
-        self.originals[id as usize].1
-    }
-
-    pub fn reports(&self, id: GraphId) -> bool {
-        self.reports[id as usize]
-    }
-
-    fn fails(&self, op: &Op) -> Fails {
-        let sorts = matches!(op, Op::Builtin { name, .. } if name.ends_with("_by"));
-        match self.registry.fails(op) {
-            _ if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail) => Fails::OnInput,
-            fails if !self.catches_all && (fails == Fails::OnArguments || sorts) => Fails::Never,
-            fails => fails,
-        }
-    }
-
-    /// The node's expressions that could fail.
-    fn risky(&self, node: &Node) -> Vec<Expr> {
-        let mut node = node.clone();
-        let all = walk::expressions(&mut node).into_iter();
-        all.filter(|expr| self.catches_all && expr.can_fail()).map(|expr| expr.clone()).collect()
-    }
-
-    /// Whether a failure could end this wire inside a file. `depth` bounds the search, through recursion too.
-    fn may_tear(&self, id: GraphId, wire: WireId, depth: &mut u32) -> bool {
-        let graph = &self.originals[id as usize].0;
-        if !self.catches_all || graph.wires[wire as usize] != FILES {
-            return false;
-        }
-        let place = |node: &'a Node| Some((node, node.outputs.iter().position(|&own| own == wire)?));
-        let (Some((node, port)), Some(left)) = (graph.nodes.iter().find_map(place), depth.checked_sub(1)) else {
-            return true;
-        };
-        *depth = left;
-        match &node.op {
-            Op::Command(_) => false,
-            Op::Builtin { .. } => {
-                node.inputs.iter().any(|&input| graph.wires[input as usize] != FILES || self.may_tear(id, input, depth))
-            }
-            op => walk::bodies(op).into_iter().any(|body| {
-                self.owner(body) != Owner::Try
-                    && self.may_tear(body, self.originals[body as usize].0.outputs[port], depth)
-            }),
-        }
-    }
-}
 
 /// Builds one copy of a graph.
 pub struct Catcher {
@@ -94,8 +14,6 @@ pub struct Catcher {
     failures: Vec<WireId>,
     /// What else must have ended.
     awaited: Vec<WireId>,
-    /// Wires that an input's failure would reach, with no step on the way that tells the `try` that it was skipped.
-    unheard: BTreeSet<WireId>,
 }
 
 fn step(op: Op, inputs: Vec<WireId>, outputs: Vec<WireId>) -> Node {
@@ -108,8 +26,8 @@ fn plain(name: &str) -> Op {
 
 impl Catcher {
     pub fn new(original: GraphId, survey: &Survey) -> Self {
-        let graph = survey.originals[original as usize].0.clone();
-        Self { original, unheard: (0..graph.inputs).collect(), graph, failures: Vec::new(), awaited: Vec::new() }
+        let graph = survey.graph(original).clone();
+        Self { original, graph, failures: Vec::new(), awaited: Vec::new() }
     }
 
     fn wire(&mut self, shape: Shape) -> WireId {
@@ -144,16 +62,14 @@ impl Catcher {
 
     /// Adds a node that is inside a `try`. `owner` and `reports` are about its bodies.
     pub fn add_caught(&mut self, mut node: Node, owner: Option<Owner>, reports: bool, survey: &Survey) {
-        let (fails, is_sink) = (survey.fails(&node.op), is_sink(&node.op, survey.registry));
-        let is_heard = reports || is_sink || matches!(fails, Fails::OnInput | Fails::InLambdas);
-        if !is_heard && node.inputs.iter().any(|wire| self.unheard.contains(wire)) {
-            self.unheard.extend(&node.outputs);
+        if survey.sums_up_input(self.original, &node) {
+            self.awaited.push(node.outputs[0]);
         }
         self.evaluate_first(&mut node, survey);
-        match fails {
+        match survey.fails(&node.op) {
             _ if owner == Some(Owner::Try) => return self.add_inner_try(node),
-            _ if is_sink => return self.add_sink(node, survey),
-            _ if is_heard => return self.add_failing(node),
+            _ if is_sink(&node.op, survey.registry) => return self.add_sink(node, survey),
+            _ if reports || survey.is_heard(&node.op) => return self.add_failing(node),
             Fails::IfMissing(lookout) => self.look_first(&mut node, lookout, survey),
             Fails::OnArguments => self.start_first(&mut node),
             _ => {}
@@ -228,8 +144,7 @@ impl Catcher {
     }
 
     fn whole_files(&mut self, wire: WireId, survey: &Survey) -> WireId {
-        const STEPS_FOLLOWED_MAX: u32 = 64;
-        match survey.may_tear(self.original, wire, &mut { STEPS_FOLLOWED_MAX }) {
+        match survey.may_tear(self.original, wire) {
             true => self.through(Hidden::WholeFiles.op(), Vec::new(), wire),
             false => wire,
         }
@@ -255,8 +170,11 @@ impl Catcher {
     pub fn finish(mut self, reports: bool, survey: &Survey) -> Graph {
         if survey.owner(self.original) == Owner::Try && survey.catches_all {
             // A `try` that takes in a failure from outside is skipped, so `ok` can't be true.
-            let is_block = |wire: &WireId| matches!(self.graph.wires[*wire as usize], Shape::Block(_));
-            self.awaited.extend(self.unheard.iter().filter(|wire| is_block(wire) || self.graph.outputs.contains(wire)));
+            let blocks =
+                (0..self.graph.inputs).filter(|&wire| matches!(self.graph.wires[wire as usize], Shape::Block(_)));
+            let passed_on =
+                self.graph.outputs.iter().copied().filter(|&wire| survey.carries_input(self.original, wire));
+            self.awaited.extend(blocks.chain(passed_on));
             for port in 0..self.graph.outputs.len() {
                 self.graph.outputs[port] = self.whole_files(self.graph.outputs[port], survey);
             }

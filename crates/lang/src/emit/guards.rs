@@ -3,7 +3,8 @@
 //! `try` is made of ordinary connections, so recovery needs to know nothing about it. Inside one, each graph that holds
 //! a step that can fail, or a sink, gains a last output: the stream of its failures, which ends when those have all ended.
 
-use super::catching::{Catcher, Survey};
+use super::catching::Catcher;
+use super::survey::Survey;
 use super::{Owner, walk};
 use crate::Edition;
 use offshoot_graph::{CommandOption, Graph, GraphId, OnFailure, Op};

@@ -8,6 +8,7 @@ mod catching;
 mod file_forms;
 mod finish;
 mod guards;
+mod survey;
 mod verify;
 pub mod walk;
 

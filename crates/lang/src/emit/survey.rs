@@ -1,0 +1,141 @@
+//! What can fail in a program's graphs, and where a failure can get to, before any of them is copied.
+
+use super::{Owner, is_sink, walk};
+use crate::Edition;
+use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, Type, WireId};
+use offshoot_treatment::{Fails, Hidden, Registry};
+
+pub const FILES: Shape = Shape::Stream(Type::File);
+/// Bounds a search upstream, through recursion too. Past it, the answer is the cautious one.
+const STEPS_FOLLOWED_MAX: u32 = 64;
+
+pub struct Survey<'a> {
+    pub originals: &'a [(Graph, Owner)],
+    pub registry: &'a Registry,
+    /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
+    pub catches_all: bool,
+    /// By graph and wire: the node that makes it, and which of its outputs it is.
+    producers: Vec<Vec<Option<(&'a Node, usize)>>>,
+    /// For each graph, whether a `try` around it must hear from it.
+    reports: Vec<bool>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(edition: Edition, originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
+        let producers = originals.iter().map(|(graph, _)| {
+            let mut producers = vec![None; graph.wires.len()];
+            for node in &graph.nodes {
+                node.outputs.iter().enumerate().for_each(|(port, &wire)| producers[wire as usize] = Some((node, port)));
+            }
+            producers
+        });
+        let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
+        let mut survey = Self { originals, registry, catches_all, producers: producers.collect(), reports };
+        if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
+            survey.find_reporters();
+        }
+        survey
+    }
+
+    fn find_reporters(&mut self) {
+        let (mut users, mut found) = (vec![Vec::new(); self.originals.len()], Vec::new());
+        for (id, (graph, _)) in (0..).zip(self.originals) {
+            for node in &graph.nodes {
+                walk::bodies(&node.op).into_iter().for_each(|body| users[body as usize].push(id));
+                let can_fail = self.fails(&node.op) != Fails::Never || !self.risky(node).is_empty();
+                found.extend(
+                    (can_fail || is_sink(&node.op, self.registry) || self.sums_up_input(id, node)).then_some(id),
+                );
+            }
+        }
+        while let Some(id) = found.pop() {
+            if !std::mem::replace(&mut self.reports[id as usize], true) {
+                found.extend(&users[id as usize]);
+            }
+        }
+    }
+
+    pub fn graph(&self, id: GraphId) -> &'a Graph {
+        &self.originals[id as usize].0
+    }
+
+    pub fn owner(&self, id: GraphId) -> Owner {
+        self.originals[id as usize].1
+    }
+
+    pub fn reports(&self, id: GraphId) -> bool {
+        self.reports[id as usize]
+    }
+
+    pub fn fails(&self, op: &Op) -> Fails {
+        let sorts = matches!(op, Op::Builtin { name, .. } if name.ends_with("_by"));
+        match self.registry.fails(op) {
+            _ if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail) => Fails::OnInput,
+            fails if !self.catches_all && (fails == Fails::OnArguments || sorts) => Fails::Never,
+            fails => fails,
+        }
+    }
+
+    /// Whether it has a stream of failures of its own, which also tells the `try` if it is skipped.
+    pub fn is_heard(&self, op: &Op) -> bool {
+        matches!(self.fails(op), Fails::OnInput | Fails::InLambdas)
+    }
+
+    /// The node's expressions that could fail.
+    pub fn risky(&self, node: &Node) -> Vec<Expr> {
+        let mut node = node.clone();
+        let all = walk::expressions(&mut node).into_iter();
+        all.filter(|expr| self.catches_all && expr.can_fail()).map(|expr| expr.clone()).collect()
+    }
+
+    /// Whether it is a built-in that makes a block of what its graph is given, and could be skipped unheard.
+    pub fn sums_up_input(&self, id: GraphId, node: &Node) -> bool {
+        let is_block = |wire: WireId| matches!(self.graph(id).wires[wire as usize], Shape::Block(_));
+        matches!(node.op, Op::Builtin { .. }) && is_block(node.outputs[0]) && self.carries_input(id, node.outputs[0])
+    }
+
+    /// Whether the failure of one of the graph's inputs could get to this wire with no step on the way that is heard.
+    pub fn carries_input(&self, id: GraphId, wire: WireId) -> bool {
+        self.catches_all && self.carries(id, wire, &mut { STEPS_FOLLOWED_MAX })
+    }
+
+    fn carries(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
+        let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
+        let bodies = walk::bodies(&node.op);
+        let passes = match &node.op {
+            op if self.is_heard(op) || is_sink(op, self.registry) => false,
+            Op::Scope { .. } | Op::If { .. } => bodies.into_iter().any(|body| {
+                self.graph(body).outputs.get(port).is_some_and(|&inner| self.carries(body, inner, steps_left))
+            }),
+            _ => true,
+        };
+        passes && node.inputs.iter().any(|&input| self.carries(id, input, steps_left))
+    }
+
+    /// Whether a failure could end this wire inside a file.
+    pub fn may_tear(&self, id: GraphId, wire: WireId) -> bool {
+        self.catches_all
+            && self.graph(id).wires[wire as usize] == FILES
+            && self.tears(id, wire, &mut { STEPS_FOLLOWED_MAX })
+    }
+
+    fn tears(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
+        let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
+        match &node.op {
+            Op::Command(_) => false,
+            Op::Builtin { .. } => node
+                .inputs
+                .iter()
+                .any(|&input| self.graph(id).wires[input as usize] != FILES || self.tears(id, input, steps_left)),
+            op => walk::bodies(op).into_iter().any(|body| {
+                self.owner(body) != Owner::Try && self.tears(body, self.graph(body).outputs[port], steps_left)
+            }),
+        }
+    }
+
+    /// The wire's producer, unless it is an input or the search has gone far enough.
+    fn follow(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> Option<(&'a Node, usize)> {
+        *steps_left = steps_left.checked_sub(1)?;
+        self.producers[id as usize][wire as usize]
+    }
+}
