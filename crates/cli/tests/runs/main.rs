@@ -10,12 +10,14 @@ mod support;
 /// What a run does when nothing goes wrong with its engines.
 mod contract {
     mod commands;
+    mod copies;
     mod events;
     mod failures;
     mod fallbacks;
     mod generated;
     mod isolation;
     mod items;
+    mod libraries;
     mod logs;
     mod paths;
     mod programs;

@@ -35,3 +35,20 @@ fn one_that_is_needed_does() {
         "{a.failures[0].message}, {b.failures[0].message}, {c.failures[0].message}" | bytes() | stdout()"#;
     assert_eq!(printed(body), "no port, not greater, less");
 }
+
+#[test]
+fn a_command_or_treatment_on_the_right_starts_only_if_it_is_needed() {
+    let program = r#"
+        treatment ran(name: String) -> Bool { exec(["tally", name], once: true) on engine().status == 0 }
+        treatment is_even(n: Int) -> Bool { n == 0 || !is_even(n - 1) }
+        treatment main() {
+            let red = sh('''exit 1''', check: false).status == 0
+            let found = if red { none } else { some(false) }
+            let skipped = [red && ran("no"), !red || ran("no"), found ?? ran("no"), true && red && ran("no")]
+            let needed = [!red && ran("yes"), red || ran("yes"), at([], 0) ?? ran("yes")]
+            "{skipped} {needed} {is_even(6)}" | bytes() | stdout()
+        }"#;
+    let folder = Folder::new();
+    assert_eq!(folder.run(program, "").text(), "[false, true, false, false] [true, true, true] true");
+    assert_eq!((folder.tally("no"), folder.tally("yes")), (0, 3));
+}

@@ -129,3 +129,22 @@ fn a_failed_item_is_named_and_stops_the_others() {
         let tests = range(4) | each(n => sh('''[ "$N" != 2 ]; hold never''', env: { N: n }) on engine(), width: 4)"#;
     assert_eq!(Folder::new().start_body(body, "").ends("failed").outcome["subgraph"], "tests[2]/sh");
 }
+
+#[test]
+fn a_computed_width_or_pool_size_below_one_counts_as_one() {
+    let body = r#"
+        let nothing: List<Int> = []
+        let a = items(nothing) | each(n => "{n}" | bytes() on engine(), width: len(nothing))
+        let b = range(2) | each(n => "{n}" | bytes() on pool(size: len(nothing)), width: len(nothing) - 1)
+        concat(a, b) | stdout()"#;
+    assert_eq!(printed(body), "01");
+}
+
+#[test]
+fn a_name_in_quotes_may_come_first_and_be_read() {
+    let body = r#"
+        let both = ("a.txt": bytes("a"), b: "\{\"@at\": 1}" | bytes() | parse_json<{ "@at": Int }>())
+        let at = both.b | map(row => "{row."@at"}") | unlines()
+        exec(["cat", "a.txt", "b"], pipes: ("a.txt": both."a.txt", b: at)) | stdout()"#;
+    assert_eq!(printed(body), "a1\n");
+}
