@@ -32,4 +32,4 @@ pub use session::lead_own_session;
 pub use signals::{Stop, StopSignals};
 pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{can_sync_disk_of, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
-pub use stdio::{Patient, file_behind, grow_stdin_pipe};
+pub use stdio::{Patient, file_behind, grow_stdin_pipe, reopen_stdout};

@@ -23,6 +23,11 @@ pub fn file_behind(stream: impl Stream) -> Option<File> {
     own.ok().map(File::from).filter(|file| file.metadata().is_ok_and(|metadata| metadata.is_file()))
 }
 
+/// Opens the file behind standard output for reading, where the system allows it.
+pub fn reopen_stdout() -> io::Result<File> {
+    File::open("/dev/stdout")
+}
+
 /// A standard stream that waits until it is ready. A parent such as Node.js shares streams that don't, and changing that
 /// would change them for the parent too.
 pub struct Patient<S>(pub S);

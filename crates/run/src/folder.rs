@@ -20,7 +20,8 @@ const NAMES: [&str; 8] = ["journal", "ledger", "lock", "data", SCRATCH, OUTCOME,
 
 /// A name in the folder that a new run would need for itself.
 pub fn taken_name(state: &Path) -> Option<&'static str> {
-    NAMES.into_iter().find(|name| local(state).join(name).symlink_metadata().is_ok())
+    let is_free = |name: &str| matches!(name, "journal" | "lock") && offshoot_storage::is_unborn(state);
+    NAMES.into_iter().find(|name| local(state).join(name).symlink_metadata().is_ok() && !is_free(name))
 }
 
 /// Removes what a run keeps in the folder, and nothing else.

@@ -77,7 +77,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
 /// Takes over the sinks that the journal has open, finishes their commits, and checks that the run can go on.
 pub fn recover(root: &Root, summary: Summary) -> Result<()> {
     if let Some((state, printed)) = printed_part(&root.folder.path, &summary)? {
-        root.stdout.resume(root, state, printed);
+        root.stdout.resume(root, state, printed, summary.printed_file)?;
         if !state.is_first() {
             root.claims.lock().write(Path::new(STDOUT), state.id)?;
         }

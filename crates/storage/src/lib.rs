@@ -13,6 +13,7 @@ mod error;
 mod folder;
 mod footprint;
 mod journal;
+mod leftovers;
 mod prefix;
 mod quota;
 mod remote;
@@ -27,6 +28,7 @@ mod table;
 
 pub use builtins::register;
 pub use error::Error;
+pub use leftovers::{discard_staging, is_unborn};
 pub use remote::{LOCAL_STATE_VARIABLE, local_folder};
 pub use sinks::{OWN_STDOUT_VARIABLE, mend_own_stdout};
 pub use status::{OutputStatus, outputs, recorded_run, stdout_offset};

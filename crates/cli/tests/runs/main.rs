@@ -19,10 +19,12 @@ mod contract {
     mod items;
     mod libraries;
     mod logs;
+    mod outputs;
     mod paths;
     mod programs;
     mod refusals;
     mod rejections;
+    mod rights;
     mod secrets;
     mod steps;
     mod streams;
@@ -46,6 +48,7 @@ mod limits {
     mod deadlock;
     mod disk;
     mod engines;
+    mod file_systems;
     mod items;
     mod memory;
     mod spool;

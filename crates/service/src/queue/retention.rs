@@ -26,8 +26,12 @@ async fn expire_some(queue: &Queue) -> Result<usize> {
     let (ended_before, kept_max) = (now() - queue.options.keep_for.as_secs_f64(), queue.options.keep_runs);
     let ids = queue.database.run(move |db| rows::expire(db, ended_before, kept_max, BATCH_RUNS_MAX)).await?;
     for id in &ids {
-        let path = queue.folder(id).path;
-        if let Err(error) = blocking(move || Ok(offshoot_filetree::remove_tree(&path))).await? {
+        let folder = queue.folder(id);
+        let remove = move || {
+            let discarded = offshoot_storage::discard_staging(&folder.local_state).map_err(std::io::Error::other);
+            Ok(offshoot_filetree::remove_tree(&folder.path).and(discarded))
+        };
+        if let Err(error) = blocking(remove).await? {
             log!("cannot remove the folder of run {id}: {error}");
         }
     }

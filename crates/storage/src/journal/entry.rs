@@ -1,7 +1,7 @@
 //! What the journal and the ledger hold. The order of fields and variants is part of the format.
 
 use crate::footprint::{self, Paths};
-use crate::sinks::SinkState;
+use crate::sinks::{PrintedFile, SinkState};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -48,6 +48,8 @@ pub enum Entry<'a> {
     Written(Paths<footprint::Written>),
     /// The URL of a folder in object storage that the run may leave something in. Kept in the ledger.
     UploadsIn(&'a str),
+    /// Standard output is a file.
+    PrintingTo(PrintedFile),
 }
 
 impl Entry<'_> {
@@ -83,6 +85,7 @@ pub struct Summary {
     pub header: Option<Header>,
     pub incarnation: u32,
     pub printed: u64,
+    pub printed_file: Option<PrintedFile>,
     pub sinks: BTreeMap<u64, OpenSink>,
 }
 
@@ -106,6 +109,7 @@ impl Summary {
             Entry::Acknowledged(state) => self.sink(state).acknowledged = state.clone(),
             Entry::Published(state) => self.sink(state).published = state.clone(),
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
+            Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::UploadsIn(_) => {}
@@ -124,6 +128,11 @@ impl Summary {
             [opened, Entry::Acknowledged(acknowledged), Entry::Published(published)]
         });
         let totals = [Entry::Incarnation(self.incarnation), Entry::Printed(self.printed)];
-        self.header.map(Entry::Begin).into_iter().chain(totals).chain(sinks)
+        self.header
+            .map(Entry::Begin)
+            .into_iter()
+            .chain(totals)
+            .chain(self.printed_file.map(Entry::PrintingTo))
+            .chain(sinks)
     }
 }

@@ -1,7 +1,7 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
 use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, continue_at};
-use super::{Kind, SinkState};
+use super::{Kind, PrintedFile, SinkState};
 use crate::error::{Context, Result, fail};
 use crate::journal::{Entry, Journal, Summary};
 use crate::quota::Quota;
@@ -93,12 +93,18 @@ impl Printer {
     }
 
     /// Takes over from an earlier root. Printing starts with the next commit, step or drain.
-    pub fn resume(&self, root: &Root, sink: &SinkState, printed: u64) {
-        Segments::new(root, sink.id).trim(printed..printed);
+    pub fn resume(&self, root: &Root, sink: &SinkState, mut printed: u64, file: Option<PrintedFile>) -> Result<()> {
+        let (mut segments, known) = (Segments::new(root, sink.id), printed);
+        if let Some(end) = file.and_then(|file| file.end_within(known..sink.received.len, &mut segments)) {
+            root.journal.append(&Entry::Printed(end))?;
+            printed = end;
+        }
+        segments.trim(known..printed);
         let mut state = self.state.lock();
         (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received.len);
         drop(state);
         self.name_offset(root);
+        Ok(())
     }
 
     /// A resumed root says where it starts, once, even if no earlier one got as far as starting the sink.
@@ -167,6 +173,14 @@ impl Printer {
             Some(stream) => Destination::Stream(stream),
             None => Destination::stdout(state.printed, root.incarnation > 1).cant("write to", Path::new("stdout"))?,
         };
+        // A file of the run's own is cut back instead.
+        if let Some(file) = offshoot_os::file_behind(io::stdout())
+            && std::env::var_os(OWN_STDOUT_VARIABLE).is_none()
+        {
+            journal.append(&Entry::PrintingTo(
+                PrintedFile::new(&file, state.printed).cant("read", Path::new("stdout"))?,
+            ))?;
+        }
         let run = move || {
             if let Err(fault) = printer.print(&journal, &folder.quota, segments, output) {
                 printer.state.lock().fault.get_or_insert(fault);

@@ -2,10 +2,11 @@
 
 use super::{Kind, Publisher, SinkState, Stager, destination};
 use crate::claims::Bid;
-use crate::error::{Result, diverged, fail, found};
+use crate::error::{Error, Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
 use crate::staging::Label;
+use crate::store::OutputEvent;
 use crate::syncs::Syncs;
 use crate::table::Table;
 use offshoot_graph::Piece;
@@ -83,7 +84,9 @@ impl Sinks {
                 sink.discard(root);
             }
         }
-        root.areas.close(succeeded);
+        if let Err(fault) = root.areas.close(succeeded) {
+            (root.observer)(OutputEvent::Notice(Error::from(fault).to_string()));
+        }
     }
 }
 

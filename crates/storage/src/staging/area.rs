@@ -145,10 +145,15 @@ impl Areas {
     }
 
     /// After a success they go with all that they hold, and otherwise only if that is nothing.
-    pub fn close(&self, succeeded: bool) {
-        for area in self.known.lock().iter() {
-            if succeeded { remove(area) } else { remove_if_unused(area) }
-        }
+    pub fn close(&self, succeeded: bool) -> Result<()> {
+        let close = |area: &PathBuf| {
+            if !succeeded {
+                remove_if_unused(area);
+                return Ok(());
+            }
+            found(remove_tree(area)).map(drop).cant("remove", area)
+        };
+        Vec::from_iter(self.known.lock().iter().map(close)).into_iter().collect()
     }
 }
 
@@ -165,10 +170,6 @@ fn make(area: &Path) -> io::Result<()> {
     // A full disk is reported by the output that meets it.
     _ = File::create_new(area.join(IGNORE_FILE)).and_then(|file| offshoot_os::write_at(&file, 0, b"*\n"));
     Ok(())
-}
-
-fn remove(area: &Path) {
-    _ = remove_tree(area);
 }
 
 fn remove_if_unused(area: &Path) {

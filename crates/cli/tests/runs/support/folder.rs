@@ -108,6 +108,12 @@ impl Folder {
         found
     }
 
+    /// The hidden files and folders that runs have staged in, at any depth.
+    pub fn leftovers(&self) -> Vec<String> {
+        let found = self.command("find").args([".", "-name", "*.offshoot-*", "-prune"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&found).lines().map(Into::into).collect()
+    }
+
     /// How often commands have run `tally NAME` or `hold NAME`.
     pub fn tally(&self, name: &str) -> usize {
         fs::read_to_string(self.path(&format!("{name}.tally"))).unwrap_or_default().lines().count()

@@ -1,0 +1,36 @@
+//! What runs that will never succeed have left.
+
+use crate::error::{Error, found};
+use crate::folder::{JOURNAL, LEDGER, LOCK};
+use crate::journal::{self, Entry, frames};
+use offshoot_filetree::remove_tree;
+use offshoot_os::{path_from_bytes, read_at};
+use std::fs::{self, File};
+use std::path::Path;
+
+/// Whether a root began this local state folder and saved nothing in it, as on a full disk. A new run can take it.
+pub fn is_unborn(dir: &Path) -> bool {
+    let is_begun =
+        |journal: File| read_at(&journal, 0, frames::MAGIC.len()).is_ok_and(|it| frames::MAGIC.starts_with(&it));
+    dir.join(LOCK).symlink_metadata().is_ok_and(|lock| lock.is_file() && lock.len() == 0)
+        && !dir.join(LEDGER).exists()
+        && found(File::open(dir.join(JOURNAL))).is_ok_and(|journal| journal.is_none_or(is_begun))
+        && matches!(journal::read_if_begun(dir, |_| {}), Ok(None))
+}
+
+/// Removes all that a run has staged or kept outside its local state folder. It can't be resumed afterwards.
+pub fn discard_staging(dir: &Path) -> Result<(), Error> {
+    let mut places = Vec::new();
+    let read = journal::read_if_begun(dir, |entry| {
+        if let Entry::Area(area) = entry {
+            places.push(path_from_bytes(area));
+        }
+    })?;
+    let sinks = read.into_iter().flat_map(|(_, summary)| summary.sinks.into_values());
+    for place in places.into_iter().chain(sinks.map(|sink| path_from_bytes(&sink.staging))) {
+        if place.is_absolute() {
+            _ = fs::remove_file(&place).or_else(|_| remove_tree(&place));
+        }
+    }
+    Ok(())
+}
