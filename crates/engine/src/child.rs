@@ -19,7 +19,7 @@ pub fn run_child(ticket: &Ticket, store: Arc<Store>, registry: Registry) -> io::
         .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))?;
     offshoot_os::lead_own_session();
     let mut process = Process::start()?;
-    offshoot_os::create_private_dir(&ticket.scratch)?;
+    offshoot_filetree::mark_own(&ticket.scratch)?;
     let orphaned = serve(&mut process, ticket, bootstrap, store, registry);
     _ = std::fs::remove_dir_all(&ticket.scratch);
     orphaned

@@ -1,7 +1,8 @@
-//! The rules that keep paths and links inside their folder.
+//! The rules that keep paths inside their folder.
 
-use crate::shown;
-use std::path::Component;
+use crate::{refusal, shown};
+use std::io;
+use std::path::{Component, Path, PathBuf};
 
 /// Accepts only a path of plain names with one `/` between them, so that each file has one spelling.
 pub fn check_relative(path: &[u8]) -> Result<(), String> {
@@ -16,21 +17,28 @@ pub fn check_relative(path: &[u8]) -> Result<(), String> {
     Err(format!("the path {} {fault}", shown(path)))
 }
 
-/// Accepts a link at the relative `path` only if `target` stays inside the folder, whatever other accepted links it
-/// passes through. That is why `..` may only lead the target: after a name that is itself a link, it could go anywhere.
-pub fn check_link(path: &[u8], target: &[u8]) -> Result<(), String> {
-    let mut steps = parts(target).filter(|part| !matches!(*part, b"" | b".")).peekable();
-    let steps_up = std::iter::from_fn(|| steps.next_if(|part| *part == b"..")).count();
-    let fault = if target.is_empty() || target.contains(&0) {
-        "is not a path"
-    } else if target[0] == b'/' || steps_up >= parts(path).count() {
-        "is outside its folder"
-    } else if !steps.all(is_plain_name) {
-        "could leave its folder"
-    } else {
-        return Ok(());
-    };
-    Err(format!("the link {} points to {}, which {fault}", shown(path), shown(target)))
+/// A link may lead anywhere, since nothing is written through one.
+pub fn check_link_target(target: &[u8]) -> Result<(), String> {
+    /// Linux's own limit.
+    const BYTES_MAX: usize = 4095;
+    match target.len() {
+        length if length > BYTES_MAX => Err(format!("the link's target is over {BYTES_MAX} bytes")),
+        length if length == 0 || target.contains(&0) => Err("the link's target is not a path".into()),
+        _ => Ok(()),
+    }
+}
+
+/// Where a file or a link of the tree in `dir` is, provided that the way to it has no link.
+pub fn real_place(dir: &Path, path: &[u8]) -> io::Result<PathBuf> {
+    check_relative(path).map_err(refusal)?;
+    let (mut place, depth) = (dir.to_owned(), parts(path).count());
+    for (name, level) in parts(path).zip(1..) {
+        place.push(offshoot_os::path_from_bytes(name));
+        if place.symlink_metadata()?.is_dir() != (level < depth) {
+            return Err(refusal(format!("{} isn't a file of the tree", shown(path))));
+        }
+    }
+    Ok(place)
 }
 
 pub(crate) fn parts(path: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -1,6 +1,7 @@
 //! A list of patterns, and how far each has matched on the way down a tree.
 
 use crate::confine::parts;
+use crate::own::is_own_name;
 use crate::{Walk, shown, wildcard};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,13 +15,16 @@ const PATTERN_BYTES_MAX: usize = 4096;
 /// - A part `**` is any number of folders. In last place it is everything below, empty folders included.
 /// - A last part without wildcards that names a folder gives everything below it too.
 /// - A pattern that starts with `!` excludes what it matches, and all below that, wherever it stands in the list.
+/// - Where a folder has a part's very spelling as its name, as `Show [2020]` has, the part stands for that alone. So does
+///   a file, if the part has no `*`.
 #[derive(Clone, Debug)]
 pub struct Glob {
     base: PathBuf,
-    /// Every pattern's steps, one pattern after another. Each pattern ends in `Include` or `Exclude`.
+    /// Every pattern's steps, one pattern after another. Each pattern ends in `Include` or `Exclude`. Last comes a step
+    /// that takes a whole tree.
     steps: Arc<[Step]>,
     starts: Vec<usize>,
-    /// Whether a link that leaves the folder is an error.
+    /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
 }
 
@@ -28,6 +32,7 @@ pub struct Glob {
 enum Step {
     Name {
         pattern: Vec<u8>,
+        is_literal: bool,
         excluding: bool,
     },
     AnyDepth {
@@ -40,8 +45,15 @@ enum Step {
     Exclude,
 }
 
-/// The steps that the next name may match.
-pub(crate) struct Position(Vec<usize>);
+/// Where the patterns stand in one folder.
+pub(crate) struct Position {
+    /// The steps that the next name may match.
+    steps: Vec<usize>,
+    /// Those of them that stand for their own spelling here.
+    spelt_out: Vec<usize>,
+}
+
+type IsFolder<'a> = &'a dyn Fn(&[u8]) -> bool;
 
 struct Pattern<'a> {
     text: &'a [u8],
@@ -52,14 +64,18 @@ struct Pattern<'a> {
 
 impl Glob {
     /// Patterns that may be anywhere. Paths are relative to their fixed leading folders, [`Glob::base`]. An exclusion
-    /// is written either with those folders or relative to them.
-    pub fn new(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
-        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), false)
+    /// may be written with those folders or relative to them, and applies both ways if it can be read both ways.
+    /// `is_folder` says whether a path that starts a pattern is a folder's, so that it is fixed whatever it holds.
+    pub fn new(
+        patterns: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        is_folder: impl Fn(&[u8]) -> bool,
+    ) -> Result<Self, String> {
+        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Some(&is_folder))
     }
 
-    /// Patterns that must stay inside the folder that is walked, as must the links found. The base is that folder.
+    /// Patterns that must stay inside the folder that is walked, and follow no link. The base is that folder.
     pub fn confined(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
-        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), true)
+        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), None)
     }
 
     /// The fixed leading folders that the patterns share, or `.` if there are none.
@@ -76,29 +92,41 @@ impl Glob {
     /// Whether a walk would take a file at this path, which is relative to [`Glob::base`].
     pub fn matches(&self, path: &[u8]) -> bool {
         parts(path)
-            .try_fold(self.start(), |from, name| self.advance(&from, name))
+            .try_fold(self.start(), |from, name| {
+                self.advance(&from, name).filter(|_| !is_own_name(name) || self.names(&from, name))
+            })
             .is_some_and(|end| self.takes_file(&end))
     }
 
-    fn compile(texts: &[impl AsRef<[u8]>], confined: bool) -> Result<Self, String> {
+    /// The same patterns, with no link followed.
+    pub fn without_following(self) -> Self {
+        Self { confined: true, ..self }
+    }
+
+    fn compile(texts: &[impl AsRef<[u8]>], is_folder: Option<IsFolder>) -> Result<Self, String> {
         let patterns = texts.iter().map(|text| Pattern::parse(text.as_ref())).collect::<Result<Vec<_>, _>>()?;
-        let base = if confined { &[] } else { shared_folders(&patterns) };
-        let (mut steps, mut starts) = (Vec::new(), Vec::new());
+        let (base, names) = is_folder.map_or((&[][..], Vec::new()), |is_folder| shared_folders(&patterns, is_folder));
+        let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), is_folder.is_none());
         for &Pattern { text, excluding, ref parts } in &patterns {
-            let parts = parts.strip_prefix(base).unwrap_or(parts);
-            if parts.iter().any(|part| matches!(*part, b"" | b"..")) {
+            let stays_inside = |parts: &&[&[u8]]| !parts.iter().any(|part| matches!(*part, b"" | b".."));
+            let Some(below) = Some(parts.strip_prefix(base).unwrap_or(parts)).filter(stays_inside) else {
                 let folder = if confined { "its folder" } else { "its fixed leading folders" };
                 return Err(format!("the glob {} leaves {folder}", shown(text)));
+            };
+            let as_written = Some(&parts[..]).filter(|parts| excluding && *parts != below).filter(stays_inside);
+            for parts in [below].into_iter().chain(as_written) {
+                starts.push(steps.len());
+                steps.extend(parts.iter().map(|&part| match part {
+                    b"**" => Step::AnyDepth { excluding },
+                    _ => {
+                        Step::Name { pattern: part.to_vec(), is_literal: wildcard::literal(part).is_some(), excluding }
+                    }
+                }));
+                let tree = parts.last().is_none_or(|&last| last == b"**" || wildcard::literal(last).is_some());
+                steps.push(if excluding { Step::Exclude } else { Step::Include { tree } });
             }
-            starts.push(steps.len());
-            steps.extend(parts.iter().map(|&part| match part {
-                b"**" => Step::AnyDepth { excluding },
-                _ => Step::Name { pattern: part.to_vec(), excluding },
-            }));
-            let tree = parts.last().is_none_or(|&last| last == b"**" || wildcard::literal(last).is_some());
-            steps.push(if excluding { Step::Exclude } else { Step::Include { tree } });
         }
-        let names: Vec<_> = base.iter().filter_map(|part| wildcard::literal(part)).collect();
+        steps.push(Step::Include { tree: true });
         let base = match base {
             [] => ".".into(),
             [b""] => "/".into(),
@@ -108,16 +136,57 @@ impl Glob {
     }
 
     pub(crate) fn start(&self) -> Position {
-        self.position(self.starts.iter().copied())
+        self.position(self.starts.clone())
+    }
+
+    /// Finds the parts that stand for their own spelling in a folder. `is_folder` gives `None` for a missing name.
+    pub(crate) fn spell_out(&self, position: &mut Position, is_folder: impl Fn(&[u8]) -> Option<bool>) {
+        let is_there = |at: &usize| match &self.steps[*at] {
+            Step::Name { pattern, .. } if wildcard::may_be_a_name(pattern) => {
+                is_folder(pattern).is_some_and(|is_folder| is_folder || !pattern.contains(&b'*'))
+            }
+            _ => false,
+        };
+        position.spelt_out = position.steps.iter().copied().filter(is_there).collect();
     }
 
     /// Where the patterns stand after `name`, or `None` if it is excluded.
     pub(crate) fn advance(&self, from: &Position, name: &[u8]) -> Option<Position> {
-        let position = self.position(from.0.iter().filter_map(|&at| match &self.steps[at] {
-            Step::Name { pattern, .. } => wildcard::matches(pattern, name).then_some(at + 1),
-            Step::AnyDepth { .. } | Step::Include { tree: true } => Some(at),
-            Step::Include { tree: false } | Step::Exclude => None,
-        }));
+        self.advance_by(from, name, |_| true)
+    }
+
+    /// Where they stand inside a linked folder, if it is entered. As in a shell, `**` doesn't lead into one.
+    pub(crate) fn advance_through_link(&self, from: &Position, name: &[u8]) -> Option<Position> {
+        let leads_in = |at: usize| match &self.steps[at] {
+            Step::Name { excluding, .. } => *excluding || !matches!(self.steps[at + 1], Step::Include { .. }),
+            step => matches!(step, Step::AnyDepth { excluding: true }),
+        };
+        self.advance_by(from, name, leads_in).filter(|inside| !self.confined && self.may_match_below(inside))
+    }
+
+    /// Whether a pattern has this very name next, so that no wildcard is needed to reach it.
+    pub(crate) fn names(&self, from: &Position, name: &[u8]) -> bool {
+        self.any(from, |step| {
+            matches!(step, Step::Name { pattern, is_literal: true, excluding: false } if wildcard::matches(pattern, name))
+        })
+    }
+
+    fn advance_by(&self, from: &Position, name: &[u8], may_take: impl Fn(usize) -> bool) -> Option<Position> {
+        let mut reached = Vec::new();
+        for &at in from.steps.iter().filter(|&&at| may_take(at)) {
+            match &self.steps[at] {
+                Step::Name { pattern, .. } if from.spelt_out.contains(&at) => match self.steps[at + 1] {
+                    _ if pattern != name => {}
+                    // A last part that names a folder gives all below it, as if it had no wildcard.
+                    Step::Include { .. } => reached.push(self.steps.len() - 1),
+                    _ => reached.push(at + 1),
+                },
+                Step::Name { pattern, .. } => reached.extend(wildcard::matches(pattern, name).then_some(at + 1)),
+                Step::AnyDepth { .. } | Step::Include { tree: true } => reached.push(at),
+                Step::Include { tree: false } | Step::Exclude => {}
+            }
+        }
+        let position = self.position(reached);
         (!self.any(&position, |step| matches!(step, Step::Exclude))).then_some(position)
     }
 
@@ -137,22 +206,18 @@ impl Glob {
     }
 
     fn any(&self, position: &Position, test: impl Fn(&Step) -> bool) -> bool {
-        position.0.iter().any(|&at| test(&self.steps[at]))
+        position.steps.iter().any(|&at| test(&self.steps[at]))
     }
 
     /// Adds what follows each `**`, which may stand for no folder at all.
-    fn position(&self, reached: impl Iterator<Item = usize>) -> Position {
-        let mut all = Vec::new();
-        for mut at in reached {
-            all.push(at);
-            while matches!(self.steps[at], Step::AnyDepth { .. }) {
-                at += 1;
-                all.push(at);
-            }
+    fn position(&self, mut all: Vec<usize>) -> Position {
+        for place in 0..all.len() {
+            let at = all[place];
+            all.extend(matches!(self.steps[at], Step::AnyDepth { .. }).then_some(at + 1));
         }
         all.sort_unstable();
         all.dedup();
-        Position(all)
+        Position { steps: all, spelt_out: Vec::new() }
     }
 }
 
@@ -173,15 +238,27 @@ impl<'a> Pattern<'a> {
         Ok(Self { text, excluding, parts })
     }
 
-    fn fixed_folders(&self) -> &[&'a [u8]] {
-        let folders = &self.parts[..self.parts.len().saturating_sub(1)];
-        &folders[..folders.iter().take_while(|part| wildcard::literal(part).is_some()).count()]
+    /// The name of each leading part that stands for one folder.
+    fn fixed_folders(&self, is_folder: IsFolder) -> Vec<Vec<u8>> {
+        let mut names: Vec<Vec<u8>> = Vec::new();
+        for &part in &self.parts[..self.parts.len().saturating_sub(1)] {
+            let as_spelt = || names.iter().map(|name| &name[..]).chain([part]).collect::<Vec<_>>().join(&b'/');
+            let is_spelt_out = wildcard::may_be_a_name(part) && is_folder(&as_spelt());
+            let Some(name) = is_spelt_out.then(|| part.to_vec()).or_else(|| wildcard::literal(part)) else { break };
+            names.push(name);
+        }
+        names
     }
 }
 
-fn shared_folders<'a>(patterns: &'a [Pattern<'a>]) -> &'a [&'a [u8]] {
-    let shared = |left: &'a [&'a [u8]], right: &'a [&'a [u8]]| {
-        &left[..left.iter().zip(right).take_while(|(left, right)| left == right).count()]
-    };
-    patterns.iter().filter(|pattern| !pattern.excluding).map(Pattern::fixed_folders).reduce(shared).unwrap_or_default()
+/// The leading parts that all patterns but exclusions share and that each stand for one folder, and those folders' names.
+fn shared_folders<'a>(patterns: &'a [Pattern<'a>], is_folder: IsFolder) -> (&'a [&'a [u8]], Vec<Vec<u8>>) {
+    let mut including = patterns.iter().filter(|pattern| !pattern.excluding);
+    let Some(first) = including.next() else { return (&[], Vec::new()) };
+    let mut names = first.fixed_folders(is_folder);
+    for other in including {
+        let shared = first.parts.iter().zip(&other.parts).take_while(|(left, right)| left == right).count();
+        names.truncate(shared.min(other.parts.len().saturating_sub(1)));
+    }
+    (&first.parts[..names.len()], names)
 }

@@ -1,19 +1,29 @@
 //! Between a folder on disk and a `Stream<File>`.
 //!
-//! Links are never followed, in either direction. Every error names the path that it is about.
+//! Nothing is written through a link. Every error names the path that it is about.
 
+mod clashes;
 mod confine;
+mod folders;
 mod glob;
+mod holes;
+mod own;
+mod reader;
 mod remove;
 mod walk;
 mod wildcard;
 mod writer;
 
-pub use confine::{check_link, check_relative};
+pub use clashes::one_name;
+pub use confine::{check_link_target, check_relative, real_place};
+pub use folders::{Folders, ModeRule};
 pub use glob::Glob;
+pub use holes::{LongestHoles, locate, write_sparse};
+pub use own::mark_own;
+pub use reader::{Body, Entry, TreeReader};
 pub use remove::remove_tree;
-pub use walk::{Walk, open_body};
-pub use writer::TreeWriter;
+pub use walk::{Found, Walk};
+pub use writer::{TreeWriter, hard_link, lost_first_name};
 
 use std::io;
 

@@ -4,12 +4,13 @@
 //! it. A folder too large to hold is listed several times, each time for the smallest keys that are still to come.
 
 use crate::glob::Position;
-use crate::{Glob, about, check_link, refusal};
-use offshoot_graph::{FileHeader, FileKind};
-use offshoot_os::{file_mode, os_str_bytes, path_bytes, path_from_bytes};
+use crate::{Glob, about, own};
+use bytes::Bytes;
+use offshoot_graph::FileTime;
+use offshoot_os::{file_identity, file_mode, os_str_bytes, path_bytes, path_from_bytes};
 use std::collections::BinaryHeap;
-use std::fs::{self, DirEntry};
-use std::io::{self, Read};
+use std::fs::{self, DirEntry, Metadata};
+use std::io;
 use std::path::{Path, PathBuf};
 
 /// For the keys of all open folders together. A folder of a million short names is then listed about ten times.
@@ -21,7 +22,7 @@ const KEY_OVERHEAD_BYTES: usize = 40;
 
 type Key = Box<[u8]>;
 
-/// Yields each match with its place on disk, and ends after the first error.
+/// Yields each match, and ends after the first error.
 pub struct Walk {
     glob: Glob,
     root: PathBuf,
@@ -33,7 +34,13 @@ pub struct Walk {
 struct Folder {
     /// Relative to the root. Empty, or ends in `/`.
     prefix: Vec<u8>,
+    /// Below the root, it has no link in it.
+    on_disk: PathBuf,
     position: Position,
+    /// Whether a pattern names it, so that it may be entered although it is one of Offshoot's own.
+    is_named: bool,
+    own_kind: Option<&'static own::Kind>,
+    mode_and_time: (u32, FileTime),
     /// Descending, so that the next is last.
     keys: Vec<Key>,
     key_bytes: usize,
@@ -41,26 +48,15 @@ struct Folder {
     listed_to: Option<Key>,
 }
 
-/// The body of a match: a file's content, a link's target, or nothing. Its limit is its length.
-pub fn open_body(header: &FileHeader, on_disk: &Path) -> io::Result<io::Take<Box<dyn Read + Send>>> {
-    let open = || -> io::Result<(u64, Box<dyn Read + Send>)> {
-        Ok(match header.kind {
-            FileKind::File => {
-                let file = fs::File::open(on_disk)?;
-                (file.metadata()?.len(), Box::new(file))
-            }
-            FileKind::Symlink => {
-                let target = path_bytes(&fs::read_link(on_disk)?).to_vec();
-                (target.len() as u64, Box::new(io::Cursor::new(target)))
-            }
-            FileKind::Folder => (0, Box::new(io::empty())),
-        })
-    };
-    open().map(|(length, body)| body.take(length)).map_err(|error| about(&header.path, error))
+pub struct Found {
+    pub path: Bytes,
+    pub on_disk: PathBuf,
+    /// A link's is its own.
+    pub metadata: Metadata,
 }
 
 impl Iterator for Walk {
-    type Item = io::Result<(FileHeader, PathBuf)>;
+    type Item = io::Result<Found>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_match().inspect_err(|_| self.open.clear()).transpose()
@@ -69,7 +65,7 @@ impl Iterator for Walk {
 
 impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
-        let open = vec![Folder::new(Vec::new(), glob.start())];
+        let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
         Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, open }
     }
 
@@ -78,17 +74,41 @@ impl Walk {
         Self { key_bytes_max, ..self }
     }
 
-    fn next_match(&mut self) -> io::Result<Option<(FileHeader, PathBuf)>> {
+    pub(crate) fn follows_links(&self) -> bool {
+        !self.glob.confined
+    }
+
+    /// The mode and time of each folder that the last match is in, outermost first.
+    pub(crate) fn folders(&self) -> impl Iterator<Item = (u32, FileTime)> {
+        self.open.iter().skip(1).map(|folder| folder.mode_and_time)
+    }
+
+    /// The matches before the place where this walk started.
+    pub(crate) fn passed_over(&self) -> impl Iterator<Item = io::Result<Found>> {
+        let whole = (!self.after.is_empty()).then(|| self.glob.walk(&self.root, None)).into_iter().flatten();
+        whole.take_while(|found| !found.as_ref().is_ok_and(|found| found.path > self.after))
+    }
+
+    fn next_match(&mut self) -> io::Result<Option<Found>> {
         while let Some(folder) = self.open.last_mut() {
             if let Some(key) = folder.keys.pop() {
                 let path = [&folder.prefix[..], &key].concat();
-                let Some(name) = key.strip_suffix(b"/") else { return self.describe(path).map(Some) };
-                let inside = self.glob.advance(&folder.position, name);
-                self.open.extend(inside.map(|position| Folder::new(path, position)));
+                let Some(name) = key.strip_suffix(b"/") else {
+                    return describe(path, folder.on_disk.join(path_from_bytes(&key))).map(Some);
+                };
+                let mut on_disk = folder.on_disk.join(path_from_bytes(name));
+                let is_link = !self.glob.confined && on_disk.is_symlink();
+                if is_link {
+                    on_disk = fs::canonicalize(on_disk).map_err(|error| about(&path, error))?;
+                }
+                let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
+                let (inside, is_named) =
+                    (advance(&self.glob, &folder.position, name), self.glob.names(&folder.position, name));
+                self.open.extend(inside.map(|position| Folder::new(path, on_disk, position, is_named)));
             } else if let Some(mut folder) = self.open.pop()
                 && let Some(listed_to) = folder.listed_to.take()
             {
-                let on_disk = self.root.join(path_from_bytes(&folder.prefix));
+                let on_disk = folder.on_disk.clone();
                 self.list(&mut folder, &on_disk, &listed_to).map_err(|error| about(path_bytes(&on_disk), error))?;
                 self.open.push(folder);
             }
@@ -103,12 +123,28 @@ impl Walk {
         let (mut keys, mut key_bytes) = (BinaryHeap::new(), 0);
         let mut lowest_left_out: Option<Key> = None;
         folder.keys = Vec::new();
+        if listed_to.is_empty() {
+            let metadata = fs::metadata(on_disk)?;
+            folder.mode_and_time = (file_mode(&metadata), file_identity(&metadata).modified_ns);
+            let look =
+                |name: &[u8]| Some(on_disk.join(path_from_bytes(name))).filter(|path| path.symlink_metadata().is_ok());
+            self.glob.spell_out(&mut folder.position, |name| look(name).map(|path| path.is_dir()));
+        }
         for entry in fs::read_dir(on_disk)? {
             let in_range = |key: &[u8]| {
                 let still_to_come = key > after || (key.ends_with(b"/") && after.starts_with(key));
                 still_to_come && key > listed_to && lowest_left_out.as_deref().is_none_or(|limit| key < limit)
             };
-            let Some(key) = self.key(&folder.position, &entry?, in_range)? else { continue };
+            let entry = entry?;
+            if folder.own_kind.is_none() && own::is_sign(os_str_bytes(&entry.file_name())) {
+                folder.own_kind = own::kind_of(on_disk);
+                match folder.own_kind {
+                    Some(_) if folder.is_named => return self.list(folder, on_disk, listed_to),
+                    Some(_) => return Ok(()),
+                    None => {}
+                }
+            }
+            let Some(key) = self.key(folder, &entry, in_range)? else { continue };
             key_bytes += key.len() + KEY_OVERHEAD_BYTES;
             keys.push(key);
             while key_bytes > room
@@ -126,9 +162,17 @@ impl Walk {
     }
 
     /// The entry's key, if it is in range and is a match or may hold one.
-    fn key(&self, position: &Position, entry: &DirEntry, in_range: impl Fn(&[u8]) -> bool) -> io::Result<Option<Key>> {
+    fn key(&self, folder: &Folder, entry: &DirEntry, in_range: impl Fn(&[u8]) -> bool) -> io::Result<Option<Key>> {
         let (kind, name) = (entry.file_type()?, entry.file_name());
-        let name = os_str_bytes(&name);
+        let (name, position) = (os_str_bytes(&name), &folder.position);
+        let is_own = own::is_own_name(name) || folder.own_kind.is_some_and(|kind| kind.has(name));
+        if is_own && !self.glob.names(position, name) {
+            return Ok(None);
+        }
+        if kind.is_symlink() && self.glob.advance_through_link(position, name).is_some() && entry.path().is_dir() {
+            let entered = [name, b"/"].concat();
+            return Ok(in_range(&entered).then(|| entered.into()));
+        }
         if !kind.is_dir() {
             let wanted = (kind.is_file() || kind.is_symlink())
                 && in_range(name)
@@ -143,26 +187,26 @@ impl Walk {
         let key = if self.glob.takes_tree(&position) && is_empty() { name } else { &entered };
         Ok(in_range(key).then(|| key.into()))
     }
+}
 
-    fn describe(&self, path: Vec<u8>) -> io::Result<(FileHeader, PathBuf)> {
-        let on_disk = self.root.join(path_from_bytes(&path));
-        let metadata = fs::symlink_metadata(&on_disk).map_err(|error| about(&path, error))?;
-        let (kind, mode) = match metadata.file_type() {
-            // A link's own mode means nothing, and differs between systems.
-            kind if kind.is_symlink() => (FileKind::Symlink, 0o777),
-            kind if kind.is_dir() => (FileKind::Folder, file_mode(&metadata)),
-            _ => (FileKind::File, file_mode(&metadata)),
-        };
-        if kind == FileKind::Symlink && self.glob.confined {
-            let target = fs::read_link(&on_disk).map_err(|error| about(&path, error))?;
-            check_link(&path, path_bytes(&target)).map_err(refusal)?;
-        }
-        Ok((FileHeader::new(path, kind, mode), on_disk))
-    }
+fn describe(path: Vec<u8>, on_disk: PathBuf) -> io::Result<Found> {
+    let metadata = fs::symlink_metadata(&on_disk).map_err(|error| about(&path, error))?;
+    Ok(Found { path: path.into(), on_disk, metadata })
 }
 
 impl Folder {
-    fn new(prefix: Vec<u8>, position: Position) -> Self {
-        Self { prefix, position, keys: Vec::new(), key_bytes: 0, listed_to: Some(Key::default()) }
+    fn new(prefix: Vec<u8>, on_disk: PathBuf, position: Position, is_named: bool) -> Self {
+        let (own_kind, mode_and_time, keys, key_bytes) = Default::default();
+        Self {
+            prefix,
+            on_disk,
+            position,
+            is_named,
+            own_kind,
+            mode_and_time,
+            keys,
+            key_bytes,
+            listed_to: Some(Key::default()),
+        }
     }
 }

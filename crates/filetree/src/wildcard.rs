@@ -11,6 +11,11 @@ pub fn literal(mut pattern: &[u8]) -> Option<Vec<u8>> {
     Some(name)
 }
 
+/// Whether it has characters that a pattern treats specially, but could well be a name that was put into one.
+pub fn may_be_a_name(pattern: &[u8]) -> bool {
+    pattern.iter().any(|byte| b"*?[\\".contains(byte)) && pattern.iter().any(|&byte| byte != b'*')
+}
+
 /// A name also matches its own spelling, so `[id].js` finds the file of that name.
 pub fn matches(mut pattern: &[u8], mut name: &[u8]) -> bool {
     if pattern == name {

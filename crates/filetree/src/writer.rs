@@ -1,34 +1,40 @@
-//! Lays a stream of files out in a folder, and never writes outside it.
+//! Lays a stream of files out in a folder, and never writes outside it, nor through a link.
 
-use crate::confine::parts;
-use crate::{about, check_link, check_relative, refusal, shown};
+use crate::clashes::{Fingerprint, ItemClashes, Spellings};
+use crate::confine::{check_link_target, real_place};
+use crate::{Folders, about, check_relative, refusal, shown, write_sparse};
 use offshoot_graph::{FileHeader, FileKind, Piece};
-use offshoot_os::{path_from_bytes, set_file_mode};
+use offshoot_os::{file_identity, path_from_bytes, set_file_mode, set_modified, symlink};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-/// Linux's own limit.
-const LINK_TARGET_BYTES_MAX: usize = 4095;
-
-/// Writes in place and doesn't sync. Folders stay open to their owner, since more files may follow.
+/// Writes in place and doesn't sync.
 pub struct TreeWriter {
     dir: PathBuf,
-    /// The last file's folder. It and all above it are known to be real folders, and a folder is never replaced.
-    checked_folder: Vec<u8>,
-    current: Option<(FileHeader, Body)>,
+    folders: Folders,
+    spellings: Spellings,
+    clashes: ItemClashes,
+    current: Option<Current>,
 }
 
-enum Body {
-    File(File),
-    LinkTarget(Vec<u8>),
-    Nothing,
+struct Current {
+    header: FileHeader,
+    on_disk: PathBuf,
+    /// `None` for a folder, and for a link that is made from its header.
+    file: Option<File>,
+    /// How much of the body has come.
+    length: u64,
+    /// The body of a link of the first form.
+    target: Vec<u8>,
 }
 
 impl TreeWriter {
-    /// `dir` must exist. A file or link takes the place of an earlier file or link.
+    /// `dir` must exist. A file or link takes the place of an earlier file or link, unless two items of one `each` give
+    /// them and they differ.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), checked_folder: Vec::new(), current: None }
+        let (dir, (spellings, clashes)) = (dir.into(), Default::default());
+        Self { folders: Folders::new(dir.clone(), |mode, _, _| mode), dir, spellings, clashes, current: None }
     }
 
     pub fn piece(&mut self, piece: &Piece) -> io::Result<()> {
@@ -36,75 +42,122 @@ impl TreeWriter {
             (Piece::FileStart(encoded), None) => {
                 let header = FileHeader::decode(encoded);
                 check_relative(&header.path).map_err(refusal)?;
-                let body = self.start(&header).map_err(|error| about(&header.path, error))?;
-                self.current = Some((header, body));
+                let on_disk = self.dir.join(path_from_bytes(&header.path));
+                let file = self.start(&header, &on_disk).map_err(|error| about(&header.path, error))?;
+                self.current = Some(Current { header, on_disk, file, length: 0, target: Vec::new() });
             }
-            (Piece::Data(data), Some((header, mut body))) => {
-                body.append(data).map_err(|error| about(&header.path, error))?;
-                self.current = Some((header, body));
+            (Piece::Data(data), Some(mut current)) => {
+                current.append(data).map_err(|error| about(&current.header.path, error))?;
+                self.current = Some(current);
             }
-            (Piece::FileEnd, Some((header, Body::LinkTarget(target)))) => {
-                check_link(&header.path, &target).map_err(refusal)?;
-                self.create(&header.path, |link| offshoot_os::symlink(&path_from_bytes(&target), link))
-                    .map_err(|error| about(&header.path, error))?;
+            (Piece::FileEnd, Some(mut current)) => {
+                self.end(&mut current).map_err(|error| about(&current.header.path, error))?;
             }
-            (Piece::FileEnd, Some((header, Body::File(file)))) if header.mode & 0o111 != 0 => {
-                // Without locks the file is whole all the same.
-                let _ = close_everywhere(file, &self.dir.join(path_from_bytes(&header.path)));
-            }
-            (Piece::FileEnd, Some(_)) => {}
             _ => return Err(refusal("the pieces of a file stream are out of order".into())),
         }
         Ok(())
     }
 
-    fn start(&mut self, header: &FileHeader) -> io::Result<Body> {
-        let on_disk = self.dir.join(path_from_bytes(&header.path));
+    /// Gives the last folders their modes and times.
+    pub fn finish(self) -> io::Result<()> {
+        self.clashes.finish()
+    }
+
+    fn start(&mut self, header: &FileHeader, on_disk: &Path) -> io::Result<Option<File>> {
+        self.folders.enter(header, |_| {})?;
         if header.kind == FileKind::Folder {
-            self.make_folders(&header.path)?;
-            return set_file_mode(&on_disk, header.mode | 0o700).map(|()| Body::Nothing);
+            return Ok(None);
         }
-        self.make_folders(&header.path[..header.path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)])?;
-        if header.kind == FileKind::Symlink {
-            return Ok(Body::LinkTarget(Vec::new()));
+        self.clashes.start(header, on_disk)?;
+        let has_body = header.kind == FileKind::File && !header.lacks_content();
+        has_body.then(|| self.create(header, on_disk, |path| File::create_new(path))).transpose()
+    }
+
+    fn end(&mut self, current: &mut Current) -> io::Result<()> {
+        let Current { header, on_disk, file, length, target } = current;
+        let first = header.layout.same_as.as_ref();
+        match (header.kind, file.take(), first) {
+            (FileKind::Folder, ..) => return Ok(()),
+            (FileKind::Symlink, ..) => {
+                let target = if header.has_target_as_body() { &target[..] } else { &header.layout.target };
+                check_link_target(target).map_err(refusal)?;
+                self.create(header, on_disk, |link| symlink(&path_from_bytes(target), link))?;
+                // Not every file system has times for links.
+                let _ = header.notes.time.map(|time| set_modified(on_disk, time));
+            }
+            (FileKind::File, Some(file), _) => {
+                close(file, header, on_disk, *length)?;
+                let first = first.and_then(|first| real_place(&self.dir, first).ok());
+                if let Some(first) = first.filter(|first| are_alike(first, on_disk)) {
+                    self.create(header, on_disk, |link| hard_link(&first, link))?;
+                }
+            }
+            (FileKind::File, None, first) => {
+                let first = first.map_or(&[][..], |first| first);
+                let place = real_place(&self.dir, first).map_err(|_| refusal(lost_first_name(first)))?;
+                self.create(header, on_disk, |link| hard_link(&place, link))?;
+            }
         }
-        let file = self.create(&header.path, |path| File::create_new(path))?;
-        set_file_mode(&on_disk, header.mode).map(|()| Body::File(file))
+        self.clashes.end(&header.path, on_disk)
     }
 
     /// `make` must fail if anything is in its place, so that it never follows a link.
-    fn create<T>(&self, path: &[u8], make: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
-        let on_disk = self.dir.join(path_from_bytes(path));
-        match make(&on_disk) {
+    fn create<T>(
+        &mut self,
+        header: &FileHeader,
+        on_disk: &Path,
+        make: impl Fn(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        match make(on_disk) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                fs::remove_file(&on_disk)?;
-                make(&on_disk)
+                self.spellings.check(&header.path, on_disk)?;
+                fs::remove_file(on_disk)?;
+                make(on_disk)
             }
             result => result,
         }
     }
+}
 
-    fn make_folders(&mut self, folder: &[u8]) -> io::Result<()> {
-        if folder.is_empty() {
-            return Ok(());
+/// Why a hard link that has no body can't be made.
+pub fn lost_first_name(first: &[u8]) -> String {
+    format!("it is a hard link to {}, which isn't among the files. Keep that one too", shown(first))
+}
+
+/// Where there can be no link, or no more of them, it makes a copy. It fails if anything is at `link`.
+pub fn hard_link(first: &Path, link: &Path) -> io::Result<()> {
+    match fs::hard_link(first, link) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists && fs::symlink_metadata(first)?.is_file() => {
+            File::create_new(link)?;
+            fs::copy(first, link)?;
+            set_modified(link, file_identity(&fs::metadata(first)?).modified_ns)
         }
-        let known = parts(folder).zip(parts(&self.checked_folder)).take_while(|(new, old)| new == old).count();
-        let mut on_disk = self.dir.clone();
-        for (depth, part) in parts(folder).enumerate() {
-            on_disk.push(path_from_bytes(part));
-            if depth >= known
-                && let Err(error) = fs::create_dir(&on_disk)
-            {
-                if error.kind() != ErrorKind::AlreadyExists {
-                    return Err(error);
-                } else if !fs::symlink_metadata(&on_disk)?.is_dir() {
-                    return Err(refusal(format!("{} is a file or a link, not a folder", shown(part))));
-                }
-            }
-        }
-        folder.clone_into(&mut self.checked_folder);
-        Ok(())
+        result => result,
     }
+}
+
+/// The file that a hard link names may have been left out, and another put in its place.
+fn are_alike(first: &Path, copy: &Path) -> bool {
+    let outline = |path| fs::symlink_metadata(path).ok().map(|file| (file.len(), file_identity(&file).modified_ns));
+    first != copy
+        && outline(first) == outline(copy)
+        && Fingerprint::of(first).is_ok_and(|first| Fingerprint::of(copy).is_ok_and(|copy| copy == first))
+}
+
+/// The mode comes last, since writing clears setuid.
+fn close(file: File, header: &FileHeader, on_disk: &Path, body_bytes: u64) -> io::Result<()> {
+    if !header.layout.holes.is_empty() {
+        file.set_len(body_bytes + header.layout.hole_bytes())?;
+    }
+    if header.mode & 0o111 != 0 {
+        // Without locks the file is whole all the same.
+        let _ = close_everywhere(file, on_disk);
+    } else {
+        // On NFS, closing can change the time.
+        drop(file);
+    }
+    header.notes.time.map_or(Ok(()), |time| set_modified(on_disk, time))?;
+    set_file_mode(on_disk, header.mode)
 }
 
 /// A file can't be run while it is open for writing, and a process that another thread is starting holds a copy of
@@ -115,13 +168,20 @@ fn close_everywhere(file: File, path: &Path) -> io::Result<()> {
     File::open(path)?.lock_shared()
 }
 
-impl Body {
+impl Current {
     fn append(&mut self, data: &[u8]) -> io::Result<()> {
-        match self {
-            Body::File(file) => file.write_all(data),
-            Body::LinkTarget(target) if target.len() + data.len() <= LINK_TARGET_BYTES_MAX => target.write_all(data),
-            Body::LinkTarget(_) => Err(refusal(format!("a link's target is over {LINK_TARGET_BYTES_MAX} bytes"))),
-            Body::Nothing => Err(refusal("a folder can't have a body".into())),
+        let offset = self.length;
+        self.length += data.len() as u64;
+        match &mut self.file {
+            Some(file) if self.header.layout.holes.is_empty() => file.write_all(data),
+            Some(file) => write_sparse(file, &self.header.layout, offset, data),
+            None if self.header.kind == FileKind::Folder => Err(refusal("a folder can't have a body".into())),
+            None if self.header.has_target_as_body() => {
+                self.target.extend(data);
+                check_link_target(&self.target).map_err(refusal)
+            }
+            // The content that a link leads to.
+            None => Ok(()),
         }
     }
 }

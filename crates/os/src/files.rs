@@ -62,14 +62,14 @@ mod system {
         }
     }
 
-    /// The permission bits, at most `0o777`.
+    /// The permission bits, with setuid, setgid and sticky.
     pub fn file_mode(metadata: &Metadata) -> u32 {
-        metadata.mode() & 0o777
+        metadata.mode() & 0o7777
     }
 
     /// Sets the permission bits of a file or folder, whatever the umask.
     pub fn set_file_mode(path: &Path, mode: u32) -> io::Result<()> {
-        fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o777))
+        fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o7777))
     }
 
     pub fn symlink(target: &Path, link: &Path) -> io::Result<()> {

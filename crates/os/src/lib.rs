@@ -16,6 +16,7 @@ mod socket;
 mod staging;
 mod stdio;
 pub mod supervise;
+mod trees;
 
 pub use access::{create_most_open_file, is_user_name, pass_access_on, why_irreplaceable};
 pub use clock::now;
@@ -33,3 +34,4 @@ pub use signals::{Stop, StopSignals};
 pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{can_sync_disk_of, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
 pub use stdio::{Patient, file_behind, grow_stdin_pipe, reopen_stdout};
+pub use trees::{may_have_holes, name_count, next_data, set_modified};

@@ -19,11 +19,11 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         "The bytes of a file, an `s3://` object or an `https://` URL. The run fails if it changes while it is needed.",
     ),
     (
-        "read_files(glob: String, exclude: List<String> = []) -> Stream<File>",
+        "read_files(glob: String, exclude: List<String> = [], optional: Bool = false) -> Stream<File>",
         read_files,
         Fails::IfMissing(Hidden::MissingReadFiles),
         "The files that match `glob` and none of `exclude`, sorted by path. Paths are relative to the glob's fixed \
-         leading folders. `glob` may start with `s3://`.",
+         leading folders. It fails if nothing matches, unless `optional`. `glob` may start with `s3://`.",
     ),
     (
         "stdin() -> Stream<Byte>",

@@ -1,14 +1,18 @@
 //! Compression, in independent frames of a fixed amount of input.
 //!
-//! Both formats allow frames end to end. Each frame is compressed in one call, so the output can't depend on how the
-//! input was cut, and a compressor between frames has no state to save.
+//! Each frame is compressed in one call, so the output can't depend on how the input was cut, and a compressor between
+//! frames has next to no state to save. Zstandard's frames simply follow one another. Gzip's are joined into one member,
+//! as `pigz --independent` does, since browsers and zlib read only the first.
 
 use crate::Entry;
+use crate::support::state::Added;
 use crate::support::{Stage, Started, drive, int_within, room, state};
 use bytes::Bytes;
 use libdeflater::{CompressionLvl, Compressor};
+use offshoot_graph::FileForm;
 use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
 use std::io;
+use zlib_rs::{Deflate, DeflateFlush};
 
 const ZSTD_FRAME_BYTES: usize = 2 << 20;
 const GZIP_FRAME_BYTES: usize = 1 << 20;
@@ -24,21 +28,24 @@ pub const ZSTD: Entry = Entry {
         let level = int_within(&start.args[0], "the level", -7..=22)? as i32;
         let mut compressor = zstd::bulk::Compressor::new(level).map_err(fault)?;
         compressor.include_checksum(true).map_err(fault)?;
-        framed(start, ZSTD_FRAME_BYTES, move |frame| compressor.compress(frame).map_err(fault))
+        framed(start, ZSTD_FRAME_BYTES, whole_frames(move |frame| compressor.compress(frame).map_err(fault)))
     },
 };
 
 pub const GZIP: Entry = Entry {
     signature: "gzip(data: Stream<Byte>, level: Int = 6) -> Stream<Byte>",
-    doc: "Compresses to gzip, at a level from 0 to 9. It writes a member for every 1 MiB of input, and the same bytes on\n\
-          every run.",
+    doc: "Compresses to gzip, at a level from 0 to 9. It writes one member, and the same bytes on every run.",
     cost: Cost::Blocking,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
     start: |start| {
         let level = int_within(&start.args[0], "the level", 0..=9)? as i32;
+        if FileForm::of_arguments(start.args) != FileForm::First {
+            return framed(start, GZIP_FRAME_BYTES, move |frame, place| Ok(gzip_part(level, frame, place)));
+        }
+        // Such a run may have begun its output with a member for each frame, and must go on so.
         let mut compressor = Compressor::new(CompressionLvl::new(level).expect("the library has these levels"));
-        framed(start, GZIP_FRAME_BYTES, move |frame| Ok(gzip_member(&mut compressor, frame)))
+        framed(start, GZIP_FRAME_BYTES, whole_frames(move |frame| Ok(gzip_member(&mut compressor, frame))))
     },
 };
 
@@ -46,7 +53,27 @@ fn fault(error: io::Error) -> Fault {
     Fault::Failed(format!("can't compress: {error}"))
 }
 
-/// The encoder behind `flate2` is slower, and is chosen by features that any other dependency can turn on.
+/// One frame's part of the member. Unless it is the last, it ends on a byte, with a block that isn't final.
+fn gzip_part(level: i32, frame: &[u8], place: Place<'_>) -> Vec<u8> {
+    /// With no name and no time, from an unknown system.
+    const HEADER: [u8; 10] = [0x1F, 0x8B, 8, 0, 0, 0, 0, 0, 0, 0xFF];
+    const WINDOW_BITS: u8 = 15;
+    const FLUSH_BYTES_MAX: usize = 16;
+    let mut part = if place.is_first { HEADER.to_vec() } else { Vec::new() };
+    let (start, mut deflate) = (part.len(), Deflate::new(level, false, WINDOW_BITS));
+    part.resize(start + zlib_rs::compress_bound(frame.len()) + FLUSH_BYTES_MAX, 0);
+    let flush = if place.is_last { DeflateFlush::Finish } else { DeflateFlush::SyncFlush };
+    deflate.compress(frame, &mut part[start..], flush).expect("it is given all that it needs");
+    assert!(start + (deflate.total_out() as usize) < part.len(), "the bound is enough");
+    part.truncate(start + deflate.total_out() as usize);
+    let (crc, length) = place.sums;
+    (*crc, *length) = (zlib_rs::crc32::crc32(*crc, frame), length.wrapping_add(frame.len() as u32));
+    if place.is_last {
+        part.extend([crc.to_le_bytes(), length.to_le_bytes()].as_flattened());
+    }
+    part
+}
+
 fn gzip_member(compressor: &mut Compressor, data: &[u8]) -> Vec<u8> {
     let mut member = vec![0; compressor.gzip_compress_bound(data.len())];
     let length = compressor.gzip_compress(data, &mut member).expect("the bound is enough");
@@ -54,11 +81,31 @@ fn gzip_member(compressor: &mut Compressor, data: &[u8]) -> Vec<u8> {
     member
 }
 
+/// The CRC-32 of the frames so far, and their length modulo 4 GiB.
+type Sums = (u32, u32);
+
+struct Place<'a> {
+    is_first: bool,
+    /// The last frame is short, and may be empty.
+    is_last: bool,
+    sums: &'a mut Sums,
+}
+
+/// For a format whose frames stand alone. No input still needs one: an empty file isn't valid.
+fn whole_frames(
+    mut compress: impl FnMut(&[u8]) -> Result<Vec<u8>, Fault>,
+) -> impl FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault> {
+    move |frame, place| if frame.is_empty() && !place.is_first { Ok(Vec::new()) } else { compress(frame) }
+}
+
 fn framed<Compress>(start: &Start<'_>, frame_bytes: usize, compress: Compress) -> Started
 where
-    Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault> + Send + 'static,
+    Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault> + Send + 'static,
 {
-    drive(start, Framed { compress, frame_bytes, frame: Vec::new(), backlog: Bytes::new(), wrote_any: false })
+    drive(
+        start,
+        Framed { compress, frame_bytes, frame: Vec::new(), backlog: Bytes::new(), wrote_any: false, sums: (0, 0) },
+    )
 }
 
 struct Framed<Compress> {
@@ -67,29 +114,30 @@ struct Framed<Compress> {
     frame: Vec<u8>,
     backlog: Bytes,
     wrote_any: bool,
+    sums: Sums,
 }
 
-impl<Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault>> Framed<Compress> {
-    fn end_frame(&mut self) -> Result<(), Fault> {
-        self.backlog = (self.compress)(&self.frame)?.into_boxed_slice().into();
+impl<Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault>> Framed<Compress> {
+    fn end_frame(&mut self, is_last: bool) -> Result<(), Fault> {
+        let place = Place { is_first: !self.wrote_any, is_last, sums: &mut self.sums };
+        self.backlog = (self.compress)(&self.frame, place)?.into_boxed_slice().into();
         self.frame.clear();
         self.wrote_any = true;
         Ok(())
     }
 }
 
-impl<Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault> + Send + 'static> Stage for Framed<Compress> {
-    type State = (Bytes, bool);
+impl<Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault> + Send + 'static> Stage for Framed<Compress> {
+    type State = (Bytes, bool, Added<Sums>);
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
         self.frame.extend_from_slice(&data.split_to(data.len().min(self.frame_bytes - self.frame.len())));
-        if self.frame.len() == self.frame_bytes { self.end_frame() } else { Ok(()) }
+        if self.frame.len() == self.frame_bytes { self.end_frame(false) } else { Ok(()) }
     }
 
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
-        // No input still needs a frame: an empty file isn't valid in either format.
-        if self.frame.is_empty() && self.wrote_any { Ok(()) } else { self.end_frame() }
+        self.end_frame(true)
     }
 
     fn has_backlog(&self) -> bool {
@@ -102,11 +150,11 @@ impl<Compress: FnMut(&[u8]) -> Result<Vec<u8>, Fault> + Send + 'static> Stage fo
     }
 
     fn save(&self) -> Option<Self::State> {
-        Some((state::small(&self.frame)?, self.wrote_any))
+        Some((state::small(&self.frame)?, self.wrote_any, Added(self.sums)))
     }
 
-    fn restore(&mut self, (frame, wrote_any): Self::State) {
-        (self.frame, self.wrote_any) = (frame.into(), wrote_any);
+    fn restore(&mut self, (frame, wrote_any, Added(sums)): Self::State) {
+        (self.frame, self.wrote_any, self.sums) = (frame.into(), wrote_any, sums);
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

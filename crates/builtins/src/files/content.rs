@@ -1,7 +1,7 @@
 //! A file's `data`.
 
 use crate::Entry;
-use crate::support::{Stage, drive, room};
+use crate::support::{Stage, drive, zeros};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, FileLayout};
 use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
@@ -14,8 +14,6 @@ pub const CONTENT: Entry = Entry {
     takes: Takes::Declared,
     start: |start| drive(start, Content::default()),
 };
-
-static ZEROS: [u8; 256 << 10] = [0; _];
 
 #[derive(Default)]
 struct Content {
@@ -50,9 +48,7 @@ impl Stage for Content {
     }
 
     fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
-        let length = self.layout.run_at(self.offset).1.min(room(out).min(ZEROS.len()) as u64);
-        self.offset += length;
-        out.data(&ZEROS[..length as usize]);
+        self.offset += zeros(self.layout.run_at(self.offset).1, out);
         Ok(())
     }
 

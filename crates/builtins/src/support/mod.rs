@@ -45,6 +45,14 @@ pub fn emit(mut batch: Vec<u8>, out: &mut Output) {
     out.data(batch);
 }
 
+/// Emits up to `count` zeros, which take no memory, and says how many.
+pub fn zeros(count: u64, out: &mut Output) -> u64 {
+    static ZEROS: [u8; 256 << 10] = [0; _];
+    let length = count.min(room(out).min(ZEROS.len()) as u64);
+    out.data(&ZEROS[..length as usize]);
+    length
+}
+
 /// Emits what came before a fault, so that where a caught stream ends doesn't depend on how its input was cut.
 #[cold]
 pub fn emit_and_fail(batch: Vec<u8>, out: &mut Output, fault: Fault) -> Result<(), Fault> {

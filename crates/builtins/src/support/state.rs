@@ -4,12 +4,22 @@ use super::{Encoding, item_type};
 use bytes::Bytes;
 use offshoot_graph::{Shape, item};
 use offshoot_treatment::{Fault, Start};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The most data that goes into a state. States travel up the tree and into the journal, so a treatment that holds
 /// more saves nothing until it holds less.
 pub const HELD_BYTES_MAX: usize = 64 << 10;
+
+/// The last part of a state, which an earlier release didn't save. A state without it has its default.
+#[derive(Serialize)]
+pub struct Added<T>(pub T);
+
+impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Added<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
+    }
+}
 
 pub fn small(held: &[u8]) -> Option<Bytes> {
     (held.len() <= HELD_BYTES_MAX).then(|| Bytes::copy_from_slice(held))

@@ -37,13 +37,14 @@ impl Folder {
     }
 
     pub(super) async fn lay_out(&self, attempt: &Attempt, (input, mut feeds): Feeds) -> Step<()> {
+        let failed = |error| failure("its files could not be laid out", error);
         let mut writer = TreeWriter::new(self.work());
         while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
             let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
             let written = attempt.resources.on_disk(write).await;
-            writer = written.map_err(|error| failure("its files could not be laid out", error))?;
+            writer = written.map_err(failed)?;
             attempt.emit(CommandEvent::Fed { input });
         }
-        Ok(())
+        attempt.resources.on_disk(move || writer.finish()).await.map_err(failed)
     }
 }

@@ -1,34 +1,91 @@
-//! Streams the files that `keep` chooses, one requested batch at a time.
+//! Streams the files that `keep` and `keep_optional` choose, one requested batch at a time.
 
 use super::{Attempt, KILLED, Reads, Step, failure};
-use offshoot_filetree::{Walk, open_body};
-use offshoot_graph::{CommandEvent, CommandOutput, Piece};
-use std::io::{self, Read};
+use bytes::Bytes;
+use offshoot_filetree::{Body, Glob, TreeReader, locate};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileForm, FileHeader, Piece};
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
 
+pub struct Keep {
+    all: Glob,
+    /// Each glob that must match, with the exclusions.
+    required: Vec<(Bytes, Glob)>,
+}
+
 struct Kept {
-    walk: Walk,
+    reader: TreeReader,
     /// The file that is next, or under way. It is found ahead, so that the end is known without a request.
     current: Option<Current>,
 }
 
 struct Current {
-    /// `None` once it is sent.
-    header: Option<Piece>,
-    body: io::Take<Box<dyn Read + Send>>,
+    header: FileHeader,
+    /// What has yet to be sent before the body.
+    start: Vec<Piece>,
+    file: Option<File>,
+    sent: u64,
+    length: u64,
 }
 
-pub async fn send(attempt: &Attempt, walk: Walk, mut reads: Reads) -> Step<()> {
-    let failed = |error| failure("the files to keep could not be collected", error);
-    let mut kept = Kept { walk, current: None };
-    kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(failed)?;
+impl Keep {
+    pub fn new(spec: &CommandSpec) -> Step<Self> {
+        let given = || spec.keep.iter().chain(&spec.keep_optional);
+        let excludes = |glob: &&Bytes| glob.starts_with(b"!");
+        let required = spec.keep.iter().filter(|glob| !excludes(glob) && spec.kept_form != FileForm::First);
+        let alone = |glob: &Bytes| Ok((glob.clone(), Glob::confined(given().filter(excludes).chain([glob]))?));
+        let keep = || {
+            Ok(Self { all: Glob::confined(given())?, required: required.map(alone).collect::<Result<_, String>>()? })
+        };
+        keep().map_err(CommandOutcome::Failed)
+    }
+
+    /// Follows a command's exit. It sends nothing unless every required glob matches or the command has failed.
+    pub async fn collect(self, attempt: &Attempt, work: PathBuf, result: &Step<i64>, reads: Reads) -> Step<()> {
+        let (spec, Self { all, required }) = (&attempt.spec, self);
+        let has_succeeded = result.as_ref().is_ok_and(|&status| status == 0 || spec.check.is_some());
+        if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
+            let work = work.clone();
+            let missing = attempt.resources.on_disk(move || unmatched(&required, &work)).await.map_err(uncollected)?;
+            missing.map_or(Ok(()), |why| Err(CommandOutcome::Failed(why)))?;
+        }
+        if !spec.read[CommandOutput::Files as usize] || spec.keep.is_empty() && spec.keep_optional.is_empty() {
+            return Ok(());
+        }
+        send(attempt, TreeReader::new(all.walk(work, None), spec.kept_form, fastrand::u64(1..)), reads).await
+    }
+}
+
+fn uncollected(error: io::Error) -> CommandOutcome {
+    failure("the files to keep could not be collected", error)
+}
+
+/// Names the globs that match nothing, if there are any.
+fn unmatched(required: &[(Bytes, Glob)], work: &Path) -> io::Result<Option<String>> {
+    let mut names = Vec::new();
+    for (text, glob) in required {
+        if glob.walk(work, None).next().transpose()?.is_none() {
+            names.push(format!("`{}`", String::from_utf8_lossy(text)));
+        }
+    }
+    let has_braces = names.iter().any(|name| name.contains('{'));
+    let hint = if has_braces { "A glob has no `{a,b}`: list both" } else { "If that may be, use `keep_optional`" };
+    Ok((!names.is_empty())
+        .then(|| format!("it left no file that matches {} of its `keep`. {hint}", names.join(" or "))))
+}
+
+async fn send(attempt: &Attempt, reader: TreeReader, mut reads: Reads) -> Step<()> {
+    let mut kept = Kept { reader, current: None };
+    kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
         let read = move || kept.batch(bytes_max).map(|pieces| (kept, pieces));
         let pieces;
-        (kept, pieces) = attempt.resources.on_disk(read).await.map_err(failed)?;
+        (kept, pieces) = attempt.resources.on_disk(read).await.map_err(uncollected)?;
         attempt.emit(CommandEvent::Output { output: CommandOutput::Files, pieces });
     }
     Ok(())
@@ -36,39 +93,58 @@ pub async fn send(attempt: &Attempt, walk: Walk, mut reads: Reads) -> Step<()> {
 
 impl Kept {
     fn find_next(&mut self) -> io::Result<()> {
-        self.current = match self.walk.next().transpose()? {
-            Some((header, on_disk)) => {
-                Some(Current { body: open_body(&header, &on_disk)?, header: Some(header.to_piece()) })
+        self.current = None;
+        let Some(entry) = self.reader.next().transpose()? else { return Ok(()) };
+        let mut current =
+            Current { start: vec![entry.header.to_piece()], header: entry.header, file: None, sent: 0, length: 0 };
+        match entry.body {
+            Body::Held(body) => current.start.extend((!body.is_empty()).then_some(Piece::Data(body))),
+            Body::OnDisk(path, metadata) => {
+                current.file = Some(File::open(path).map_err(|error| current.about(error))?);
+                current.length = metadata.len() - current.header.layout.hole_bytes();
             }
-            None => None,
-        };
+        }
+        self.current = Some(current);
         Ok(())
     }
 
     fn batch(&mut self, bytes_max: usize) -> io::Result<Vec<Piece>> {
         let (mut pieces, mut room) = (Vec::new(), bytes_max);
         while let Some(current) = &mut self.current {
-            if let Some(Piece::FileStart(header)) = &current.header {
-                let cost = header.len() + FILE_OVERHEAD_BYTES;
+            if !current.start.is_empty() {
+                let cost = current.start.iter().map(Piece::size).sum::<usize>() + FILE_OVERHEAD_BYTES;
                 if cost > room && !pieces.is_empty() {
                     break;
                 }
                 room = room.saturating_sub(cost);
-                pieces.extend(current.header.take());
+                pieces.append(&mut current.start);
             }
-            let length = current.body.limit().min(room as u64) as usize;
-            if length > 0 {
-                let mut data = vec![0; length];
-                current.body.read_exact(&mut data)?;
+            while let Some(data) = current.read(room).map_err(|error| current.about(error))? {
+                room -= data.len();
                 pieces.push(Piece::Data(data.into()));
-                room -= length;
             }
-            if current.body.limit() > 0 {
+            if current.sent < current.length {
                 break;
             }
             pieces.push(Piece::FileEnd);
             self.find_next()?;
         }
         Ok(pieces)
+    }
+}
+
+impl Current {
+    /// More of the body, unless it has ended or there is no room.
+    fn read(&mut self, room: usize) -> io::Result<Option<Vec<u8>>> {
+        let (place, run) = locate(&self.header.layout, self.sent);
+        let length = run.min(self.length - self.sent).min(room as u64) as usize;
+        let Some(file) = self.file.as_ref().filter(|_| length > 0) else { return Ok(None) };
+        let data = offshoot_os::read_at(file, place, length)?;
+        self.sent += length as u64;
+        if data.len() < length { Err(io::Error::other("it shrank while it was read")) } else { Ok(Some(data)) }
+    }
+
+    fn about(&self, error: io::Error) -> io::Error {
+        io::Error::new(error.kind(), format!("{}: {error}", self.header.shown_path()))
     }
 }

@@ -17,7 +17,6 @@ use crate::resources::Resources;
 use bytes::Bytes;
 use folder::Folder;
 use launch::Launched;
-use offshoot_filetree::Glob;
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
 use std::io;
 use std::sync::Arc;
@@ -131,7 +130,7 @@ impl Attempt {
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, file_reads] } = inbox;
-        let keep = Glob::confined(&self.spec.keep).map_err(CommandOutcome::Failed)?;
+        let keep = keep::Keep::new(&self.spec)?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         folder.create(self).await?;
         if self.spec.files {
@@ -149,9 +148,7 @@ impl Attempt {
             (result, tasks) = self.run_step(folder, step, argv, Vec::new(), &reads).await?;
         }
         if self.wants_outputs(&result)
-            && self.spec.read[CommandOutput::Files as usize]
-            && !self.spec.keep.is_empty()
-            && let Err(outcome) = keep::send(self, keep.walk(folder.work(), None), file_reads).await
+            && let Err(outcome) = keep.collect(self, folder.work(), &result, file_reads).await
         {
             self.abandoned.set(()).ok();
             result = Err(outcome);

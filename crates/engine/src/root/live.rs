@@ -43,7 +43,7 @@ impl Live {
         let (runtime, incarnation) = (root.process.runtime(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
         let folder = scratch.folder.join(format!("root-{incarnation}"));
-        offshoot_os::create_private_dir(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
+        offshoot_filetree::mark_own(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_spool_quota(settings.limits.spool_bytes);
 
         let driver = Driver::new(&folder, root.store());

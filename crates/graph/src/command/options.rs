@@ -102,7 +102,7 @@ options! {
     Env env: Variables, keyed: true,
         "Added to the environment, as text. A value in the record may be a `Secret`."
     Keep keep: Globs, keyed: true,
-        "The files that come out as `files`, sorted by path."
+        "The files that come out as `files`, sorted by path. Each glob must match something, unless the command fails."
     Check check: Statuses, keyed: true,
         "A non-zero status fails the run. `[0, 1]` lists the accepted ones, and `false` accepts all."
     Timeout timeout: Duration, keyed: false,
@@ -117,4 +117,6 @@ options! {
         "It starts once these have arrived. Another command stands for its `status`."
     Log log: Switch, keyed: false,
         "`true` logs `stdout` even if it is read. `stderr` is always logged."
+    KeepOptional keep_optional: Globs, keyed: true,
+        "Like `keep`, but these may match nothing."
 }

@@ -124,6 +124,12 @@ impl FileHeader {
         self.kind == FileKind::Symlink && self.layout.target.is_empty()
     }
 
+    /// Leaves only what [`FileForm::First`] has, and gives a link's target, which is its body there.
+    pub fn to_first_form(&mut self) -> Bytes {
+        (self.mode, self.notes) = (self.mode & 0o777, FileNotes::default());
+        std::mem::take(&mut self.layout).target
+    }
+
     pub fn shown_path(&self) -> String {
         format!("`{}`", String::from_utf8_lossy(&self.path))
     }

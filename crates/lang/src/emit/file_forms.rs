@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 /// They make files from a tree, and take its form as a last argument.
 const MAKERS: [&str; 2] = ["read_files", "untar"];
 /// In a run of the first form, these too must give what they gave then.
-const CHANGED: [&str; 2] = ["gzip", "write_files"];
+const CHANGED: [&str; 3] = ["gzip", "write_files", "_missing_read_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
 const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
 const FORWARDERS: [Hidden; 6] =

@@ -48,7 +48,7 @@ fn is_locked(file: &File) -> bool {
 
 /// Gives the locked file that the engine must inherit.
 pub(super) fn create(folder: &Path) -> io::Result<File> {
-    offshoot_os::create_private_dir(folder)?;
+    offshoot_filetree::mark_own(folder)?;
     let lock = File::create_new(folder.join(LOCK_FILE))?;
     lock.lock()?;
     Ok(lock)

@@ -1,15 +1,23 @@
 //! Puts the staged files of a `write_files` in their places, and never outside its folder.
 
 use super::manifest::Record;
-use super::placing::{Mode, Placing, narrow_folder, nearest_folder, to_replace};
+use super::placing::{Mode, Placing, nearest_folder, to_replace};
 use crate::encoding::key_of;
-use crate::error::{Context, Result, fail, found};
+use crate::error::{Context, Result, diverged, fail, found};
+use crate::prefix::{BLOCK_BYTES, Checkpoints, Prefix};
 use crate::root::Root;
+use crate::staging::{Label, Occupant, occupant};
 use crate::syncs::Syncs;
-use offshoot_graph::FileKind;
-use offshoot_os::{path_from_bytes, symlink};
-use std::fs;
+use offshoot_filetree::{Folders, check_relative, hard_link, locate, lost_first_name, real_place, write_sparse};
+use offshoot_graph::{FileHeader, FileKind};
+use offshoot_os::{file_identity, file_mode, path_from_bytes, read_at, set_file_mode, set_modified, symlink};
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
+
+const OWNER: u32 = 0o700;
+const SETGID: u32 = 0o2000;
+const SETUID: u32 = 0o4000;
 
 #[derive(Clone)]
 pub struct Layout {
@@ -61,32 +69,129 @@ impl Layout {
         syncs: &mut Syncs,
     ) -> Result<()> {
         let path = self.place(&record.header.path);
+        let header = &record.header;
         for folder in self.folders(&path, record, last) {
             root.claims.lock().write_folder(folder)?;
-            is_folder(folder)?;
+            if is_folder(folder)? {
+                self.reopen(folder, header);
+            }
         }
-        if record.header.kind == FileKind::Folder {
+        if header.kind == FileKind::Folder {
             if !path.exists() {
                 root.route.lock().try_out(root, &self.staging, nearest_folder(&path))?;
             }
             return Ok(());
         }
-        let (owner, mode) = (self.owner(index), Mode::AtMost(record.header.mode));
+        let first = header.layout.same_as.as_ref().filter(|_| header.lacks_content());
+        if let Some(first) = first.filter(|first| !self.is_written(root, first)) {
+            return fail(format!("can't write `{}`: {}", path.display(), lost_first_name(first)));
+        }
         root.check_outside_record(&path)?;
-        root.claims.lock().write(&path, owner)?;
-        let Some(old) = to_replace(root, &path, owner, record.body)? else { return Ok(()) };
-        Placing { root, staged: &self.ready(index, record)?, path: &path, owner, mode }.prepare(&old, syncs)
+        root.claims.lock().write(&path, self.owner(index))?;
+        let Some(old) = self.to_replace(root, index, record)? else { return Ok(()) };
+        let (staged, owner) = match first {
+            // It can't be made before the file that it names is published, so something else is tried in its place.
+            Some(_) => (self.make_link(|link| symlink(&self.dir, link))?, key_of(&self.owner(index))),
+            None => (self.ready(root, index, record)?, self.owner(index)),
+        };
+        if staged == self.sparse_copy(index) {
+            syncs.content(&staged);
+            syncs.name(&staged);
+        }
+        Placing { root, staged: &staged, path: &path, owner, mode: mode_of(header) }.prepare(&old, syncs)
     }
 
-    /// What is renamed into place: the body, or a link that is made from it.
-    fn ready(&self, index: u64, record: &Record) -> Result<PathBuf> {
-        let body = self.body(index);
-        if record.header.kind != FileKind::Symlink {
-            return Ok(body);
+    /// Opens a folder to its owner until it is published, if it came read-only. An earlier commit may have closed it.
+    fn reopen(&self, folder: &Path, header: &FileHeader) {
+        let depth = folder.components().count() - self.dir.components().count() - 1;
+        let given = if *folder == self.place(&header.path) {
+            Some(&Some(header.mode))
+        } else {
+            header.layout.folder_modes.get(depth)
+        };
+        if given.copied().flatten().is_some_and(|given| given & OWNER != OWNER) {
+            let _ = folder.metadata().and_then(|now| set_file_mode(folder, file_mode(&now) | OWNER));
         }
-        let (target, link) = (fs::read(&body).cant("read", &body)?, self.staging.join("link"));
-        found(fs::remove_file(&link)).and_then(|_| symlink(&path_from_bytes(&target), &link)).cant("write", &link)?;
+    }
+
+    /// Whether this run writes a file at this path of the tree, or has.
+    fn is_written(&self, root: &Root, path: &[u8]) -> bool {
+        let place = self.place(path);
+        let is_ours = || match Label::read(root.run_id, &place) {
+            Ok(label) if place.is_file() && !place.is_symlink() => label.is_some(),
+            _ => matches!(occupant(root, &place, 0), Ok(Occupant::Ours(_))),
+        };
+        check_relative(path).is_ok() && (root.claims.lock().is_owned(&place) || is_ours())
+    }
+
+    /// What a record is to replace, or `None` if this run has already put it in its place.
+    fn to_replace(&self, root: &Root, index: u64, record: &Record) -> Result<Option<Occupant>> {
+        let (header, path, owner) = (&record.header, self.place(&record.header.path), self.owner(index));
+        let inode = |path: &Path| {
+            path.symlink_metadata().ok().map(|file| file_identity(&file).inode).filter(|&inode| inode != 0)
+        };
+        let label = || Label::read(root.run_id, &path);
+        // Two names of one file share the first's label.
+        if let Some(first) = &header.layout.same_as
+            && inode(&path).is_some_and(|own| inode(&self.place(first)) == Some(own))
+            && label().map_or_else(|_| root.incarnation > 1 && self.is_written(root, first), |label| label.is_some())
+        {
+            return Ok(None);
+        }
+        if header.kind == FileKind::Symlink && !is_staged(header) {
+            return to_replace(root, &path, owner, Prefix::default().then(&header.layout.target));
+        }
+        if is_staged(header) && header.layout.holes.is_empty() {
+            return to_replace(root, &path, owner, record.body);
+        }
+        match occupant(root, &path, owner)? {
+            Occupant::Ours(_) if !is_staged(header) || has_body(&path, record)? => Ok(None),
+            Occupant::Ours(_) => diverged(path.display()),
+            other => Ok(Some(other)),
+        }
+    }
+
+    /// Makes what is renamed into place, unless it is a hard link: the body, a copy with its holes, or a link.
+    fn ready(&self, root: &Root, index: u64, record: &Record) -> Result<PathBuf> {
+        let (header, body) = (&record.header, self.body(index));
+        let ready = if header.kind == FileKind::Symlink {
+            let target =
+                if is_staged(header) { fs::read(&body).cant("read", &body)? } else { header.layout.target.to_vec() };
+            self.make_link(|link| symlink(&path_from_bytes(&target), link))?
+        } else if header.layout.holes.is_empty() {
+            body
+        } else {
+            self.spread(root, index, record).cant("write", &self.place(&header.path))?
+        };
+        // Some file systems have no times to set.
+        let _ = header.notes.time.map(|time| set_modified(&ready, time));
+        Ok(ready)
+    }
+
+    fn make_link(&self, make: impl FnOnce(&Path) -> io::Result<()>) -> Result<PathBuf> {
+        let link = self.staging.join("link");
+        found(fs::remove_file(&link)).and_then(|_| make(&link)).cant("write", &link)?;
         Ok(link)
+    }
+
+    fn sparse_copy(&self, index: u64) -> PathBuf {
+        self.body(index).with_extension("sparse")
+    }
+
+    fn spread(&self, root: &Root, index: u64, record: &Record) -> io::Result<PathBuf> {
+        let (layout, body, copy) = (&record.header.layout, File::open(self.body(index))?, self.sparse_copy(index));
+        found(fs::remove_file(&copy))?;
+        let file = offshoot_os::private_file_options().write(true).create_new(true).open(&copy)?;
+        Label { owner: self.owner(index), acknowledged: 0 }.attach(root, &file);
+        for offset in (0..record.body.len).step_by(BLOCK_BYTES) {
+            write_sparse(&file, layout, offset, &read_at(&body, offset, BLOCK_BYTES)?)?;
+        }
+        file.set_len(record.body.len + layout.hole_bytes()).map(|()| copy)
+    }
+
+    /// For a pass that publishes records in order.
+    pub fn folder_maker(&self) -> Folders {
+        Folders::new(self.dir.clone(), folder_mode)
     }
 
     pub fn publish(
@@ -94,31 +199,72 @@ impl Layout {
         root: &Root,
         index: u64,
         record: &Record,
-        last: &mut LastFolder,
+        folders: &mut Folders,
         syncs: &mut Syncs,
     ) -> Result<()> {
-        let (path, body, mode) = (self.place(&record.header.path), self.body(index), record.header.mode);
-        for folder in self.folders(&path, record, last) {
-            if !is_folder(folder)? {
-                fs::create_dir_all(folder).cant("make the folder", folder)?;
-            }
-            syncs.name(folder);
-        }
+        let (header, path, body) = (&record.header, self.place(&record.header.path), self.body(index));
+        folders.enter(header, |folder| syncs.name(folder)).cant("write", &path)?;
         syncs.name(&path);
-        if record.header.kind == FileKind::Folder {
-            // More files may follow, so it stays open to its owner.
-            return narrow_folder(&path, mode | 0o700);
+        if header.kind == FileKind::Folder {
+            return Ok(());
         }
         let owner = self.owner(index);
         if found(path.symlink_metadata()).cant("write", &path)?.is_some()
-            && (!body.try_exists().cant("read", &body)? || to_replace(root, &path, owner, record.body)?.is_none())
+            && (is_staged(header) && !body.try_exists().cant("read", &body)?
+                || self.to_replace(root, index, record)?.is_none())
         {
             return root.footprint.note_written(&path, owner);
         }
-        let staged = self.ready(index, record)?;
-        Placing { root, staged: &staged, path: &path, owner, mode: Mode::AtMost(mode) }.publish(syncs)?;
-        if staged == body { Ok(()) } else { fs::remove_file(&body).cant("remove", &body) }
+        let staged = match self.first_name(root, record).cant("write", &path)? {
+            Some(first) => self.make_link(|link| hard_link(&first, link))?,
+            None if header.kind == FileKind::Symlink => self.ready(root, index, record)?,
+            None if header.layout.holes.is_empty() => body.clone(),
+            None => self.sparse_copy(index),
+        };
+        Placing { root, staged: &staged, path: &path, owner, mode: mode_of(header) }.publish(syncs)?;
+        if staged == body { Ok(()) } else { found(fs::remove_file(&body)).map(drop).cant("remove", &body) }
     }
+
+    /// The published file that a hard link is another name of. One that has a body can do without.
+    fn first_name(&self, root: &Root, record: &Record) -> io::Result<Option<PathBuf>> {
+        let Some(first) = &record.header.layout.same_as else { return Ok(None) };
+        let place = real_place(&self.dir, first);
+        if record.header.lacks_content() {
+            return place.map(Some);
+        }
+        Ok(place.ok().filter(|place| self.is_written(root, first) && has_body(place, record) == Ok(true)))
+    }
+}
+
+/// Whether a file's body is staged. The rest are made from their headers.
+pub fn is_staged(header: &FileHeader) -> bool {
+    header.has_target_as_body() || header.kind == FileKind::File && !header.lacks_content()
+}
+
+/// As with `cp`, nobody gets to run a file as whoever saved it.
+fn mode_of(file: &FileHeader) -> Mode {
+    Mode::AtMost(file.mode & !(SETUID | SETGID))
+}
+
+/// A new folder gets its mode as far as the umask allows. One that was there is opened to nobody, and is closed only
+/// to those who couldn't read or enter the one that came, so a shared folder stays shared.
+fn folder_mode(given: u32, now: u32, was_there: bool) -> u32 {
+    let is_narrowed = |class: &u32| !was_there || given & class & 0o055 != class & 0o055;
+    let narrowed = [0o070, 0o007].into_iter().filter(is_narrowed).sum::<u32>() | OWNER;
+    now & (given | !narrowed) | given & !0o777
+}
+
+/// Whether a file has a record's content, going by the parts that aren't holes.
+fn has_body(path: &Path, record: &Record) -> Result<bool> {
+    let (layout, metadata) = (&record.header.layout, path.symlink_metadata().cant("read", path)?);
+    if !metadata.is_file() || metadata.len() != record.body.len + layout.hole_bytes() {
+        return Ok(false);
+    }
+    let file = File::open(path).cant("read", path)?;
+    Checkpoints::default().holds(record.body, |offset, length| {
+        let (place, run) = locate(layout, offset);
+        read_at(&file, place, run.min(length as u64) as usize).cant("read", path)
+    })
 }
 
 /// False if nothing is there. A link is refused, since it could lead out of the folder.

@@ -10,6 +10,7 @@ mod placing;
 mod printed_file;
 mod printer;
 mod sink;
+mod spellings;
 mod state;
 mod stdout;
 pub mod stored;

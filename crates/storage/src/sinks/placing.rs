@@ -190,13 +190,6 @@ pub fn nearest_folder(path: &Path) -> &Path {
     path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(path)
 }
 
-/// Gives a folder a mode, but opens it to nobody else. A new one starts as open as the umask allows.
-pub fn narrow_folder(path: &Path, mode: u32) -> Result<()> {
-    let now = file_mode(&path.metadata().cant("read", path)?);
-    let mode = Mode::AtMost(mode).of_new(now);
-    if mode == now { Ok(()) } else { set_mode(path, mode).cant("set the mode of", path) }
-}
-
 /// Some file systems have no modes to set.
 fn set_mode(path: &Path, mode: u32) -> std::io::Result<()> {
     match offshoot_os::set_file_mode(path, mode) {

@@ -1,9 +1,10 @@
 //! `write_files`: stages numbered bodies and a manifest in a hidden folder, and renames each body when it is
 //! acknowledged. The manifest's lock covers the folder.
 
-use super::layout::{LastFolder, Layout, body_in};
+use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
 use super::placing::has_content;
+use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, not_staged};
 use crate::error::{Context, Result, diverged, fail};
 use crate::prefix::Prefix;
@@ -11,7 +12,7 @@ use crate::root::Root;
 use crate::staging::{Occupant, Staged, occupant};
 use crate::syncs::Syncs;
 use bytes::Bytes;
-use offshoot_filetree::{check_link, check_relative};
+use offshoot_filetree::{check_link_target, check_relative};
 use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_os::set_file_mode;
 use offshoot_treatment::Fault;
@@ -20,8 +21,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const MANIFEST: &str = "manifest";
-/// Linux's own limit.
-const LINK_TARGET_BYTES_MAX: u64 = 4095;
 /// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
 const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
 const REMEMBERED_BODIES_MAX: usize = 64;
@@ -34,8 +33,8 @@ pub struct Tree {
     /// The body of the record at `verified` is known to be wrong.
     is_next_wrong: bool,
     bodies: BTreeMap<u64, Staged>,
-    /// The kind and the final name of the file that is being staged.
-    current: (FileKind, PathBuf),
+    /// The file that is being staged, and its final name.
+    current: (FileHeader, PathBuf),
 }
 
 fn place_of(state: &SinkState) -> Place {
@@ -58,7 +57,7 @@ impl Tree {
         let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
         let layout = Layout { sink: state.id, dir, staging };
-        let current = (FileKind::File, PathBuf::new());
+        let current = Default::default();
         Ok(Self {
             layout,
             manifest,
@@ -84,10 +83,10 @@ impl Tree {
         if !self.manifest.holds(to.log)? || self.is_next_wrong && self.verified.log.len < to.log.len {
             return Ok(false);
         }
-        let is_staged = |index, record: Record| {
-            Ok(record.header.kind == FileKind::Folder || has_content(&self.layout.body(index), record.body) == Ok(true))
+        let is_there = |index, record: Record| {
+            Ok(!is_staged(&record.header) || has_content(&self.layout.body(index), record.body) == Ok(true))
         };
-        if !manifest::visit(&self.manifest, &mut self.verified, to.log.len, is_staged)? {
+        if !manifest::visit(&self.manifest, &mut self.verified, to.log.len, is_there)? {
             self.is_next_wrong = true;
             return Ok(false);
         }
@@ -109,42 +108,48 @@ impl Tree {
     fn open_file(&mut self, root: &Root, index: u64, header: &Bytes, len: u64) -> Result<()> {
         let header = FileHeader::decode(header);
         check_relative(&header.path).map_err(Fault::Failed)?;
-        self.current = (header.kind, self.layout.place(&header.path));
-        if header.kind != FileKind::Folder {
+        if is_staged(&header) {
             let body = self.body(index);
             if !body.create(root) {
                 body.open(root, true)?;
                 body.truncate(len)?;
             }
             // Some file systems have no modes to set.
-            let _ = set_file_mode(&body.path, header.mode | 0o600);
+            let _ = set_file_mode(&body.path, header.mode & 0o777 | 0o600);
         }
+        let path = self.layout.place(&header.path);
+        self.current = (header, path);
         Ok(())
     }
 
     fn write_body(&mut self, index: u64, body: &mut Prefix, data: &[u8]) -> Result<()> {
-        let path = self.current.1.clone();
-        match self.current.0 {
-            FileKind::Folder => return fail(format!("the folder `{}` can't have a body", path.display())),
-            FileKind::Symlink if body.len + data.len() as u64 > LINK_TARGET_BYTES_MAX => {
-                return fail(format!(
-                    "the target of the link `{}` is over {LINK_TARGET_BYTES_MAX} bytes",
-                    path.display()
-                ));
-            }
-            _ => self.body(index).write(body.len, data, &path)?,
+        let (header, path) = (&self.current.0, self.current.1.clone());
+        if header.kind == FileKind::Folder {
+            return fail(format!("the folder `{}` can't have a body", path.display()));
+        } else if !is_staged(header) {
+            // It is the content that a link leads to.
+            return Ok(());
         }
+        self.body(index).write(body.len, data, &path)?;
         *body = body.then(data);
         Ok(())
     }
 
     fn close_file(&mut self, index: u64, header: &Bytes, body: Prefix, log: &mut Prefix) -> Result<()> {
+        let (file, path) = &self.current;
+        if file.kind == FileKind::Symlink {
+            let staged = self.layout.body(index);
+            let target = if is_staged(file) {
+                fs::read(&staged).cant("read", &staged)?.into()
+            } else {
+                file.layout.target.clone()
+            };
+            check_link_target(&target)
+                .map_err(|why| Fault::Failed(format!("can't write `{}`: {why}", path.display())))?;
+        }
         if let Some(mut staged) = self.bodies.remove(&index) {
-            if self.current.0 == FileKind::Symlink {
-                let target = fs::read(&staged.path).cant("read", &staged.path)?;
-                check_link(&FileHeader::decode(header).path, &target).map_err(Fault::Failed)?;
-            } else if staged.protected() > body.len {
-                return diverged(self.current.1.display());
+            if staged.protected() > body.len {
+                return diverged(path.display());
             }
             if body.len >= REMEMBERED_BODY_BYTES_MIN {
                 staged.close();
@@ -164,21 +169,25 @@ impl Tree {
     }
 
     fn check(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        let is_staged = self.holds(root, from, to)?;
+        let is_held = self.holds(root, from, to)?;
         if to.complete && self.manifest.protected() > to.log.len {
             return diverged(self.layout.dir.display());
         }
         let mut last_folder = LastFolder::default();
+        let spellings = Spellings::if_needed(&self.layout.staging, MANIFEST);
         let check = |index, record: Record| {
+            if let Some(spellings) = spellings.as_ref().filter(|_| record.header.kind != FileKind::Folder) {
+                spellings.add(&self.layout.dir, &record.header.path)?;
+            }
             self.layout.check(root, index, &record, &mut last_folder, syncs)?;
-            if record.header.kind == FileKind::Folder {
+            if !is_staged(&record.header) {
                 return Ok(true);
             }
             let body = self.layout.body(index);
             syncs.content(&body);
             Ok(body.metadata().is_ok_and(|file| file.len() == record.body.len))
         };
-        if !is_staged || !manifest::visit(&self.manifest, &mut place_of(from), to.log.len, check)? {
+        if !is_held || !manifest::visit(&self.manifest, &mut place_of(from), to.log.len, check)? {
             return not_staged(to, &self.layout.staging);
         }
         if to.open_file.as_ref().is_some_and(|(_, body)| body.len > 0) {
@@ -257,7 +266,7 @@ impl Publisher for Tree {
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        let mut last_folder = LastFolder::default();
+        let mut folders = self.layout.folder_maker();
         let published = self.manifest.visit(root, |manifest| {
             manifest.assume(from.log)?;
             if !manifest.holds(to.log)? {
@@ -265,8 +274,7 @@ impl Publisher for Tree {
             }
             manifest.protect(root, to.log.len)?;
             syncs.content(&manifest.path);
-            let publish =
-                |index, record| self.layout.publish(root, index, &record, &mut last_folder, syncs).map(|()| true);
+            let publish = |index, record| self.layout.publish(root, index, &record, &mut folders, syncs).map(|()| true);
             manifest::visit(manifest, &mut place_of(from), to.log.len, publish)
         })?;
         if published != Some(true) {

@@ -1,8 +1,9 @@
 //! Turns a sorted listing into a `Stream<File>`, wherever the files are.
 
 use super::identities::changed;
+use super::pattern::{is_optional, no_match};
 use crate::encoding::{decode_state, encode};
-use crate::error::Result;
+use crate::error::{Result, fail};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
 use offshoot_treatment::{Input, Output, Start, Treatment, Want};
@@ -52,12 +53,15 @@ pub fn start<L: Listing + 'static>(
             _ => return changed(String::from_utf8_lossy(path)),
         }
     }
-    Ok(Box::new(Files { listing, position, len, is_done: false }))
+    let required = (!is_optional(start.args)).then(|| start.args[0].to_text());
+    Ok(Box::new(Files { listing, position, required, len, is_done: false }))
 }
 
 struct Files<L> {
     listing: L,
     position: Position,
+    /// The glob, unless it may match nothing.
+    required: Option<String>,
     /// Of the open file.
     len: u64,
     is_done: bool,
@@ -75,6 +79,9 @@ impl<L: Listing> Treatment for Files<L> {
                 None => {
                     let file = self.listing.next()?;
                     self.is_done = file.is_none();
+                    if let (None, 0, Some(glob)) = (&file, self.position.files, &self.required) {
+                        return fail(no_match(glob));
+                    }
                     if let Some(Match { header, identity, len }) = file {
                         out.piece(header.to_piece());
                         (self.position.open, self.len) = (Some((header.path, identity, 0)), len);

@@ -1,37 +1,50 @@
 //! Looks for a source's path before it starts, so that a `try` can catch that it is missing.
 
-use super::pattern::Pattern;
+use super::pattern::{is_optional, no_match};
+use super::tree::LocalGlob;
 use crate::encoding::key_of;
 use crate::error::Result;
+use crate::root::Root;
 use crate::store::Store;
-use offshoot_graph::{Failure, Location};
-use offshoot_os::path_bytes;
+use offshoot_graph::{Failure, FileForm, Location};
 use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use std::path::Path;
 use std::sync::Arc;
 
 pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    look(store, start, || Ok(start.args[0].as_bytes().to_vec()))
+    let message = format!("can't read `{}`: there is no such file or folder", start.args[0].to_text());
+    look(store, start, &message, |root| Ok(is_absent(&root.locate(start.args[0].as_bytes()))))
 }
 
 pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let glob = start.args[0].as_bytes();
-    look(store, start, || {
-        let pattern = Pattern::new(glob.clone(), [])?;
-        Ok(if pattern.is_literal() { glob.to_vec() } else { path_bytes(&pattern.base).to_vec() })
+    look(store, start, &no_match(&start.args[0].to_text()), |root| {
+        let source = LocalGlob::new(root, start.args)?;
+        if FileForm::of_arguments(start.args) == FileForm::First {
+            return Ok(source.is_absent());
+        }
+        Ok(!is_optional(start.args) && (source.is_absent() || source.walk(None).next().is_none()))
     })
 }
 
+pub fn is_absent(path: &Path) -> bool {
+    path.try_exists().is_ok_and(|exists| !exists)
+}
+
 /// The first answer is journalled, so that every attempt at this step gives it.
-fn look(store: &Store, start: Start, path: impl FnOnce() -> Result<Vec<u8>>) -> Result<Box<dyn Treatment>> {
+fn look(
+    store: &Store,
+    start: Start,
+    message: &str,
+    is_missing: impl FnOnce(&Root) -> Result<bool>,
+) -> Result<Box<dyn Treatment>> {
     let given = start.args[0].as_bytes();
     if !matches!(Location::parse(given), Ok(Location::Path(_))) {
         return Ok(Box::new(Report(None)));
     }
     let (root, key) = (store.root()?, key_of(&(start.path, given)));
-    let is_missing = root.locate(&path()?).try_exists().is_ok_and(|exists| !exists);
+    let is_missing = is_missing(root)?;
     let was_missing = root.identities.lock().first_seen(&root.journal, key, is_missing.into())? != 0;
-    let message = || format!("can't read `{}`: there is no such file or folder", start.args[0].to_text());
-    Ok(Box::new(Report(was_missing.then(|| Failure::new(start.name, &message(), None)))))
+    Ok(Box::new(Report(was_missing.then(|| Failure::new(start.name, message, None)))))
 }
 
 struct Report(Option<Failure>);

@@ -1,27 +1,54 @@
 //! The arguments of `read_files`.
 
 use crate::error::Result;
+use crate::root::Root;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
+use offshoot_graph::{FileForm, Value};
 use offshoot_treatment::Fault;
+use std::cell::RefCell;
 use std::path::PathBuf;
-
-/// Whatever any run has staged.
-const STAGING: &str = "**/.*offshoot-????????????????-????????????????";
 
 pub struct Pattern {
     glob: Bytes,
     excluded: Vec<Bytes>,
+    /// Its leading folders that have a wildcard's characters in their names.
+    spelt_out: Vec<Vec<u8>>,
     /// The glob's fixed leading folders.
     pub base: PathBuf,
 }
 
+/// Whether a call of `read_files` may match nothing.
+pub fn is_optional(args: &[Value]) -> bool {
+    args.get(2) == Some(&Value::Bool(true)) || FileForm::of_arguments(args) == FileForm::First
+}
+
+pub fn no_match(glob: &str) -> String {
+    let hint = if glob.contains('{') { "A glob has no `{a,b}`" } else { "If that may be, add `optional: true`" };
+    format!("no file matches `{glob}`. {hint}")
+}
+
 impl Pattern {
     pub fn new(glob: Bytes, excluded: impl IntoIterator<Item = Bytes>) -> Result<Self> {
-        let excluded = excluded.into_iter().chain([STAGING.into()]).collect();
-        let mut pattern = Self { glob, excluded, base: PathBuf::new() };
-        pattern.base = pattern.to_glob()?.base().to_owned();
-        Ok(pattern)
+        Self::among(glob, excluded, |_| false)
+    }
+
+    /// From the arguments of a call that reads the root's own disk.
+    pub fn local(root: &Root, args: &[Value]) -> Result<Self> {
+        let excluded = args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes().clone());
+        Self::among(args[0].as_bytes().clone(), excluded, |path| root.locate(path).is_dir())
+    }
+
+    /// `is_folder` is asked about each leading part that could be either a wildcard or a folder's name.
+    pub fn among(
+        glob: Bytes,
+        excluded: impl IntoIterator<Item = Bytes>,
+        is_folder: impl Fn(&[u8]) -> bool,
+    ) -> Result<Self> {
+        let spelt_out = RefCell::new(Vec::new());
+        let note = |path: &[u8]| is_folder(path).then(|| spelt_out.borrow_mut().push(path.to_vec())).is_some();
+        let base = Glob::new([&glob], note).map_err(Fault::Failed)?.base().to_owned();
+        Ok(Self { glob, excluded: excluded.into_iter().collect(), spelt_out: spelt_out.into_inner(), base })
     }
 
     pub fn exclude_literally(&mut self, path: &[u8]) {
@@ -36,7 +63,8 @@ impl Pattern {
 
     pub fn to_glob(&self) -> Result<Glob> {
         let excluded = self.excluded.iter().map(|text| [b"!", &text[..]].concat());
-        Glob::new([self.glob.to_vec()].into_iter().chain(excluded)).map_err(Fault::Failed)
+        let is_folder = |path: &[u8]| self.spelt_out.iter().any(|known| known == path);
+        Glob::new([self.glob.to_vec()].into_iter().chain(excluded), is_folder).map_err(Fault::Failed)
     }
 }
 
@@ -63,7 +91,8 @@ mod tests {
         {
             let pattern = Pattern::new(Bytes::from(*glob), [exclude.into()]).unwrap();
             let base = folder.path().join(&pattern.base);
-            let walked: Vec<_> = pattern.to_glob().unwrap().walk(&base, None).map(|file| file.unwrap().1).collect();
+            let walked: Vec<_> =
+                pattern.to_glob().unwrap().walk(&base, None).map(|file| file.unwrap().on_disk).collect();
             for file in files.map(|file| folder.path().join(file)) {
                 let is_matched =
                     file.strip_prefix(&base).is_ok_and(|path| pattern.to_glob().unwrap().matches(path_bytes(path)));

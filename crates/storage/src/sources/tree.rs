@@ -2,43 +2,85 @@
 
 use super::file::{OpenFile, identity};
 use super::files::{self, Listing, Match};
-use super::pattern::Pattern;
+use super::missing::is_absent;
+use super::pattern::{Pattern, is_optional};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
 use crate::footprint::{self, Paths};
 use crate::journal::Entry;
+use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_filetree::Walk;
-use offshoot_graph::{FileHeader, FileKind};
+use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk, locate};
+use offshoot_graph::file::digested_part;
+use offshoot_graph::{FileForm, FileLayout, Value};
 use offshoot_os::path_bytes;
 use offshoot_treatment::{Fault, Start, Treatment};
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let root = store.root()?;
-    let excluded = start.args[1].as_slice().iter().map(|text| text.as_bytes().clone());
-    let mut pattern = Pattern::new(start.args[0].as_bytes().clone(), excluded)?;
-    let (name, given) = (start.args[0].to_text(), root.locate(path_bytes(&pattern.base)));
-    let base = fs::canonicalize(&given).cant(&format!("read `{name}` in"), &given)?;
-    if pattern.is_literal() {
-        let path = root.locate(start.args[0].as_bytes());
-        path.symlink_metadata().cant("read", &path)?;
-    }
-    for own in root.folder.own_paths() {
-        if let Ok(below) = own.strip_prefix(&base) {
-            let folder = below.parent().filter(|folder| !folder.as_os_str().is_empty());
-            pattern.exclude_literally(path_bytes(&pattern.base.join(folder.unwrap_or(below))));
+/// The glob of a call, and where it starts on disk.
+pub struct LocalGlob {
+    glob: Glob,
+    /// Canonical, if it exists.
+    base: PathBuf,
+    /// The one path that it names, if it has no wildcard.
+    only: Option<PathBuf>,
+}
+
+impl LocalGlob {
+    pub fn new(root: &Root, args: &[Value]) -> Result<Self> {
+        let mut pattern = Pattern::local(root, args)?;
+        let given = root.locate(path_bytes(&pattern.base));
+        let base = fs::canonicalize(&given).unwrap_or(given);
+        // A walk passes over these anyway, but the run may then write beside them.
+        for own in root.folder.own_paths() {
+            if let Ok(below) = own.strip_prefix(&base) {
+                let folder = below.parent().filter(|folder| !folder.as_os_str().is_empty());
+                pattern.exclude_literally(path_bytes(folder.unwrap_or(below)));
+            }
         }
+        let (glob, only) = (pattern.to_glob()?, pattern.is_literal().then(|| root.locate(args[0].as_bytes())));
+        let glob = if FileForm::of_arguments(args) == FileForm::First { glob.without_following() } else { glob };
+        Ok(Self { glob, base, only })
     }
-    let (key, glob) = (key_of(&&start.args[..2]), pattern.to_glob()?);
-    root.claims.lock().read_glob(&base, key, glob.clone());
+
+    /// Whether the path that it names, or else its base, is missing.
+    pub fn is_absent(&self) -> bool {
+        self.only.as_ref().map_or_else(|| is_absent(&self.base), |only| !only.is_symlink() && is_absent(only))
+    }
+
+    pub fn walk(&self, after: Option<&[u8]>) -> Walk {
+        self.glob.walk(&self.base, after)
+    }
+}
+
+pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let (root, name, form) = (store.root()?, start.args[0].to_text(), FileForm::of_arguments(start.args));
+    let (source, key) = (LocalGlob::new(root, start.args)?, key_of(&&start.args[..2]));
+    let is_absent = source.is_absent();
+    if is_absent && (form == FileForm::First || !is_optional(start.args)) {
+        let missing = source.only.as_ref().unwrap_or(&source.base);
+        missing.symlink_metadata().and_then(|_| missing.metadata()).cant(&format!("read `{name}` in"), missing)?;
+    }
+    root.claims.lock().read_glob(&source.base, key, source.glob.clone());
     files::start(&start, |position| {
-        let walk = glob.walk(&base, position.after.as_deref());
+        let reader = (!is_absent).then(|| TreeReader::new(source.walk(position.after.as_deref()), form, key));
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
-        Ok(LocalListing { store, key, name, walk, body, first, unrecorded: Vec::new(), opened: Paths::default() })
+        // Two calls with one glob share what is known of it only if they give the same files.
+        let key = if form == FileForm::First { key } else { key_of(&(key, form)) };
+        Ok(LocalListing {
+            store,
+            key,
+            name,
+            form,
+            reader,
+            body,
+            first,
+            unrecorded: Vec::new(),
+            opened: Paths::default(),
+        })
     })
 }
 
@@ -46,7 +88,9 @@ struct LocalListing {
     store: Arc<Store>,
     key: u64,
     name: String,
-    walk: Walk,
+    form: FileForm,
+    /// `None` if there is no such folder.
+    reader: Option<TreeReader>,
     body: Body,
     /// The index of the first of `unrecorded`.
     first: u64,
@@ -57,39 +101,37 @@ struct LocalListing {
 }
 
 enum Body {
-    File(OpenFile),
+    File(OpenFile, FileLayout),
     Held(Bytes),
 }
 
 impl LocalListing {
-    fn open(&mut self, header: FileHeader, on_disk: &Path) -> Result<Match> {
-        let target = match header.kind {
-            FileKind::File => {
-                self.store.root()?.claims.lock().check_unwritten(on_disk)?;
-                let identity = identity(&fs::metadata(on_disk).cant("read", on_disk)?);
-                let file = OpenFile::open(on_disk, identity)?;
-                self.opened.push(on_disk, Some(identity as u32));
-                let len = file.len;
-                self.body = Body::File(file);
-                return Ok(Match { header, identity, len });
+    fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
+        let (identity, len) = match body {
+            filetree::Body::OnDisk(path, metadata) => {
+                self.store.root()?.claims.lock().check_unwritten(&path)?;
+                let file = OpenFile::open(&path, identity(&metadata))?;
+                self.opened.push(&path, Some(identity(&metadata) as u32));
+                let len = file.len - header.layout.hole_bytes();
+                self.body =
+                    Body::File(file, FileLayout { holes: header.layout.holes.clone(), ..FileLayout::default() });
+                (identity(&metadata), len)
             }
-            FileKind::Symlink => fs::read_link(on_disk).cant("read", on_disk)?,
-            FileKind::Folder => PathBuf::new(),
+            filetree::Body::Held(body) => {
+                self.body = Body::Held(body.clone());
+                (key_of(&(&body, header.mode)), body.len() as u64)
+            }
         };
-        let target = Bytes::copy_from_slice(path_bytes(&target));
-        self.body = Body::Held(target.clone());
-        Ok(Match { identity: key_of(&(&target, header.mode)), len: target.len() as u64, header })
+        let with_header = || key_of(&(identity, digested_part(header.to_piece().parts().1)));
+        Ok(Match { identity: if self.form == FileForm::First { identity } else { with_header() }, len, header })
     }
 }
 
 impl Listing for LocalListing {
     fn next(&mut self) -> Result<Option<Match>> {
-        let found = self
-            .walk
-            .next()
-            .transpose()
-            .map_err(|error| Fault::Failed(format!("can't read `{}`: {error}", self.name)))?;
-        let file = found.map(|(header, on_disk)| self.open(header, &on_disk)).transpose()?;
+        let found = self.reader.as_mut().and_then(Iterator::next).transpose();
+        let found = found.map_err(|error| Fault::Failed(format!("can't read `{}`: {error}", self.name)))?;
+        let file = found.map(|entry| self.open(entry)).transpose()?;
         let hash = key_of(&file.as_ref().map(|file| (&file.header.path, file.identity))) as u32;
         let index = self.first + self.unrecorded.len() as u64;
         if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
@@ -107,7 +149,10 @@ impl Listing for LocalListing {
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
         match &self.body {
-            Body::File(file) => file.read(offset, room).map(Bytes::from),
+            Body::File(file, layout) => {
+                let (place, run) = locate(layout, offset);
+                file.read(place, run.min(room as u64) as usize).map(Bytes::from)
+            }
             Body::Held(body) => Ok(body.slice(offset as usize..)),
         }
     }

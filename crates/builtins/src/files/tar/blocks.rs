@@ -1,0 +1,83 @@
+//! The blocks that describe an entry.
+
+use crate::files::{BLOCK_BYTES, padding};
+use offshoot_graph::{FileHeader, FileKind, FileTime, Hole};
+use tar::{EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
+
+const NAME_FIELD_BYTES: usize = 100;
+/// The start of 2000. Some tools warn of a time of zero.
+const FIXED_TIME: u64 = 946_684_800;
+const NANOS_A_SECOND: i64 = 1_000_000_000;
+
+/// What goes before a body of `size` bytes. With `same_as`, the entry is a hard link.
+pub fn head(file: &FileHeader, same_as: Option<&[u8]>, size: u64, time: Option<FileTime>) -> Vec<u8> {
+    let (kind, suffix, target) = match (file.kind, same_as) {
+        (FileKind::File, Some(first)) => (EntryType::Link, "", first),
+        (FileKind::File, None) if file.layout.holes.is_empty() => (EntryType::Regular, "", &[][..]),
+        (FileKind::File, None) => (EntryType::GNUSparse, "", &[][..]),
+        (FileKind::Symlink, _) => (EntryType::Symlink, "", &file.layout.target[..]),
+        (FileKind::Folder, _) => (EntryType::Directory, "/", &[][..]),
+    };
+    let name = [&file.path[..], suffix.as_bytes()].concat();
+    let mut blocks = Vec::new();
+    for (text, long_kind) in [(target, EntryType::GNULongLink), (&name[..], EntryType::GNULongName)] {
+        if text.len() > NAME_FIELD_BYTES {
+            let size = text.len() as u64 + 1;
+            blocks.extend_from_slice(sealed(header(long_kind, b"././@LongLink", b"", 0o644, size)).as_bytes());
+            blocks.extend_from_slice(text);
+            blocks.resize(blocks.len() + 1 + padding(size), 0);
+        }
+    }
+    let mut header = header(kind, &name, target, file.mode, size);
+    time.inspect(|time| header.set_mtime(time.div_euclid(NANOS_A_SECOND).max(0) as u64));
+    let more = if kind == EntryType::GNUSparse { map_holes(&mut header, &file.layout.holes, size) } else { Vec::new() };
+    [&blocks[..], sealed(header).as_bytes(), &more].concat()
+}
+
+/// Lists the ranges between the holes in the header, and gives the blocks for those that don't fit.
+fn map_holes(header: &mut Header, holes: &[Hole], body_bytes: u64) -> Vec<u8> {
+    let length = body_bytes + holes.iter().map(|hole| hole.length).sum::<u64>();
+    let starts = [0].into_iter().chain(holes.iter().map(|hole| hole.offset + hole.length));
+    let ends = holes.iter().map(|hole| hole.offset).chain([length]);
+    // An empty range at the end is how a last hole is written.
+    let mut ranges = starts.zip(ends).filter(|&(start, end)| start < end || end == length).peekable();
+    let mut fill = |slots: &mut [GnuSparseHeader]| {
+        for (slot, (start, end)) in slots.iter_mut().zip(&mut ranges) {
+            slot.set_offset(start);
+            slot.set_length(end.saturating_sub(start));
+        }
+        ranges.peek().is_some()
+    };
+    let fields = header.as_gnu_mut().expect("it was made in that form");
+    let (mut has_more, mut blocks) = (fill(&mut fields.sparse), Vec::with_capacity(BLOCK_BYTES));
+    fields.set_real_size(length);
+    fields.set_is_extended(has_more);
+    while has_more {
+        let mut block = GnuExtSparseHeader::new();
+        has_more = fill(block.sparse_mut());
+        block.set_is_extended(has_more);
+        blocks.extend_from_slice(block.as_bytes());
+    }
+    blocks
+}
+
+fn header(kind: EntryType, name: &[u8], target: &[u8], mode: u32, size: u64) -> Header {
+    let mut header = Header::new_gnu();
+    let fields = header.as_old_mut();
+    for (field, text) in [(&mut fields.name, name), (&mut fields.linkname, target)] {
+        let length = text.len().min(NAME_FIELD_BYTES);
+        field[..length].copy_from_slice(&text[..length]);
+    }
+    header.set_entry_type(kind);
+    header.set_mode(mode);
+    header.set_size(size);
+    header.set_uid(0);
+    header.set_gid(0);
+    header.set_mtime(FIXED_TIME);
+    header
+}
+
+fn sealed(mut header: Header) -> Header {
+    header.set_cksum();
+    header
+}

@@ -1,0 +1,210 @@
+//! Writes tar archives, in the GNU form, which takes any size and any bytes in a name.
+
+mod blocks;
+
+use super::paths::{PATH_BYTES_MAX, refuse};
+use super::{BLOCK_BYTES, padding};
+use crate::Entry;
+use crate::support::state::Added;
+use crate::support::{Stage, drive, emit, room, scratch_fault};
+use bytes::Bytes;
+use offshoot_graph::{FileHeader, FileKind, Value};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::io::{self, Cursor, Read, Seek, Write};
+use std::path::PathBuf;
+use tempfile::{SpooledTempFile, spooled_tempfile_in};
+
+/// A body that must be held until it ends stays in memory up to this size, and then goes to disk.
+const BODY_BYTES_IN_MEMORY_MAX: usize = 1 << 20;
+/// So that the state stays small. A link to an earlier file than these becomes a copy.
+const LINKED_FILES_MAX: usize = 400;
+/// What tools give a folder that an archive doesn't list.
+const USUAL_FOLDER_MODE: u32 = 0o755;
+
+pub const TAR: Entry = Entry {
+    signature: "tar(files: Stream<File>, times: Bool = false) -> Stream<Byte>",
+    doc: "A tar archive of the files, links and folders, in their order and with their modes, hard links and holes. Owners\n\
+          are fixed, and so are times unless `times` is set, so the bytes are the same on every run. A folder that holds\n\
+          something gets an entry only with `times`, or if its mode isn't 755. A file whose size isn't known ahead, as from\n\
+          `file`, waits on the engine's disk until it is complete.",
+    cost: Cost::Blocking,
+    fails: Fails::Never,
+    takes: Takes::Declared,
+    start: |start| {
+        let memory_bytes_max = BODY_BYTES_IN_MEMORY_MAX.min(start.value_bytes_max);
+        let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
+        drive(
+            start,
+            Tar { keeps_times, scratch, memory_bytes_max, state: State::default(), held: None, outgoing: None },
+        )
+    },
+};
+
+struct Tar {
+    keeps_times: bool,
+    scratch: PathBuf,
+    memory_bytes_max: usize,
+    state: State,
+    held: Option<Held>,
+    /// What has yet to be emitted of the last entry.
+    outgoing: Option<io::Take<Box<dyn Read + Send>>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct State {
+    /// The last entry's path, with a `/` after a folder's.
+    last: Bytes,
+    /// The size of a body that is passing through, and how much of it is left.
+    passing: Option<(u64, u64)>,
+    /// The latest files that have other names: a hash of each one's path, and one of its content and mode.
+    linked: VecDeque<(Hash, Hash)>,
+}
+
+type Hash = [u8; 16];
+
+/// A file whose entry can't be written before its end: its size isn't known, or it may turn out to be a hard link.
+struct Held {
+    file: FileHeader,
+    body: SpooledTempFile,
+    content: Option<blake3::Hasher>,
+}
+
+fn short(hash: blake3::Hash) -> Hash {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+impl Tar {
+    /// Queues `head`, `size` bytes of `body`, and the padding after them.
+    fn send(&mut self, head: Vec<u8>, body: impl Read + Send + 'static, size: u64) {
+        let length = (head.len() + padding(size)) as u64 + size;
+        let entry: Box<dyn Read + Send> = Box::new(Cursor::new(head).chain(body.take(size)).chain(io::repeat(0)));
+        self.outgoing = Some(entry.take(length));
+    }
+
+    /// The blocks of an entry, after those of the folders that it is the first of a run to be in.
+    fn head(&mut self, file: &FileHeader, same_as: Option<&[u8]>, size: u64) -> Vec<u8> {
+        let mut head = Vec::new();
+        for ((depth, end), mode) in memchr::memchr_iter(b'/', &file.path).enumerate().zip(&file.layout.folder_modes) {
+            if let Some(mode) = mode.filter(|&mode| self.keeps_times || mode != USUAL_FOLDER_MODE)
+                && !self.state.last.starts_with(&file.path[..=end])
+            {
+                let time = file.notes.folder_times.get(depth).copied().flatten().filter(|_| self.keeps_times);
+                head.extend(blocks::head(
+                    &FileHeader::new(file.path.slice(..end), FileKind::Folder, mode),
+                    None,
+                    0,
+                    time,
+                ));
+            }
+        }
+        self.state.last = [&file.path[..], if file.kind == FileKind::Folder { b"/" } else { b"" }].concat().into();
+        head.extend(blocks::head(file, same_as, size, file.notes.time.filter(|_| self.keeps_times)));
+        head
+    }
+
+    fn send_held(&mut self, Held { mut file, mut body, content }: Held) -> Result<(), Fault> {
+        let mut size = body.stream_position().map_err(scratch_fault)?;
+        body.rewind().map_err(scratch_fault)?;
+        if file.has_target_as_body() {
+            if std::mem::take(&mut size) > PATH_BYTES_MAX as u64 {
+                return Err(refuse(&file.path, "is a link whose target is too long"));
+            }
+            let mut target = Vec::new();
+            body.read_to_end(&mut target).map_err(scratch_fault)?;
+            file.layout.target = target.into();
+        }
+        let content = content.map(|hasher| short(hasher.finalize()));
+        let is_packed =
+            |first: &Bytes| content.is_some_and(|it| self.state.linked.contains(&(short(blake3::hash(first)), it)));
+        let same_as = file.layout.same_as.clone().filter(is_packed);
+        if let (Some(content), None) = (content, &same_as) {
+            self.state.linked.push_back((short(blake3::hash(&file.path)), content));
+            self.state.linked.drain(..self.state.linked.len().saturating_sub(LINKED_FILES_MAX));
+        }
+        let size = if same_as.is_some() { 0 } else { size };
+        let head = self.head(&file, same_as.as_deref(), size);
+        self.send(head, body, size);
+        Ok(())
+    }
+}
+
+impl Stage for Tar {
+    type State = Added<State>;
+
+    const TAKES_BODIES: bool = true;
+
+    fn start_file(&mut self, file: FileHeader, out: &mut Output) -> Result<(), Fault> {
+        if !self.state.linked.is_empty() {
+            let replaced = short(blake3::hash(&file.path));
+            self.state.linked.retain(|(path, _)| *path != replaced);
+        }
+        let is_linked = file.notes.has_other_names || file.layout.same_as.is_some();
+        let has_body = file.has_target_as_body() || file.kind == FileKind::File && !file.lacks_content();
+        match file.notes.body_bytes.filter(|_| !is_linked) {
+            _ if !has_body => out.data(self.head(&file, file.layout.same_as.as_deref(), 0)),
+            Some(size) => {
+                out.data(self.head(&file, None, size));
+                self.state.passing = Some((size, size));
+            }
+            None => {
+                let mut content = is_linked.then(blake3::Hasher::new);
+                let outline = postcard::to_stdvec(&(file.mode, &file.layout.holes)).unwrap_or_default();
+                content.iter_mut().for_each(|content| _ = content.update(&outline));
+                self.held =
+                    Some(Held { file, body: spooled_tempfile_in(self.memory_bytes_max, &self.scratch), content });
+            }
+        }
+        Ok(())
+    }
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let data = std::mem::take(data);
+        if let Some(Held { body, content, .. }) = &mut self.held {
+            content.iter_mut().for_each(|content| _ = content.update(&data));
+            body.write_all(&data).map_err(scratch_fault)?;
+        } else if let Some((_, left)) = &mut self.state.passing {
+            let longer = || refuse(&self.state.last, "is longer than its header said");
+            *left = left.checked_sub(data.len() as u64).ok_or_else(longer)?;
+            out.data(data);
+        }
+        Ok(())
+    }
+
+    fn end_file(&mut self, out: &mut Output) -> Result<(), Fault> {
+        match self.state.passing.take() {
+            Some((size, 0)) => out.data(vec![0; padding(size)]),
+            Some(_) => return Err(refuse(&self.state.last, "was cut short")),
+            None => {}
+        }
+        self.held.take().map_or(Ok(()), |held| self.send_held(held))
+    }
+
+    fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        self.send(vec![0; 2 * BLOCK_BYTES], io::empty(), 0);
+        Ok(())
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.outgoing.is_some()
+    }
+
+    fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
+        if let Some(entry) = &mut self.outgoing {
+            let mut data = vec![0; entry.limit().min(room(out) as u64) as usize];
+            entry.read_exact(&mut data).map_err(scratch_fault)?;
+            emit(data, out);
+        }
+        self.outgoing.take_if(|entry| entry.limit() == 0);
+        Ok(())
+    }
+
+    fn save(&self) -> Option<Self::State> {
+        self.held.is_none().then(|| Added(self.state.clone()))
+    }
+
+    fn restore(&mut self, Added(state): Self::State) {
+        self.state = state;
+    }
+}

@@ -1,0 +1,407 @@
+//! Reads tar archives in the old, ustar, GNU and pax forms.
+//!
+//! The library's reader pulls from its input, so only its header parsing is used here.
+
+mod attributes;
+mod folders;
+mod sparse;
+
+use super::paths::{self, refuse};
+use super::{BLOCK_BYTES, padding};
+use crate::Entry;
+use crate::support::state::Added;
+use crate::support::{Limit, Stage, drive, state, zeros};
+use attributes::{Details, Names};
+use bytes::Bytes;
+use folders::{OpenFolders, is_inside};
+use offshoot_graph::file::MODE_BITS;
+use offshoot_graph::{FileForm, FileHeader, FileKind, FileTime, Piece};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use serde::{Deserialize, Serialize};
+use sparse::{Pending, Run};
+use std::collections::{BTreeSet, VecDeque};
+use tar::{GnuExtSparseHeader, Header};
+
+/// The most that a long name, or the extended attributes of one entry, may take.
+const EXTENSION_BYTES_MAX: u64 = 1 << 20;
+
+pub const UNTAR: Entry = Entry {
+    signature: "untar(data: Stream<Byte>) -> Stream<File>",
+    doc: "The files, links and empty folders of a tar archive, in its order and with their modes, times and holes. A `/` that\n\
+          starts a path is dropped. A hard link has no `data`, and needs the file that it names. The run fails if the archive\n\
+          is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe.",
+    cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
+    start: |start| {
+        let is_first_form = FileForm::of_arguments(start.args) == FileForm::First;
+        drive(start, Untar { limit: Limit::of(start), is_first_form, at: Place::default(), more: More::default() })
+    },
+};
+
+struct Untar {
+    limit: Limit,
+    is_first_form: bool,
+    at: Place,
+    more: More,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Place {
+    part: Part,
+    /// What has arrived of a block or an extension.
+    held: Vec<u8>,
+    /// Bytes to pass over before `part`.
+    padding_left: usize,
+    names: Names,
+    /// A folder that is given only if the next entry isn't inside it, with its mode.
+    folder: Option<(Vec<u8>, u32)>,
+    /// Every link so far. Nothing may lie under one.
+    links: BTreeSet<Vec<u8>>,
+    links_bytes: usize,
+    /// Whether the last block was all zeros, as at the end of an archive.
+    at_end: bool,
+}
+
+/// What a run of the first form didn't save.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct More {
+    details: Details,
+    /// For every later entry.
+    global_time: Option<FileTime>,
+    folders: OpenFolders,
+    sparse: Pending,
+    /// What is left of a sparse file's body.
+    runs: VecDeque<Run>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Part {
+    #[default]
+    Header,
+    Extension {
+        kind: u8,
+        size: usize,
+    },
+    Body {
+        left: u64,
+        size: u64,
+    },
+    /// A block of a sparse file's map, in GNU's own form or in decimal lines.
+    MapSlots,
+    MapLines,
+    SparseBody,
+}
+
+/// The fault for bytes that stand in place of a header, if they start as compressed data does.
+fn compressed(start: &[u8]) -> Option<Fault> {
+    let advice = match start {
+        [0x1F, 0x8B, ..] => "`gunzip()`",
+        [0x28, 0xB5, 0x2F, 0xFD, ..] => "`unzstd()`",
+        [0xFD, b'7', b'z', b'X', b'Z', ..] => r#"`exec(["xz", "-d"])`"#,
+        [b'B', b'Z', b'h', ..] => r#"`exec(["bzip2", "-d"])`"#,
+        _ => return None,
+    };
+    Some(Fault::Failed(format!("the archive is compressed: put {advice} before `untar`")))
+}
+
+fn damaged(reason: impl std::fmt::Display) -> Fault {
+    Fault::Failed(format!("the input is damaged, or isn't a tar archive: {reason}"))
+}
+
+/// Some old tools summed the bytes as signed.
+fn has_right_checksum(header: &Header) -> bool {
+    let bytes = header.as_bytes();
+    let others = || bytes[..148].iter().chain(&[b' '; 8]).chain(&bytes[156..]);
+    header.cksum().is_ok_and(|sum| {
+        sum == others().map(|&byte| u32::from(byte)).sum::<u32>()
+            || sum as i32 == others().map(|&byte| i32::from(byte as i8)).sum::<i32>()
+    })
+}
+
+/// As other tools do, it takes an absolute path as one inside the folder.
+fn inside_path(name: &[u8]) -> Result<Vec<u8>, Fault> {
+    paths::normalize(&name[name.iter().take_while(|&&byte| byte == b'/').count()..])
+}
+
+impl Untar {
+    fn advance(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let mut take = |length_max: u64| data.split_to(length_max.min(data.len() as u64) as usize);
+        self.at.padding_left -= take(self.at.padding_left as u64).len();
+        let wanted = match self.at.part {
+            Part::Header | Part::MapSlots | Part::MapLines => BLOCK_BYTES,
+            Part::Extension { size, .. } => size,
+            Part::Body { left, size } => {
+                let body = take(left);
+                let left = left - body.len() as u64;
+                out.data(body);
+                self.continue_body(left, size, out);
+                return Ok(());
+            }
+            Part::SparseBody => {
+                if let Some(run) = self.more.runs.front_mut() {
+                    let body = take(run.stored);
+                    run.stored -= body.len() as u64;
+                    out.data(body);
+                }
+                self.continue_sparse_body(out);
+                return Ok(());
+            }
+        };
+        self.at.held.extend_from_slice(&take((wanted - self.at.held.len()) as u64));
+        if self.at.held.len() < wanted {
+            return Ok(());
+        }
+        let held = std::mem::take(&mut self.at.held);
+        match std::mem::take(&mut self.at.part) {
+            Part::Extension { kind, .. } => self.read_extension(kind, &held),
+            Part::MapSlots => {
+                let mut block = GnuExtSparseHeader::new();
+                block.as_mut_bytes().copy_from_slice(&held);
+                self.more.sparse.add_slots(block.sparse())?;
+                self.continue_map(block.is_extended().then_some(Part::MapSlots), out)
+            }
+            Part::MapLines => {
+                let goes_on = self.more.sparse.add_lines(&held)?;
+                self.continue_map(goes_on.then_some(Part::MapLines), out)
+            }
+            _ => self.read_header(Header::from_byte_slice(&held), out),
+        }
+    }
+
+    fn continue_body(&mut self, left: u64, size: u64, out: &mut Output) {
+        self.at.part = Part::Body { left, size };
+        if left == 0 {
+            out.piece(Piece::FileEnd);
+            (self.at.part, self.at.padding_left) = (Part::Header, padding(size));
+        }
+    }
+
+    /// Starts a sparse file, unless more of its map comes `next`.
+    fn continue_map(&mut self, next: Option<Part>, out: &mut Output) -> Result<(), Fault> {
+        self.limit.check(self.more.sparse.map.len() * size_of::<Run>(), "the map of a sparse file")?;
+        self.at.part = next.unwrap_or(Part::SparseBody);
+        if next.is_none() {
+            let mut header = FileHeader::decode(&self.more.sparse.header);
+            (header.layout.holes, self.more.runs) = self.more.sparse.plan(!self.is_first_form)?;
+            self.more.sparse.map = Vec::new();
+            let body_bytes = self.more.sparse.length - header.layout.hole_bytes();
+            self.start_entry(header, body_bytes, out);
+            self.continue_sparse_body(out);
+        }
+        Ok(())
+    }
+
+    fn continue_sparse_body(&mut self, out: &mut Output) {
+        while self.more.runs.pop_front_if(|run| run.zeros == 0 && run.stored == 0).is_some() {}
+        if self.more.runs.is_empty() {
+            let stored_bytes = std::mem::take(&mut self.more.sparse).stored_bytes;
+            self.continue_body(0, stored_bytes, out);
+        }
+    }
+
+    fn read_header(&mut self, header: &Header, out: &mut Output) -> Result<(), Fault> {
+        // Reading goes on past the end, so that archives joined end to end lose nothing.
+        self.at.at_end = header.as_bytes() == &[0; BLOCK_BYTES];
+        if self.at.at_end {
+            self.move_to(b"", out);
+            self.more.global_time = None;
+            return Ok(());
+        }
+        if !has_right_checksum(header) {
+            return Err(compressed(header.as_bytes()).unwrap_or_else(|| damaged("a header's checksum is wrong")));
+        }
+        let kind = header.as_old().linkflag[0];
+        // A volume's label leaves its numbers blank.
+        let size = if header.as_old().size == [0; 12] { 0 } else { header.entry_size().map_err(damaged)? };
+        match kind {
+            // Long names, pax attributes and their forerunner in Solaris, and a volume's label.
+            b'L' | b'K' | b'x' | b'g' | b'X' | b'V' if size > EXTENSION_BYTES_MAX => {
+                Err(damaged(format_args!("an entry's name or attributes pass {EXTENSION_BYTES_MAX} bytes")))
+            }
+            b'L' | b'K' | b'x' | b'g' | b'X' | b'V' => {
+                self.at.part = Part::Extension { kind, size: size as usize };
+                Ok(())
+            }
+            _ => self.read_entry(header, kind, size, out),
+        }
+    }
+
+    fn read_extension(&mut self, kind: u8, content: &[u8]) -> Result<(), Fault> {
+        self.at.padding_left = padding(content.len() as u64);
+        let name = || content.split(|&byte| byte == 0).next().map(Bytes::copy_from_slice);
+        match kind {
+            b'L' => self.at.names.path = name(),
+            b'K' => self.at.names.target = name(),
+            b'x' | b'X' => attributes::read(content, &mut self.at.names, &mut self.more.details)?,
+            b'g' => {
+                let mut global = Details { time: self.more.global_time, ..Details::default() };
+                attributes::read(content, &mut Names::default(), &mut global)?;
+                self.more.global_time = global.time;
+            }
+            _ => {}
+        }
+        self.limit.check(self.more.details.map.len() * size_of::<Run>(), "the map of a sparse file")
+    }
+
+    fn read_entry(&mut self, header: &Header, kind: u8, size: u64, out: &mut Output) -> Result<(), Fault> {
+        let (names, mut details) = (std::mem::take(&mut self.at.names), std::mem::take(&mut self.more.details));
+        let name = details.real_path.take().or(names.path).unwrap_or_else(|| header.path_bytes().into_owned().into());
+        let target = names.target.unwrap_or_else(|| header.link_name_bytes().unwrap_or_default().into_owned().into());
+        let (path, size) = (inside_path(&name)?, names.size.unwrap_or(size));
+        if memchr::memchr_iter(b'/', &path).any(|slash| self.at.links.contains(&path[..slash])) {
+            return Err(refuse(&path, "lies under a link, and could leave its folder"));
+        }
+        self.move_to(&path, out);
+        let mut file = FileHeader::new(path.clone(), FileKind::File, header.mode().map_err(damaged)? & MODE_BITS);
+        let own_time = || header.mtime().ok().map(|seconds| attributes::time_of_seconds(seconds as i64));
+        file.notes.time = details.time.or(self.more.global_time).or_else(own_time);
+        // The oldest form marks a folder by its name alone.
+        if matches!(kind, b'5' | b'D') || matches!(kind, b'0' | 0) && name.ends_with(b"/") && size == 0 {
+            // An incremental archive lists a folder's names as its body.
+            self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
+            if !path.is_empty() {
+                self.more.folders.open(path.clone(), file.mode, file.notes.time);
+                self.at.folder = Some((path, file.mode));
+            }
+            return Ok(());
+        }
+        match kind {
+            _ if path.is_empty() => Err(damaged("an entry has no name")),
+            b'0' | b'7' | b'S' | 0 => self.read_file(header, file, size, details, out),
+            b'2' => self.link(file, target, out),
+            b'1' => self.hard_link(file, inside_path(&target)?, out),
+            _ => {
+                let flag = kind.escape_ascii();
+                Err(refuse(&path, format_args!("isn't a file, link or folder (its type flag is `{flag}`)")))
+            }
+        }
+    }
+
+    fn read_file(
+        &mut self,
+        header: &Header,
+        file: FileHeader,
+        size: u64,
+        details: Details,
+        out: &mut Output,
+    ) -> Result<(), Fault> {
+        let slots = header.as_gnu().filter(|_| header.entry_type().is_gnu_sparse());
+        let real_size = slots.map(|fields| fields.real_size().map_err(damaged)).transpose()?;
+        let Some(length) = real_size.or(details.real_size) else {
+            if header.entry_type().is_gnu_sparse() || details.map_is_in_body || !details.map.is_empty() {
+                return Err(refuse(&file.path, "is a sparse file in a form that isn't GNU's"));
+            }
+            self.start_entry(file, size, out);
+            self.continue_body(size, size, out);
+            return Ok(());
+        };
+        let header = file.to_piece().parts().1.clone();
+        self.more.sparse = Pending { header, length, stored_bytes: size, map: details.map, ..Pending::default() };
+        let next = match slots {
+            Some(fields) => {
+                self.more.sparse.add_slots(&fields.sparse).map(|()| fields.is_extended().then_some(Part::MapSlots))?
+            }
+            None => details.map_is_in_body.then_some(Part::MapLines),
+        };
+        self.continue_map(next, out)
+    }
+
+    fn link(&mut self, mut link: FileHeader, target: Bytes, out: &mut Output) -> Result<(), Fault> {
+        offshoot_filetree::check_link_target(&target)
+            .map_err(|why| refuse(&link.path, format_args!("is refused: {why}")))?;
+        self.at.links_bytes += size_of::<Vec<u8>>() + link.path.len();
+        self.limit.check(self.at.links_bytes, "the list of the archive's links")?;
+        self.at.links.insert(link.path.to_vec());
+        (link.kind, link.layout.target) = (FileKind::Symlink, target);
+        link.mode = if self.is_first_form { link.mode } else { 0o777 };
+        self.start_entry(link, 0, out);
+        out.piece(Piece::FileEnd);
+        Ok(())
+    }
+
+    fn hard_link(&mut self, mut link: FileHeader, first: Vec<u8>, out: &mut Output) -> Result<(), Fault> {
+        if self.is_first_form {
+            let to_top = "../".repeat(memchr::memchr_iter(b'/', &link.path).count());
+            return self.link(FileHeader { mode: 0o777, ..link }, [to_top.as_bytes(), &first].concat().into(), out);
+        }
+        // A file that was given to `tar` twice is a link to itself the second time.
+        if link.path != first {
+            link.layout.same_as = Some(first.into());
+            self.start_entry(link, 0, out);
+            out.piece(Piece::FileEnd);
+        }
+        Ok(())
+    }
+
+    fn start_entry(&self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
+        self.more.folders.describe(&mut header);
+        header.notes.body_bytes = Some(body_bytes);
+        let target = if self.is_first_form { header.to_first_form() } else { Bytes::new() };
+        out.piece(header.to_piece());
+        out.data(target);
+    }
+
+    /// Gives the last entry if it was a folder that the next isn't in.
+    fn move_to(&mut self, next_path: &[u8], out: &mut Output) {
+        if let Some((path, mode)) = self.at.folder.take().filter(|(folder, _)| !is_inside(next_path, folder)) {
+            self.start_entry(FileHeader::new(path, FileKind::Folder, mode), 0, out);
+            out.piece(Piece::FileEnd);
+        }
+        self.more.folders.move_to(next_path);
+    }
+}
+
+impl Stage for Untar {
+    type State = (Place, Added<More>);
+    const MAY_HOLD_MUCH: bool = true;
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        while !data.is_empty() && !self.has_backlog() {
+            self.advance(data, out)?;
+        }
+        Ok(())
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.more.runs.front().is_some_and(|run| run.zeros > 0)
+    }
+
+    fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
+        if let Some(run) = self.more.runs.front_mut() {
+            run.zeros -= zeros(run.zeros, out);
+        }
+        self.continue_sparse_body(out);
+        Ok(())
+    }
+
+    fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
+        let Place { at_end, held, names, .. } = &self.at;
+        let is_whole = *at_end && held.iter().all(|&byte| byte == 0) && *names == Names::default();
+        if is_whole {
+            return Ok(());
+        }
+        Err(compressed(held).unwrap_or_else(|| Fault::Failed("the tar archive is cut short".into())))
+    }
+
+    fn save(&self) -> Option<Self::State> {
+        let map_bytes =
+            (self.more.details.map.len() + self.more.sparse.map.len() + self.more.runs.len()) * size_of::<Run>();
+        let is_small = self.at.held.len() + self.at.links_bytes + map_bytes <= state::HELD_BYTES_MAX;
+        is_small.then(|| (self.at.clone(), Added(self.more.clone())))
+    }
+
+    fn restore(&mut self, (at, Added(more)): Self::State) {
+        (self.at, self.more) = (at, more);
+    }
+
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        let held = self.at.held.len();
+        let fits_part = match self.at.part {
+            Part::Header | Part::MapSlots | Part::MapLines => held < BLOCK_BYTES,
+            Part::Extension { size, .. } => held <= size && size as u64 <= EXTENSION_BYTES_MAX,
+            Part::Body { .. } | Part::SparseBody => held == 0,
+        };
+        fits_part && self.more.runs.is_empty() != (self.at.part == Part::SparseBody)
+    }
+}

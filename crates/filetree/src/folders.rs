@@ -1,0 +1,102 @@
+//! Makes the folders that files are written in, and gives each its mode and time once it is left.
+//!
+//! Until then a folder is open to its owner, and its time would change with every file.
+
+use crate::confine::parts;
+use crate::{refusal, shown};
+use offshoot_graph::{FileHeader, FileKind, FileTime};
+use offshoot_os::{file_mode, path_from_bytes, set_file_mode, set_modified};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+const OWNER: u32 = 0o700;
+
+/// The mode that a folder gets, from the one that it came with, the one that it has, and whether it was there already.
+pub type ModeRule = fn(u32, u32, bool) -> u32;
+
+pub struct Folders {
+    root: PathBuf,
+    rule: ModeRule,
+    /// The last file's folders, outermost first. They are real ones, and a folder is never replaced.
+    open: Vec<Open>,
+}
+
+struct Open {
+    name: Vec<u8>,
+    on_disk: PathBuf,
+    was_there: bool,
+    /// The mode that it had when it was entered.
+    found: u32,
+    mode: u32,
+    final_mode: u32,
+    time: Option<FileTime>,
+}
+
+impl Folders {
+    pub fn new(root: PathBuf, rule: ModeRule) -> Self {
+        Self { root, rule, open: Vec::new() }
+    }
+
+    /// Gets the folders of a file ready, or a folder itself, and tells `entered` of each that wasn't open. It never goes
+    /// through a link.
+    pub fn enter(&mut self, header: &FileHeader, mut entered: impl FnMut(&Path)) -> io::Result<()> {
+        let above = parts(&header.path).count() - 1;
+        let names = || parts(&header.path).take(above + usize::from(header.kind == FileKind::Folder));
+        self.leave(names().zip(&self.open).take_while(|(name, open)| *name == open.name).count());
+        for (depth, name) in names().enumerate() {
+            if depth == self.open.len() {
+                let open = Open::new(self.open.last().map_or(&self.root, |open| &open.on_disk), name)?;
+                entered(&open.on_disk);
+                self.open.push(open);
+            }
+            let (mode, time) = match depth < above {
+                true => (header.layout.folder_modes.get(depth).copied(), header.notes.folder_times.get(depth).copied()),
+                false => (Some(Some(header.mode)), Some(header.notes.time)),
+            };
+            let open = &mut self.open[depth];
+            open.time = time.flatten();
+            open.final_mode =
+                mode.flatten().map_or(open.final_mode, |mode| (self.rule)(mode, open.found, open.was_there));
+            open.set_mode(open.final_mode | OWNER);
+        }
+        Ok(())
+    }
+
+    /// Leaves all but the first `depth` of the open folders.
+    fn leave(&mut self, depth: usize) {
+        for mut open in self.open.drain(depth..).rev() {
+            // Another user's folder, or one on some file systems, has no time or mode to set.
+            let _ = open.time.map(|time| set_modified(&open.on_disk, time));
+            open.set_mode(open.final_mode);
+        }
+    }
+}
+
+impl Drop for Folders {
+    fn drop(&mut self) {
+        self.leave(0);
+    }
+}
+
+impl Open {
+    fn new(parent: &Path, name: &[u8]) -> io::Result<Self> {
+        let on_disk = parent.join(path_from_bytes(name));
+        let was_there = match fs::create_dir(&on_disk) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => true,
+            made => made.map(|()| false)?,
+        };
+        let metadata = fs::symlink_metadata(&on_disk)?;
+        if !metadata.is_dir() {
+            return Err(refusal(format!("{} is a file or a link, not a folder", shown(name))));
+        }
+        let mode = file_mode(&metadata);
+        Ok(Self { name: name.into(), on_disk, was_there, found: mode, mode, final_mode: mode, time: None })
+    }
+
+    fn set_mode(&mut self, mode: u32) {
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            let _ = set_file_mode(&self.on_disk, mode);
+        }
+    }
+}

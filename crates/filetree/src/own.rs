@@ -1,0 +1,72 @@
+//! Recognises Offshoot's own folders, whichever process made them. No wildcard goes into one, since they hold tokens,
+//! saved input and other runs' outputs.
+//!
+//! A folder is known by its name or by what it holds, so nothing has to be told where they are.
+
+use crate::wildcard;
+use std::path::Path;
+use std::{fs, io};
+
+/// The file that [`mark_own`] leaves.
+const MARK: &str = ".offshoot-folder";
+
+/// The default place of everything, and what any run has staged or runs commands in.
+const NAMES: [&[u8]; 2] = [b".offshoot", b"*offshoot-????????????????-????????????????"];
+
+/// A kind of folder.
+pub(crate) struct Kind {
+    /// It has all of these.
+    signs: &'static [&'static str],
+    /// How the first of them starts.
+    start: &'static [u8],
+    /// What is Offshoot's in it. A user may keep files beside these, as with `--state .`, and name the folder in a glob.
+    entries: &'static [&'static str],
+}
+
+const RUN: &[&str] =
+    &["journal*", "ledger", "lock", "data", "scratch", "control.*", "outcome.*", "commands.log*", "events.jsonl"];
+
+const KINDS: [Kind; 5] = [
+    Kind { signs: &[MARK], start: b"", entries: &["*"] },
+    Kind { signs: &["journal", "lock"], start: b"offshoot log ", entries: RUN },
+    // The local part of a state in object storage, while it runs and afterwards.
+    Kind { signs: &["control.json", "commands.log"], start: b"{", entries: RUN },
+    Kind { signs: &["outcome.json", "commands.log"], start: b"{", entries: RUN },
+    Kind { signs: &["queue.db", "runs"], start: b"", entries: &["queue.db*", "runs", "*token*", "*lock", "*.pem"] },
+];
+
+/// Makes a folder for this user only, if it is missing, and marks all of it as Offshoot's own.
+pub fn mark_own(folder: &Path) -> io::Result<()> {
+    offshoot_os::create_private_dir(folder)?;
+    fs::write(folder.join(MARK), "")
+}
+
+pub(crate) fn is_own_name(name: &[u8]) -> bool {
+    let has_the_word = name.len() >= NAMES[0].len() && name.windows(8).any(|part| part == b"offshoot");
+    has_the_word && NAMES.iter().any(|pattern| wildcard::matches(pattern, name))
+}
+
+/// Whether a folder that has this entry may be one of Offshoot's. Only then is it worth asking [`kind_of`].
+pub(crate) fn is_sign(name: &[u8]) -> bool {
+    KINDS.iter().any(|kind| kind.signs[0].as_bytes() == name)
+}
+
+pub(crate) fn kind_of(folder: &Path) -> Option<&'static Kind> {
+    KINDS.iter().find(|kind| {
+        let first = folder.join(kind.signs[0]);
+        // One that can't be read is another user's, and private.
+        let starts_right = || {
+            let start = fs::File::open(&first).and_then(|file| offshoot_os::read_at(&file, 0, kind.start.len()));
+            start.map_or(true, |start| start == kind.start)
+        };
+        first.symlink_metadata().is_ok_and(|first| first.is_file())
+            && kind.signs[1..].iter().all(|name| folder.join(name).symlink_metadata().is_ok())
+            && starts_right()
+    })
+}
+
+impl Kind {
+    pub fn has(&self, name: &[u8]) -> bool {
+        self.entries.iter().any(|pattern| wildcard::matches(pattern.as_bytes(), name))
+    }
+}

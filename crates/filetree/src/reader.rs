@@ -1,0 +1,150 @@
+//! Describes the matches of a walk as the files of a stream.
+
+use crate::walk::Found;
+use crate::{Walk, about, holes};
+use bytes::Bytes;
+use offshoot_graph::{FileForm, FileHeader, FileKind};
+use offshoot_os::{file_identity, file_mode, may_have_holes, name_count, path_bytes};
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::path::PathBuf;
+
+/// For the first names of files that have others. Beyond this, further hard links become copies.
+const NAME_BYTES_MAX: usize = 8 << 20;
+const NAME_OVERHEAD_BYTES: usize = 96;
+
+pub struct TreeReader {
+    walk: Walk,
+    form: FileForm,
+    origin: u64,
+    /// `None` until a file with several names is met.
+    names: Option<FirstNames>,
+}
+
+pub struct Entry {
+    pub header: FileHeader,
+    pub body: Body,
+}
+
+pub enum Body {
+    /// Nothing, or the target of a link of the first form.
+    Held(Bytes),
+    /// The content of this file, without the header's holes. See [`crate::locate`].
+    OnDisk(PathBuf, Metadata),
+}
+
+/// By device and inode: the first path of a file, and how many of its names are still to come.
+#[derive(Default)]
+struct FirstNames {
+    known: HashMap<(u64, u64), (Bytes, u64)>,
+    bytes: usize,
+}
+
+impl TreeReader {
+    /// `origin` is for [`offshoot_graph::FileNotes::origin`].
+    pub fn new(walk: Walk, form: FileForm, origin: u64) -> Self {
+        Self { walk, form, origin, names: None }
+    }
+
+    fn describe(&mut self, found: Found) -> io::Result<Entry> {
+        let Found { path, on_disk, metadata } = found;
+        let mut header = match metadata.file_type() {
+            kind if kind.is_symlink() => FileHeader::link(path, path_bytes(&fs::read_link(&on_disk)?).to_vec()),
+            kind if kind.is_dir() => FileHeader::new(path, FileKind::Folder, file_mode(&metadata)),
+            _ => FileHeader::new(path, FileKind::File, file_mode(&metadata)),
+        };
+        if self.form == FileForm::First {
+            let target = header.to_first_form();
+            let body = if metadata.is_file() { Body::OnDisk(on_disk, metadata) } else { Body::Held(target) };
+            return Ok(Entry { header, body });
+        }
+        let content = self.content_of(&mut header, on_disk, &metadata)?;
+        let mut length = 0;
+        if let Some((path, metadata)) = &content {
+            header.layout.has_content = header.lacks_content();
+            if may_have_holes(metadata) {
+                header.layout.holes = holes::find(&File::open(path)?, metadata.len())?;
+            }
+            length = metadata.len() - header.layout.hole_bytes();
+        }
+        (header.layout.folder_modes, header.notes.folder_times) =
+            self.walk.folders().map(|(mode, time)| (Some(mode), Some(time))).unzip();
+        header.notes.time = Some(file_identity(&metadata).modified_ns);
+        (header.notes.body_bytes, header.notes.origin) = (Some(length), self.origin);
+        let body = content.map_or(Body::Held(Bytes::new()), |(path, metadata)| Body::OnDisk(path, metadata));
+        Ok(Entry { header, body })
+    }
+
+    /// The file whose content is the match's body, if it has one. It notes hard links in the header.
+    fn content_of(
+        &mut self,
+        header: &mut FileHeader,
+        on_disk: PathBuf,
+        metadata: &Metadata,
+    ) -> io::Result<Option<(PathBuf, Metadata)>> {
+        Ok(match header.kind {
+            FileKind::File => {
+                if name_count(metadata) > 1 {
+                    header.layout.same_as = self.first_names()?.meet(&header.path, metadata);
+                    header.notes.has_other_names = self.form > FileForm::Tree;
+                }
+                (header.layout.same_as.is_none() || self.form > FileForm::Tree).then(|| (on_disk, metadata.clone()))
+            }
+            // Nothing says that this link's `data` is wanted, so one that can't be read fails only if it is.
+            FileKind::Symlink if self.form == FileForm::Readable && self.walk.follows_links() => {
+                let found = fs::canonicalize(on_disk).and_then(|path| fs::metadata(&path).map(|file| (path, file)));
+                found.ok().filter(|(path, file)| file.is_file() && File::open(path).is_ok())
+            }
+            FileKind::Symlink | FileKind::Folder => None,
+        })
+    }
+
+    /// A walk that started part of the way must first meet what it passed over.
+    fn first_names(&mut self) -> io::Result<&mut FirstNames> {
+        let names = match self.names.take() {
+            Some(names) => names,
+            None => self.walk.passed_over().try_fold(FirstNames::default(), |mut names, found| {
+                let Found { path, metadata, .. } = found?;
+                if metadata.is_file() && name_count(&metadata) > 1 {
+                    names.meet(&path, &metadata);
+                }
+                io::Result::Ok(names)
+            })?,
+        };
+        Ok(self.names.insert(names))
+    }
+}
+
+impl Iterator for TreeReader {
+    type Item = io::Result<Entry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.walk.next()?.and_then(|found| {
+            let path = found.path.clone();
+            self.describe(found).map_err(|error| about(&path, error))
+        }))
+    }
+}
+
+impl FirstNames {
+    /// Gives the earlier path of the same file.
+    fn meet(&mut self, path: &Bytes, metadata: &Metadata) -> Option<Bytes> {
+        let identity = file_identity(metadata);
+        let key = (identity.device, identity.inode);
+        let Some((first, left)) = self.known.get_mut(&key) else {
+            if self.bytes < NAME_BYTES_MAX {
+                self.bytes += path.len() + NAME_OVERHEAD_BYTES;
+                self.known.insert(key, (path.clone(), name_count(metadata) - 1));
+            }
+            return None;
+        };
+        let first = first.clone();
+        *left -= 1;
+        if *left == 0 {
+            self.bytes -= first.len() + NAME_OVERHEAD_BYTES;
+            self.known.remove(&key);
+        }
+        Some(first)
+    }
+}
