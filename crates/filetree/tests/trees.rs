@@ -1,11 +1,12 @@
 //! Trees written from pieces and walked back.
 #![cfg(unix)]
 
-use offshoot_filetree::{Glob, TreeWriter, open_body};
-use offshoot_graph::{FileHeader, FileKind, Piece};
+use offshoot_filetree::{Body, Glob, TreeReader, TreeWriter, locate, mark_own};
+use offshoot_graph::{EachItem, FileForm, FileHeader, FileKind, Hole, Piece};
 use std::collections::BTreeSet;
-use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::{fs, io};
 
 type Item = (FileHeader, Vec<u8>);
 
@@ -18,38 +19,168 @@ fn file(path: &str) -> Item {
 }
 
 fn link(path: &str, target: &str) -> Item {
-    item(path.as_bytes(), FileKind::Symlink, 0o777, target)
+    (FileHeader::link(path.to_owned(), target.to_owned()), Vec::new())
+}
+
+fn hard_link(path: &str, first: &str) -> Item {
+    let mut link = file(path);
+    link.0.layout.same_as = Some(first.to_owned().into());
+    link
 }
 
 fn write(mut writer: TreeWriter, items: &[Item]) -> io::Result<()> {
     items.iter().try_for_each(|(header, body)| {
         writer.piece(&header.to_piece())?;
-        body.chunks(2).try_for_each(|data| writer.piece(&Piece::Data(data.to_vec().into())))?;
+        body.chunks(3001).try_for_each(|data| writer.piece(&Piece::Data(data.to_vec().into())))?;
         writer.piece(&Piece::FileEnd)
-    })
+    })?;
+    writer.finish()
 }
 
-fn read(root: &Path, patterns: &[&str]) -> io::Result<Vec<Item>> {
-    let with_body = |(header, on_disk): (FileHeader, std::path::PathBuf)| {
-        let mut body = Vec::new();
-        open_body(&header, &on_disk)?.read_to_end(&mut body)?;
-        Ok((header, body))
+fn read_after(root: &Path, glob: &Glob, form: FileForm, after: Option<&[u8]>) -> Vec<Item> {
+    let with_body = |entry: offshoot_filetree::Entry| match entry.body {
+        Body::Held(body) => (entry.header, body.to_vec()),
+        Body::OnDisk(path, _) => {
+            let (content, length) = (fs::read(path).unwrap(), entry.header.notes.body_bytes.unwrap());
+            let body = (0..length).map(|at| content[locate(&entry.header.layout, at).0 as usize]).collect();
+            (entry.header, body)
+        }
     };
-    Glob::confined(patterns).unwrap().walk(root, None).map(|found| with_body(found?)).collect()
+    TreeReader::new(glob.walk(root, after), form, 0).map(|entry| with_body(entry.unwrap())).collect()
+}
+
+fn read(root: &Path, patterns: &[&str]) -> Vec<Item> {
+    read_after(root, &Glob::confined(patterns).unwrap(), FileForm::Tree, None)
+}
+
+/// What a source would find in `root`.
+fn found(root: &Path, patterns: &[&str]) -> String {
+    let glob = Glob::new(patterns, |path| root.join(offshoot_os::path_from_bytes(path)).is_dir()).unwrap();
+    let paths =
+        glob.walk(root.join(glob.base()), None).map(|found| String::from_utf8(found.unwrap().path.into()).unwrap());
+    paths.collect::<Vec<_>>().join(" ")
+}
+
+fn made_by(script: &str) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(std::process::Command::new("sh").args(["-ec", script]).current_dir(&dir).status().unwrap().success());
+    dir
+}
+
+const TREE: &str = "mkdir -p private/deep shut tmp empty; echo a > private/deep/a; echo su > su; echo ro > shut/ro
+    printf x > tmp/\"$(printf '\\377')\"; ln private/deep/a z1; ln z1 z2; ln -s /bin/sh abs; ln -s ../../su private/deep/up
+    echo head > sparse; truncate -s 1000000 sparse; echo tail >> sparse; truncate -s 3000001 sparse
+    chmod 4755 su; chmod 400 shut/ro; chmod 555 shut; chmod 700 private; chmod 1777 tmp; chmod 2750 empty
+    touch -t 200102030405 private/deep/a private; touch -h -t 196001010000 abs";
+
+#[test]
+fn a_tree_arrives_as_it_left_in_any_form() {
+    let source = made_by(TREE);
+    let sent = read(source.path(), &["**"]);
+    let sparse = sent.iter().find(|(header, _)| header.path == "sparse").unwrap();
+    assert_eq!(sparse.0.layout.holes[0], Hole { offset: 4096, length: 999_424 - 4096 });
+    assert!(sent.iter().map(|(_, body)| body.len()).sum::<usize>() < 9000, "nothing swells");
+    for form in [FileForm::Tree, FileForm::Separable, FileForm::Readable] {
+        let copy = tempfile::tempdir().unwrap();
+        let files = read_after(source.path(), &Glob::new(["**"], |_| false).unwrap(), form, None);
+        write(TreeWriter::new(copy.path()), &files).unwrap();
+        assert_eq!(read(copy.path(), &["**"]), sent, "{form:?}");
+        let of = |name| fs::symlink_metadata(copy.path().join(name)).unwrap();
+        assert_eq!(
+            ["private", "shut", "tmp", "su"].map(|name| of(name).mode() & 0o7777),
+            [0o700, 0o555, 0o1777, 0o4755]
+        );
+        assert!(of("z2").nlink() == 3 && of("abs").mtime() < 0 && of("sparse").blocks() < 100);
+        assert_eq!(fs::read(copy.path().join("sparse")).unwrap(), fs::read(source.path().join("sparse")).unwrap());
+        offshoot_filetree::remove_tree(copy.path()).unwrap();
+    }
+    for (done, (last, _)) in sent.iter().enumerate() {
+        let rest = read_after(source.path(), &Glob::confined(["**"]).unwrap(), FileForm::Tree, Some(&last.path));
+        assert_eq!(rest, sent[done + 1..], "a reader that starts again gives the same");
+    }
+    offshoot_filetree::remove_tree(source.path()).unwrap();
 }
 
 #[test]
-fn a_tree_comes_back_whole_and_sorted() {
-    let dir = tempfile::tempdir().unwrap();
-    let sorted = [
-        item(b"a", FileKind::Folder, 0o750, ""),
-        item(b"a.txt", FileKind::File, 0o400, "read only"),
-        item(b"b.sh", FileKind::File, 0o775, "#!/bin/sh"),
-        link("b/up", "../a.txt"),
-        item(b"b/\xff x", FileKind::File, 0o644, "not UTF-8"),
-    ];
-    write(TreeWriter::new(dir.path()), &sorted.iter().rev().cloned().collect::<Vec<_>>()).unwrap();
-    assert_eq!(read(dir.path(), &["**"]).unwrap(), sorted);
+fn a_hard_link_needs_its_first_name_only_if_it_has_no_body() {
+    let (source, copy) = (made_by("echo x > a; ln a b"), tempfile::tempdir().unwrap());
+    let second = |form| read_after(source.path(), &Glob::confined(["*"]).unwrap(), form, None).pop().unwrap();
+    let error = write(TreeWriter::new(copy.path()), &[second(FileForm::Tree)]).unwrap_err();
+    assert!(error.to_string().starts_with("`b`: it is a hard link to `a`"), "{error}");
+    write(TreeWriter::new(copy.path()), &[item(b"a", FileKind::File, 0o644, "y\n"), second(FileForm::Separable)])
+        .unwrap();
+    assert_eq!(["a", "b"].map(|name| fs::read(copy.path().join(name)).unwrap()), [b"y\n", b"x\n"]);
+}
+
+#[test]
+fn items_of_one_each_clash_only_if_their_last_files_differ() {
+    let from = |each, number, body| {
+        let mut file = item(b"report", FileKind::File, 0o644, body);
+        (file.0.notes.items, file.0.notes.time) = (vec![EachItem { each, number }], Some(number as i64));
+        file
+    };
+    let outcome = |items: &[Item]| {
+        write(TreeWriter::new(tempfile::tempdir().unwrap().path()), items).map_err(|it| it.to_string())
+    };
+    outcome(&[from(1, 0, "same"), from(1, 1, "same"), from(2, 0, "other"), file("report")]).unwrap();
+    outcome(&[from(1, 0, "base"), from(1, 0, "own"), from(1, 1, "base"), from(1, 1, "own")]).unwrap();
+    for rest in [vec![], vec![from(1, 2, "a")], vec![file("report")]] {
+        let error = outcome(&[vec![from(1, 0, "a"), from(1, 1, "b")], rest].concat()).unwrap_err();
+        assert!(error.contains("items 0 and 1 of one `each` give different files as `report`"), "{error}");
+    }
+}
+
+#[test]
+fn a_name_that_exists_beats_its_reading_as_a_wildcard() {
+    let dir = made_by(
+        "mkdir -p 'Show [20]/s[1]' 'Show [20]/s1' 'Show 2' x
+        touch 'Show [20]/s[1]/a' 'Show [20]/s1/b' 'Show 2/c' 'x/[id].js' x/i.js 'x/*.js'",
+    );
+    for (patterns, expected) in [
+        (&["Show [20]/**"][..], "s1/b s[1]/a"),
+        (&["Show [20]/**", "!Show [20]/s[1]"], "s1/b"),
+        (&["Show [20]"], "Show [20]/s1/b Show [20]/s[1]/a"),
+        (&["*/s[1]/*"], "Show [20]/s[1]/a"),
+        (&["Show [21]/*"], "Show 2/c"),
+        (&["x/[id].js"], "[id].js"),
+        (&["x/*.js"], "*.js [id].js i.js"),
+    ] {
+        assert_eq!(found(dir.path(), patterns), expected, "{patterns:?}");
+    }
+}
+
+#[test]
+fn an_exclusion_that_can_be_read_two_ways_applies_both() {
+    let dir = made_by("mkdir -p site/site; touch site/local.py site/site/local.py site/site/app.py");
+    assert_eq!(found(dir.path(), &["site/**", "!site/local.py"]), "site/app.py");
+}
+
+#[test]
+fn wildcards_enter_linked_folders_as_a_shell_does() {
+    let dir =
+        made_by("mkdir -p in/real far/deep; touch in/real/a far/b far/deep/c; ln -s ../far in/link; ln -s . in/loop");
+    assert_eq!(found(dir.path(), &["in/l*k/*"]), "link/b");
+    assert_eq!(found(dir.path(), &["in/*/?", "!loop"]), "link/b real/a");
+    assert_eq!(found(dir.path(), &["in/l*k/**"]), "link/b link/deep/c");
+    assert_eq!(found(dir.path(), &["in/**"]), "link loop real/a");
+    assert_eq!(found(dir.path(), &["in/**/c"]), "");
+    assert_eq!(read(dir.path(), &["in/link/*", "in/*/b"]), [], "a command's links are never read through");
+}
+
+#[test]
+fn no_wildcard_goes_into_a_folder_of_offshoots_own() {
+    let dir = made_by(
+        "mkdir -p .offshoot/runs a/state/data service/runs diary .x.offshoot-0123456789abcdef-0123456789abcdef
+        touch .offshoot/runs/r a/state/lock a/state/mine a/state/data/0 service/queue.db service/token diary/lock; for d in .x.*; do touch $d/0; done
+        echo 'offshoot log 1' > a/state/journal; echo 'Dear diary, today' > diary/journal",
+    );
+    mark_own(&dir.path().join("cache")).unwrap();
+    fs::write(dir.path().join("cache/entry"), "").unwrap();
+    assert_eq!(found(dir.path(), &["**"]), "diary/journal diary/lock");
+    assert_eq!(found(dir.path(), &["*/*"]), "diary/journal diary/lock");
+    assert_eq!(found(dir.path(), &["a/state/**"]), "mine");
+    assert_eq!(found(dir.path(), &["service/*"]), "");
+    assert_eq!(found(dir.path(), &["a/state/journal"]), "journal");
 }
 
 #[test]
@@ -66,7 +197,7 @@ fn patterns_choose_and_exclude() {
         (&["!**/*.o", "out/", "!out/deep"], "out/b.c out/empty"),
         (&["missing/*"], ""),
     ] {
-        let found = read(dir.path(), patterns).unwrap();
+        let found = read(dir.path(), patterns);
         let paths: Vec<_> = found.iter().map(|(header, _)| str::from_utf8(&header.path).unwrap()).collect();
         assert_eq!(paths.join(" "), expected, "{patterns:?}");
     }
@@ -81,9 +212,9 @@ fn the_base_is_the_fixed_leading_folders() {
         (&["/in/a/x", "/in/b/**", "!**/*.o"], "/in"),
         (&[r"in/\[1\]/"], "in/[1]"),
     ] {
-        assert_eq!(Glob::new(patterns).unwrap().base(), Path::new(base));
+        assert_eq!(Glob::new(patterns, |_| false).unwrap().base(), Path::new(base));
     }
-    assert!(Glob::new(["in/*/../x"]).is_err());
+    assert!(Glob::new(["in/*/../x"], |_| false).is_err());
     assert!(["/x", "../x", ""].iter().all(|pattern| Glob::confined([pattern]).is_err()));
 }
 
@@ -92,18 +223,18 @@ fn nothing_is_written_outside_the_folder() {
     for items in [
         vec![file("../x")],
         vec![file("a//x")],
-        vec![link("l", "..")],
-        vec![link("l", "/")],
-        vec![link("a/l", "../..")],
-        vec![link("here", "."), link("l", "here/..")],
+        vec![link("l", ".."), file("l/x")],
+        vec![link("a/l", "../.."), item(b"a/l", FileKind::Folder, 0o700, "")],
+        vec![link("l", ".."), hard_link("x", "l/beside")],
+        vec![hard_link("x", "../beside")],
         vec![link("here", "."), link("here/l", "..")],
         vec![file("x/y"), file("x")],
     ] {
         let outer = tempfile::tempdir().unwrap();
         let dir = outer.path().join("inner");
-        std::fs::create_dir(&dir).unwrap();
+        fs::create_dir(&dir).and_then(|()| fs::write(outer.path().join("beside"), "")).unwrap();
         assert!(write(TreeWriter::new(&dir), &items).is_err(), "{items:?}");
-        assert_eq!(outer.path().read_dir().unwrap().count(), 1);
+        assert_eq!(outer.path().read_dir().unwrap().count(), 2);
     }
 }
 
@@ -111,17 +242,8 @@ fn nothing_is_written_outside_the_folder() {
 fn a_replaced_link_is_not_written_through() {
     let dir = tempfile::tempdir().unwrap();
     let later = item(b"l", FileKind::File, 0o644, "later");
-    write(TreeWriter::new(dir.path()), &[file("a"), link("l", "a"), later.clone()]).unwrap();
-    assert_eq!(read(dir.path(), &["*"]).unwrap(), [file("a"), later]);
-}
-
-#[test]
-fn a_confined_walk_neither_follows_nor_gives_a_link_that_leaves() {
-    let (dir, outside) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    std::fs::write(outside.path().join("x"), "").unwrap();
-    offshoot_os::symlink(outside.path(), &dir.path().join("out")).unwrap();
-    assert_eq!(read(dir.path(), &["out/*"]).unwrap(), []);
-    assert!(read(dir.path(), &["*"]).unwrap_err().to_string().contains("outside its folder"));
+    write(TreeWriter::new(dir.path()), &[file("a"), link("l", "a"), later]).unwrap();
+    assert_eq!(["a", "l"].map(|name| fs::read_to_string(dir.path().join(name)).unwrap()), ["", "later"]);
 }
 
 #[test]
@@ -139,8 +261,8 @@ fn a_walk_with_little_memory_resumes_anywhere() {
     let paths: Vec<_> = paths.iter().map(String::as_bytes).collect();
     for done in (0..paths.len()).step_by(97) {
         let after = done.checked_sub(1).map(|last| paths[last]);
-        let walk = Glob::new(["**"]).unwrap().walk(dir.path(), after).with_memory_bytes(0);
-        assert!(walk.map(|found| found.unwrap().0.path).eq(paths[done..].iter().copied()), "after {done}");
+        let walk = Glob::confined(["**"]).unwrap().walk(dir.path(), after).with_memory_bytes(0);
+        assert!(walk.map(|found| found.unwrap().path).eq(paths[done..].iter().copied()), "after {done}");
     }
 }
 
@@ -154,16 +276,16 @@ fn a_glob_may_be_as_long_as_a_path() {
 fn a_tree_of_any_depth_is_removed() {
     let base = tempfile::tempdir().unwrap();
     let (root, spare, outside) = (base.path().join("root"), base.path().join("spare"), base.path().join("outside"));
-    std::fs::create_dir_all(outside.join("kept")).unwrap();
-    std::fs::create_dir(&root).unwrap();
+    fs::create_dir_all(outside.join("kept")).unwrap();
+    fs::create_dir(&root).unwrap();
     std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
     // It grows from the top, since no path could name its bottom.
     let chain: std::path::PathBuf = std::iter::repeat_n("d", 100).collect();
     for _ in 0..300 {
-        std::fs::create_dir_all(spare.join(&chain)).unwrap();
-        std::fs::rename(&root, spare.join(&chain).join("e")).unwrap();
+        fs::create_dir_all(spare.join(&chain)).unwrap();
+        fs::rename(&root, spare.join(&chain).join("e")).unwrap();
         offshoot_os::set_file_mode(&spare.join(&chain), 0o500).unwrap();
-        std::fs::rename(&spare, &root).unwrap();
+        fs::rename(&spare, &root).unwrap();
     }
     offshoot_filetree::remove_tree(&root).unwrap();
     assert!(!root.exists() && outside.join("kept").exists());

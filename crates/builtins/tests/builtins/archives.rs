@@ -2,7 +2,7 @@
 
 use crate::harness::{Call, builtin, shell};
 use crate::values::*;
-use offshoot_graph::FileKind::{File as Plain, Folder, Symlink};
+use offshoot_graph::FileKind::{File as Plain, Folder};
 
 fn tar(files: &[File]) -> Vec<u8> {
     builtin("tar", [&Stream::of_files(files)], BYTES).run().bytes()
@@ -12,15 +12,25 @@ fn untar(archive: &[u8]) -> Call {
     builtin("untar", [&Stream::of_bytes(archive)], FILES)
 }
 
+fn link(path: &str, target: &str) -> File {
+    (offshoot_graph::FileHeader::link(path.to_owned(), target.to_owned()), Vec::new())
+}
+
+/// Without times, and without what they say of the folders above them.
+fn bare(mut files: Vec<File>) -> Vec<File> {
+    files.iter_mut().for_each(|(file, _)| (file.notes, file.layout.folder_modes) = Default::default());
+    files
+}
+
 /// Sorted by path.
 fn tree() -> Vec<File> {
     let long = format!("long/{}/{}", "d".repeat(90), "é".repeat(40));
     vec![
         file("a b/run.sh", Plain, 0o755, "echo"),
-        file("a b/up", Symlink, 0o777, "../big"),
+        link("a b/up", "../big"),
         file("big", Plain, 0o600, noise(&mut fastrand::Rng::with_seed(0), (1 << 20) + 513)),
         file("empty", Plain, 0o644, ""),
-        file("far", Symlink, 0o777, &long[..]),
+        link("far", &long),
         file("hollow", Folder, 0o750, ""),
         file(long, Plain, 0o644, [7; 512]),
         file(*b"not-utf8-\xFF", Plain, 0o644, "x"),
@@ -36,38 +46,34 @@ fn a_tree_survives_the_tar_tool_in_both_directions() {
     for format in ["gnu", "pax"] {
         let mut files = untar(&shell(folder.path(), &format!("tar --format={format} -cf - ."), b"")).run().files();
         files.sort_by_key(|(header, _)| header.path.clone());
-        assert!(files == tree(), "{format}: {:?}", files.iter().map(|file| &file.0).collect::<Vec<_>>());
+        assert!(bare(files) == tree(), "{format}");
     }
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn hard_links_become_symbolic_and_special_files_fail() {
+fn hard_links_have_no_data_and_special_files_fail() {
     let folder = tempfile::tempdir().unwrap();
     let archive = |script| untar(&shell(folder.path(), script, b""));
     let linked = archive("mkdir d; echo x > a; ln a d/b; tar --format=ustar -cf - a d").run().files();
-    assert_eq!(linked[1..], [file("d/b", Symlink, 0o777, "../a")]);
+    builtin("_content", [&Stream::of_files(&linked[1..])], BYTES)
+        .fails_with("`d/b` has no `data`: it is a hard link to `a`");
     archive("mkfifo pipe; tar -cf - pipe").fails_with("`pipe` isn't a file");
 }
 
 #[test]
 fn archives_come_back_whole_also_when_joined() {
-    assert!(untar(&[tar(&tree()), tar(&[]), tar(&tree())].concat()).run().files() == [tree(), tree()].concat());
+    assert!(bare(untar(&[tar(&tree()), tar(&[]), tar(&tree())].concat()).run().files()) == [tree(), tree()].concat());
     assert_eq!(untar(&tar(&[])).run().files(), []);
 }
 
 #[test]
 fn nothing_leaves_its_folder() {
-    let link = |path, target| file(path, Symlink, 0o777, target);
+    assert_eq!(bare(untar(&tar(&[link("/x", "/tmp")])).run().files()), [link("x", "/tmp")]);
     for (files, reason) in [
         (vec![file("../x", Plain, 0o644, "")], "`..`"),
         (vec![file("a/../../x", Folder, 0o755, "")], "`..`"),
-        (vec![file("/x", Plain, 0o644, "")], "absolute"),
-        (vec![link("x", "/tmp")], "outside"),
         (vec![link("x", "")], "not a path"),
-        (vec![link("x", "..")], "outside"),
-        (vec![link("a/x", "../../y")], "outside"),
-        (vec![link("here", "."), link("x", "here/../y")], "could leave"),
         (vec![link("a/up", ".."), link("a/up/x", "../..")], "under a link"),
         (vec![link("a", "b"), file("./a//x", Plain, 0o644, "")], "under a link"),
     ] {

@@ -3,6 +3,7 @@
 use crate::harness::{builtin, shell};
 use crate::values::*;
 use fastrand::Rng;
+use offshoot_graph::FileForm;
 use offshoot_graph::{Shape, Type, Value};
 use std::time::Duration;
 
@@ -47,6 +48,17 @@ fn the_gzip_tool_reads_ours_and_we_read_its() {
 }
 
 #[test]
+fn a_reader_of_one_member_gets_all_that_gzip_wrote() {
+    for (length, level) in [(0, 6), (1 << 20, 0), (2 << 20, 1), ((2 << 20) + 5, 9)] {
+        let data = builtin("random_bytes", [], BYTES).arg(int(length)).arg(int(1)).run();
+        let (ours, _) = builtin("gzip", [&data], BYTES).arg(int(level)).run_roughly(&mut Rng::with_seed(0)).unwrap();
+        let mut first_member = Vec::new();
+        std::io::copy(&mut flate2::read::GzDecoder::new(&ours.bytes()[..]), &mut first_member).unwrap();
+        assert!(first_member == data.bytes(), "{length} bytes");
+    }
+}
+
+#[test]
 fn the_zstd_library_reads_ours_and_we_read_its() {
     for length in [0, 1, (4 << 20) + 5] {
         let data = noise(&mut Rng::with_seed(0), length);
@@ -62,12 +74,14 @@ fn the_zstd_library_reads_ours_and_we_read_its() {
 #[test]
 fn compressed_bytes_are_pinned() {
     let numbers = Stream::of_bytes((0..400_000).map(|number| format!("{}\n", number * 7 % 9973)).collect::<String>());
-    let digest =
-        |name, level| blake3::hash(&builtin(name, [&numbers], BYTES).arg(int(level)).run().bytes()).to_string();
-    assert_eq!(
-        [&digest("zstd", 3)[..16], &digest("gzip", 1)[..16], &digest("gzip", 6)[..16]],
-        ["f44ed67533c76845", "50d28a1b297ada82", "893c427e7f412659"]
-    );
+    let digest = |name, level, form: FileForm| {
+        blake3::hash(&builtin(name, [&numbers], BYTES).arg(int(level)).arg(form.to_argument()).run().bytes())
+            .to_string()[..16]
+            .to_owned()
+    };
+    let all = |form| [digest("zstd", 3, form), digest("gzip", 1, form), digest("gzip", 6, form)];
+    assert_eq!(all(FileForm::First), ["f44ed67533c76845", "50d28a1b297ada82", "893c427e7f412659"]);
+    assert_eq!(all(FileForm::default()), ["f44ed67533c76845", "7903b01a4a706043", "f6446514e01418fb"]);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 mod archives;
 mod formats;
+#[cfg(target_os = "linux")]
+mod gnu_tar;
 mod harness;
 mod keyed;
 mod mangled;

@@ -1,7 +1,9 @@
 //! `files` and `keep`.
 
 use crate::support::*;
-use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileHeader, FileKind, Piece};
+use offshoot_graph::{
+    CommandEvent, CommandOutcome::*, CommandOutput, CommandSpec, FileForm, FileHeader, FileKind, Piece,
+};
 
 fn file(path: &[u8], kind: FileKind, mode: u32, body: &[u8]) -> Vec<Piece> {
     let header = FileHeader::new(path.to_vec(), kind, mode);
@@ -59,7 +61,8 @@ fn kept_files_come_back_sorted_with_their_kinds_and_modes() {
     ];
     let given = kept.iter().rev().flatten().cloned().collect();
     let spec = CommandSpec { files: true, pipes: vec!["pipe".into()], ..sh("touch a.o sub/b.o") };
-    let (outcome, record) = Bench::new().run(keeping(&["**", "!**/*.o"], spec), vec![given, vec![]]);
+    let (outcome, record) = Bench::new()
+        .run(CommandSpec { kept_form: FileForm::First, ..keeping(&["**", "!**/*.o"], spec) }, vec![given, vec![]]);
     assert_eq!(outcome, Accepted(0));
     assert!(joined(&record.outputs[CommandOutput::Files as usize]) == kept.concat());
 }
@@ -67,12 +70,18 @@ fn kept_files_come_back_sorted_with_their_kinds_and_modes() {
 #[test]
 fn keeping_nothing_needs_no_request() {
     let bench = Bench::new();
-    bench.runner.spawn(1, keeping(&["*.missing"], sh("true")));
+    bench.runner.spawn(1, CommandSpec { keep_optional: vec!["*.missing".into()], ..keeping(&[], sh("true")) });
     assert_eq!(bench.next(), CommandEvent::Finished(Accepted(0)));
 }
 
 #[test]
-fn a_link_out_of_the_folder_is_not_kept() {
-    let message = Bench::new().failure(keeping(&["*"], sh(r#"ln -s "$HOME" out"#)), vec![]);
-    assert!(message.contains("`out`") && message.contains("outside its folder"), "{message}");
+fn each_glob_must_match_unless_the_command_has_failed() {
+    let (bench, globs) = (Bench::new(), ["a", "!b", "b", "home/*", "c*"]);
+    let script = r#"touch a b "$HOME/x"; ln -s "$HOME" home"#;
+    for read in [[true, false, true], [true, false, false]] {
+        let message = bench.failure(CommandSpec { read, ..keeping(&globs, sh(script)) }, vec![]);
+        assert!(message.contains("matches `b` or `home/*` or `c*` of"), "{message}");
+    }
+    let (outcome, record) = bench.run(CommandSpec { check: None, ..keeping(&globs, sh("touch a; exit 3")) }, vec![]);
+    assert_eq!((outcome, record.outputs[CommandOutput::Files as usize].len()), (Accepted(3), 2));
 }

@@ -12,7 +12,7 @@ use super::wait;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::sources::files::{self, Listing, Match};
-use crate::sources::pattern::Pattern;
+use crate::sources::pattern::{Pattern, is_optional};
 use crate::store::Store;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -37,6 +37,14 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
     let excluded: Vec<_> = excluded
         .map(|text| text.slice(if text.starts_with(bucket.as_bytes()) { bucket.len().. } else { 0.. }))
         .collect();
+    let holds_any = |folder: &[u8]| {
+        let folder = Object::parse(format!("{bucket}{}", String::from_utf8_lossy(folder)));
+        // A store that can't be listed fails again, and says so.
+        folder.is_ok_and(|folder| wait(async { Ok(folder.list_level("").next().await) }).is_ok_and(|it| it.is_some()))
+    };
+    let as_given = Pattern::among(text.to_owned().into(), [], holds_any)?;
+    let excluded: Vec<_> = excluded.iter().map(|text| as_given.spell_out(text)).collect();
+    let text = &*String::from_utf8_lossy(&as_given.spell_out(text.as_bytes())).into_owned();
     let pattern = Pattern::new(text.to_owned().into(), excluded.clone())?;
     let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
@@ -50,6 +58,7 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
             glob,
             origin: key_of(&start.path),
             is_literal: pattern.is_literal(),
+            may_be_absent: is_optional(start.args) && FileForm::of_arguments(start.args) != FileForm::First,
             records: RecordFinder::default(),
             window: BTreeMap::new(),
             last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
@@ -69,6 +78,7 @@ struct ObjectListing {
     glob: Glob,
     origin: u64,
     is_literal: bool,
+    may_be_absent: bool,
     records: RecordFinder,
     /// The ETag and size of each match that is waiting, by path.
     window: BTreeMap<String, (Option<String>, u64)>,
@@ -130,7 +140,7 @@ impl ObjectListing {
         let reads: Vec<_> = self.registered.iter().map(|(_, it)| (it.object.to_string(), it.identity())).collect();
         if !reads.is_empty() {
             ask(self.store.clone(), Question::Reads(reads)).await?;
-        } else if self.last.is_empty() && (self.is_literal || !self.has_base().await?) {
+        } else if self.last.is_empty() && !self.may_be_absent && (self.is_literal || !self.has_base().await?) {
             return fail(format!("can't read files in `{}`: there is no such object or folder", self.base));
         }
         Ok(())

@@ -26,7 +26,7 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
     }
     // A last part that only has escapes names a folder too, and takes what is below it.
     let takes_folders = !is_last || is_literal || part.contains('\\');
-    let (listed, name_glob) = (folder.list_level(start), Glob::new([format!("./{part}")]).ok());
+    let (listed, name_glob) = (folder.list_level(start), Glob::confined([format!("./{part}")]).ok());
     let prefix = folder.prefix();
     let descend = move |entry: Listed| {
         let name_fits = |inner: &Object| {

@@ -52,8 +52,15 @@ impl Pattern {
     }
 
     pub fn exclude_literally(&mut self, path: &[u8]) {
-        self.excluded
-            .push(path.iter().flat_map(|&byte| is_special(byte).then_some(b'\\').into_iter().chain([byte])).collect());
+        self.excluded.push(escaped(path).into());
+    }
+
+    /// A glob or an exclusion that starts as this glob does, written so that it means the same without `is_folder`.
+    pub fn spell_out(&self, text: &[u8]) -> Bytes {
+        let folder =
+            self.spelt_out.iter().rfind(|folder| text.get(folder.len()) == Some(&b'/') && text.starts_with(folder));
+        let (folder, rest) = text.split_at(folder.map_or(0, Vec::len));
+        [&escaped(folder), rest].concat().into()
     }
 
     /// Whether it names one path, which then has to exist.
@@ -66,6 +73,10 @@ impl Pattern {
         let is_folder = |path: &[u8]| self.spelt_out.iter().any(|known| known == path);
         Glob::new([self.glob.to_vec()].into_iter().chain(excluded), is_folder).map_err(Fault::Failed)
     }
+}
+
+fn escaped(path: &[u8]) -> Vec<u8> {
+    path.iter().flat_map(|&byte| is_special(byte).then_some(b'\\').into_iter().chain([byte])).collect()
 }
 
 fn is_special(byte: u8) -> bool {

@@ -154,7 +154,14 @@ pub fn joined(pieces: Vec<Piece>) -> Vec<Piece> {
     let runs = pieces.chunk_by(|a, b| matches!((a, b), (Piece::Data(_), Piece::Data(_))));
     let join = |run: &[Piece]| match &run[0] {
         Piece::Data(_) => Piece::Data(bytes_of(run).into()),
-        Piece::FileStart(header) => FileHeader { notes: Default::default(), ..FileHeader::decode(header) }.to_piece(),
+        // Without its times, and without the modes of its folders if those are as usual.
+        Piece::FileStart(header) => {
+            let mut header = FileHeader { notes: Default::default(), ..FileHeader::decode(header) };
+            if header.layout.folder_modes.iter().all(|mode| *mode == Some(0o755)) {
+                header.layout.folder_modes.clear();
+            }
+            header.to_piece()
+        }
         Piece::FileEnd => Piece::FileEnd,
     };
     runs.map(join).collect()

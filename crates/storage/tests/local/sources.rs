@@ -71,7 +71,7 @@ fn a_missing_input_is_named() {
     assert_fails(engine.read("read", &["state"]), "it is a folder");
     assert_fails(engine.read("read_files", &["nowhere/*.ts"]), "nowhere`: No such file");
     assert_fails(engine.read("read_files", &["nothing.ts"]), "nothing.ts`: No such file");
-    assert_eq!(engine.read("read_files", &["*.ts"]), Ok(Vec::new()));
+    assert_fails(engine.read("read_files", &["*.ts"]), "no file matches `*.ts`");
 }
 
 #[test]

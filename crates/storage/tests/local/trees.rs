@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use offshoot_graph::FileKind::{File, Folder, Symlink};
+use offshoot_graph::{FileHeader, Piece};
 use std::fs;
 use tempfile::tempdir;
 
@@ -10,7 +11,7 @@ fn a_tree_is_read_back_as_it_was_written() {
     let base = tempdir().unwrap();
     let tree = [
         entry(b"bin/run", File, 0o755, b"#!/bin/sh"),
-        entry(b"bin/up", Symlink, 0o777, b"../caf\xe9"),
+        vec![FileHeader::link("bin/up", &b"../caf\xe9"[..]).to_piece(), Piece::FileEnd],
         entry(b"caf\xe9", File, 0o400, &random(1, 3 << 20)),
         entry(b"empty/folder", Folder, 0o750, b""),
         entry(b"nothing", File, 0o640, b""),
@@ -27,7 +28,7 @@ fn a_tree_is_read_back_as_it_was_written() {
 fn nothing_is_written_outside_the_folder_or_twice() {
     let refused = [
         (file("../escaped", b"x"), "`..`"),
-        (entry(b"link", Symlink, 0o777, b"../outside"), "outside its folder"),
+        ([entry(b"link", Symlink, 0o777, b"../outside"), file("link/escaped", b"x")].concat(), "twice"),
         (file("old link/escaped", b"x"), "a file or a link"),
         ([entry(b"link", Symlink, 0o777, b"old link"), file("link/escaped", b"x")].concat(), "twice"),
         ([file("a/b", b"x"), file("a", b"x")].concat(), "twice"),
