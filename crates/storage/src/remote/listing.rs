@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use offshoot_filetree::Glob;
-use offshoot_graph::{FileKind, ObjectUrl};
+use offshoot_graph::{FileForm, FileKind, ObjectUrl};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Metadata, Object, Task};
 use offshoot_treatment::{Start, Treatment};
