@@ -1,7 +1,7 @@
 //! Acknowledges output, and keeps the journal from which a run resumes.
 
 use super::{Coordinator, Directive};
-use crate::checkpoints::{Checkpoint, CheckpointStore, Cut, End, Update, digest_of};
+use crate::checkpoints::{Checkpoint, CheckpointStore, Cut, End, Staging, Update, digest_of};
 use crate::execution::Execution;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, decode, encode};
@@ -58,6 +58,9 @@ impl Coordinator {
         let saw_failure =
             |checkpoint: &Checkpoint| checkpoint.ins.iter().chain(&checkpoint.outs).any(|pos| pos.end == End::Failed);
         checkpoints.remove(&[], |checkpoint, _| checkpoint.uncaught.unfinished || saw_failure(checkpoint));
+        // This root has checked no staged data, so a sink that waits for its commit must start, and can't be stood in for.
+        let hides_sink = |outer: &Checkpoint| outer.inner.iter().any(|(_, inner)| inner.sink == Some(Staging::OnRoot));
+        checkpoints.remove(&[], |checkpoint, committed| !committed && hides_sink(checkpoint));
         if records.is_empty() {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
         }

@@ -21,6 +21,8 @@ pub(super) struct Flush {
     reviews: Vec<FrameId>,
     bytes: u64,
     urgent: bool,
+    /// Whether the store holds checkpoints that a node has since gone back from.
+    has_void: bool,
     due: Option<Time>,
     /// The engine's `redone`, as the root knows it.
     redone: u64,
@@ -29,6 +31,14 @@ pub(super) struct Flush {
 impl Flush {
     pub fn is_urgent(&self) -> bool {
         self.urgent
+    }
+
+    pub fn note_void(&mut self) {
+        self.has_void = true;
+    }
+
+    pub fn has_void(&self) -> bool {
+        self.has_void
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -87,7 +97,7 @@ impl Execution {
             }
         }
         let urgent = std::mem::take(&mut self.flush.urgent);
-        self.flush.bytes = 0;
+        (self.flush.bytes, self.flush.has_void) = (0, false);
         while let Some((top, _)) = self.flush.updates.first_key_value() {
             self.pass_updates(*top, urgent);
         }

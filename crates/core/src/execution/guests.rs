@@ -67,11 +67,12 @@ impl Execution {
 
     pub(super) fn checkpoint_guest(&mut self, id: FrameId, checkpoint: Checkpoint) {
         let done = checkpoint.done;
-        if done {
+        if done && !self.flush.has_void() {
             self.pass_updates(id, false);
             self.report_redone();
         } else {
-            // The owner must never restart the scope from checkpoints older than a cut that it has passed on.
+            // The owner must never restart the scope from checkpoints older than a cut that it has passed on. Nor from
+            // those that this attempt found void, which would mislead every later attempt in the same way.
             self.flush_checkpoints();
         }
         self.tell_owner(id, ToOwner::Aligned(Arc::new(checkpoint)));

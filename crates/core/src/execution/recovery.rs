@@ -110,7 +110,11 @@ impl Execution {
             // Its checkpoints are only cuts of what is inside it, which may now start from earlier ones.
             node.checkpoints.clear();
         }
-        node.flushed = node.flushed.min(node.checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()));
+        let kept = node.checkpoints.last().map_or(0, |checkpoint| checkpoint.progress());
+        if kept < node.flushed {
+            node.flushed = kept;
+            self.flush.note_void();
+        }
         self.note_dirty(id);
         self.wake(id);
     }

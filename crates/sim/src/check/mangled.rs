@@ -21,7 +21,7 @@ impl Lie {
             _ if self.refused => false,
             Check::Outputs | Check::Acknowledged | Check::Once | Check::Program => !is_about_data,
             Check::Liveness => failure.summary != super::SPINNING,
-            Check::Deadline | Check::Lease | Check::Status | Check::Leak => true,
+            Check::Deadline | Check::Lease | Check::Status | Check::Events | Check::Leak => true,
             Check::Memory | Check::Waste | Check::Interface | Check::Crash => false,
         }
     }

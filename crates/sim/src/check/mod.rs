@@ -10,14 +10,16 @@
 
 mod leases;
 mod mangled;
+mod thrift;
 
 pub use leases::Leases;
 pub use mangled::Lie;
+pub use thrift::Effort;
 
-use crate::oracle::{self, Ending, History, Reference, Saved};
+use crate::oracle::{self, History, Reference, Saved};
 use crate::scenario::{Scenario, Weather};
 use crate::storage::Disk;
-use offshoot_core::{Event, Limits, Outcome, Status};
+use offshoot_core::{Limits, Outcome, Status};
 use offshoot_graph::{CommandOption, GraphId, Op, Program};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -45,6 +47,8 @@ pub enum Check {
     Status,
     /// A run without faults lost an engine or did something twice.
     Waste,
+    /// The events leave something out.
+    Events,
     /// Something outlived the run.
     Leak,
     /// The core broke a rule of its own interface.
@@ -118,8 +122,6 @@ pub fn memory(limits: &Limits, reference: &Reference, peak_bytes: u64) -> Result
 /// What has befallen a run so far.
 #[derive(Debug, Default)]
 pub struct Record {
-    /// Whether there has been any fault.
-    pub disturbed: bool,
     pub cancelled: bool,
     /// Whether anything has happened that can destroy a running command.
     pub destruction: bool,
@@ -135,7 +137,6 @@ pub struct Record {
     pub lie: Option<Lie>,
     /// A status with which a story's run may end for good.
     pub foretold: Option<Status>,
-    pub events: Vec<Event>,
     /// Of each root that has ended by itself.
     pub outcomes: Vec<Outcome>,
 }
@@ -212,15 +213,4 @@ fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str]) -> 
             Op::Value | Op::Builtin { .. } => false,
         }
     })
-}
-
-/// For a run without faults. A rejected attempt restarts its readers, so then only engines are counted.
-pub fn thrift(outcome: &Outcome, history: &History, record: &Record) -> Result<(), Failure> {
-    Failure::unless(record.engines_lost == 0, Check::Waste, "an engine was lost without a fault", record)?;
-    if history.values().flatten().any(|ending| *ending == Ending::Rejected) {
-        return Ok(());
-    }
-    let repeated = history.iter().find(|(_, attempts)| attempts.len() > 1);
-    Failure::unless(repeated.is_none(), Check::Waste, "a command started twice without a fault", repeated)?;
-    Failure::unless(outcome.bytes_redone == 0, Check::Waste, "bytes were redone without a fault", outcome)
 }

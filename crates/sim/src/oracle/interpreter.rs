@@ -5,10 +5,10 @@ use crate::scenario::{BUILTINS, Scenario};
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
 use offshoot_graph::{
-    Command, Expr, Failure, FileHeader, Graph, GraphId, Node, OnFailure, Op, Piece, Shape, Type, Value, item,
+    Command, Expr, Failure, FileHeader, Graph, GraphId, Node, OnFailure, Op, Piece, Place, Shape, Type, Value, item,
 };
 use offshoot_treatment::{Failing, Input, Output, Start, Want, catching};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// A level that no `try` has.
@@ -21,6 +21,8 @@ struct Stream {
     pieces: Rc<[Piece]>,
     /// If it ends in a failure, the level of the `try` that catches that.
     caught: Option<u16>,
+    /// Whether it depends on a command that had an attempt rejected.
+    retried: bool,
 }
 
 impl Stream {
@@ -35,7 +37,7 @@ impl Stream {
 
 impl From<Vec<Piece>> for Stream {
     fn from(pieces: Vec<Piece>) -> Self {
-        Self { pieces: pieces.into(), caught: None }
+        Self { pieces: pieces.into(), ..Self::default() }
     }
 }
 
@@ -50,6 +52,10 @@ pub struct Reference {
     pub refused: bool,
     /// Checked commands that had to run, and have no accepted attempt on their input.
     pub untested: Vec<String>,
+    /// Commands that depend on no command which had an attempt rejected.
+    pub unaffected_by_retries: BTreeSet<String>,
+    /// How many subgraphs are sure to be handed off.
+    pub hand_offs: u64,
     /// Commands that have a further attempt to try.
     pub(super) alternatives: Vec<String>,
     /// Each reader of each wire, in every item and call.
@@ -61,7 +67,7 @@ pub struct Reference {
 }
 
 pub(super) fn interpret(scenario: &Scenario, history: &History, choice: &Choice) -> Result<Reference, String> {
-    let mut interpreter = Interpreter { scenario, history, choice, reference: Reference::default() };
+    let mut interpreter = Interpreter { scenario, history, choice, retried: false, reference: Reference::default() };
     interpreter.graph(scenario.program.main, scenario.arguments.clone(), Vec::new(), true)?;
     Ok(interpreter.reference)
 }
@@ -70,6 +76,8 @@ struct Interpreter<'a> {
     scenario: &'a Scenario,
     history: &'a History,
     choice: &'a Choice,
+    /// Whether what the present node starts with depends on a command that had an attempt rejected.
+    retried: bool,
     reference: Reference,
 }
 
@@ -86,6 +94,14 @@ impl Interpreter<'_> {
             let blocks = node.blocks.iter().flat_map(|wire| items(&wires[*wire as usize]));
             let variables: Vec<Value> = variables.iter().cloned().chain(blocks).collect();
             let inputs = node.inputs.iter().map(|wire| wires[*wire as usize].clone()).collect();
+            // A subgraph passes its streams on, and only those steps in it that read them depend on them.
+            let decisive = match node.op {
+                Op::Scope { .. } | Op::If { .. } => &[],
+                Op::Each { .. } => &node.inputs[..1],
+                _ => &node.inputs[..],
+            };
+            let outer = self.retried;
+            self.retried |= node.blocks.iter().chain(decisive).any(|wire| wires[*wire as usize].retried);
             let outputs = match node.blocks.iter().filter_map(|wire| wires[*wire as usize].caught).max() {
                 Some(level) => vec![Stream::failed(level); node.outputs.len()],
                 None => self.node(graph, node, &variables, inputs, certain)?,
@@ -99,8 +115,9 @@ impl Interpreter<'_> {
             self.reference.windows += read.map(windows).sum::<u64>();
             for (wire, stream) in node.outputs.iter().zip(outputs) {
                 self.measure(&graph.wires[*wire as usize], &stream);
-                wires[*wire as usize] = stream;
+                wires[*wire as usize] = Stream { retried: stream.retried || self.retried, ..stream };
             }
+            self.retried = outer;
         }
         Ok(graph.outputs.iter().map(|wire| wires[*wire as usize].clone()).collect())
     }
@@ -129,13 +146,18 @@ impl Interpreter<'_> {
                 Ok(vec![output, failures])
             }
             Op::Command(command) => self.command(command, variables, &inputs, certain),
-            Op::Scope { body, .. } => self.graph(*body, args, inputs, certain),
+            Op::Scope { body, place } => {
+                let leaves = matches!(place, Place::Engine(_) | Place::Pool { .. }) && !self.scenario.settings.single;
+                self.reference.hand_offs += u64::from(leaves && certain);
+                self.graph(*body, args, inputs, certain)
+            }
             Op::If { condition, then, otherwise } => {
                 let chosen = if eval(condition, variables)?.as_bool() { then } else { otherwise };
                 self.graph(*chosen, args, inputs, certain)
             }
             Op::Each { body, .. } => {
                 let mut joined = vec![(Vec::new(), None); node.outputs.len()];
+                let mut retried = false;
                 for (item, data) in entries(&graph.wires[node.inputs[0] as usize], &inputs[0]) {
                     let args = args.iter().cloned().chain([item]).collect();
                     let inputs = data.into_iter().chain(inputs[1..].iter().cloned()).collect();
@@ -143,10 +165,12 @@ impl Interpreter<'_> {
                     for ((pieces, caught), result) in joined.iter_mut().zip(results) {
                         pieces.extend(result.iter().filter(|_| caught.is_none()).cloned());
                         *caught = result.caught.max(*caught);
+                        retried |= result.retried;
                     }
                 }
                 let stream = |(pieces, caught): (Vec<_>, Option<_>)| Stream {
                     caught: inputs[0].caught.max(caught),
+                    retried,
                     ..pieces.into()
                 };
                 Ok(joined.into_iter().map(stream).collect())
@@ -238,6 +262,8 @@ impl Interpreter<'_> {
         let mut process = run(0);
         let passed = Ending::Accepted { input_digest: process.input_digest };
         let attempts = self.history.get(&script.name).map_or(&[][..], Vec::as_slice);
+        self.reference.unaffected_by_retries.extend((!self.retried).then(|| script.name.clone()));
+        self.retried |= attempts.contains(&Ending::Rejected);
         let newest_first = |ending| (1..=attempts.len()).rev().filter(move |nonce| attempts[nonce - 1] == ending);
         let mut candidates: Vec<usize> = newest_first(passed).collect();
         let salvaged = Ending::Salvaged { input_digest: process.input_digest };
@@ -299,7 +325,10 @@ fn entries(shape: &Shape, stream: &Stream) -> Vec<(Value, Option<Stream>)> {
     let file = |pieces: &[Piece]| {
         let [Piece::FileStart(header), ..] = pieces else { return None };
         let caught = stream.caught.filter(|_| pieces.last() != Some(&Piece::FileEnd));
-        Some((FileHeader::decode(header).to_record(), Some(Stream { pieces: pieces.into(), caught })))
+        Some((
+            FileHeader::decode(header).to_record(),
+            Some(Stream { pieces: pieces.into(), caught, retried: stream.retried }),
+        ))
     };
     stream.pieces.split_inclusive(|piece| *piece == Piece::FileEnd).filter_map(file).collect()
 }

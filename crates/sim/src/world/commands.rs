@@ -33,7 +33,14 @@ impl World<'_> {
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();
         Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;
+        // It was stopped with its readers, and a retry has since taken one of them back.
+        let is_wanted_after_all =
+            script.unchecked && attempts.last() == Some(&Ending::Unfinished) && !self.effort.rejections.is_empty();
         attempts.push(Ending::Unfinished);
+        // An earlier root's engines have lower numbers.
+        if engine >= self.root && !is_wanted_after_all {
+            *self.effort.starts.entry(script.name.clone()).or_default() += 1;
+        }
         self.count(if attempt == 0 { "commands started" } else { "commands started again" });
         let command = Command::new(spec, Process::start(script, attempt as u64 + 1), attempt, &mut self.dice);
         self.machine(engine).commands.insert(id, command);
@@ -66,6 +73,8 @@ impl World<'_> {
         let finished = matches!(events.last(), Some(CommandEvent::Finished(_)));
         if finished && command.is_rejected() && command.salvage {
             self.count("failures caught");
+        } else if finished && command.is_rejected() && engine >= self.root {
+            *self.effort.rejections.entry(command.process.script.name.clone()).or_default() += 1;
         }
         events.into_iter().for_each(|event| self.report(engine, id, &mut command, event));
         if !finished {

@@ -1,8 +1,8 @@
 //! The life of a run: its roots start, crash or finish, and are resumed until nothing is left to do.
 
 use super::orchestrator::Orchestrator;
-use super::{Checked, Due, World};
-use crate::check::{self, Check, Failure};
+use super::{Checked, Due, Meddling, World};
+use crate::check::{self, Check, Effort, Failure};
 use crate::oracle::{self, Ending};
 use crate::scenario::Weather;
 use offshoot_core::{Engine, EngineReport, Outcome, Request, Run, Status, Time};
@@ -62,6 +62,9 @@ fn keeps_going(node: &Node) -> bool {
 impl World<'_> {
     pub(super) fn start_root(&mut self) -> Checked {
         self.root = self.incarnation * IDS_PER_INCARNATION;
+        let lasting = Weather { strikes: Default::default(), ..self.weather.clone() };
+        let disturbed = !lasting.is_calm() || matches!(self.meddling, Meddling::Mangle(_));
+        self.effort = Effort { disturbed, is_resumed: self.incarnation > 0, ..Effort::default() };
         self.incarnation += 1;
         self.phase = Phase::Running { since: self.now };
         self.storage.lock().reopen();
@@ -152,6 +155,7 @@ impl World<'_> {
         self.record.outcomes.push(outcome.clone());
         let succeeded = outcome.status == Status::Succeeded || check::is_refusal(outcome);
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
+        self.effort.check(outcome, &reference)?;
         self.progress();
         if !succeeded && !is_foretold && !check::blames_once_command(outcome, self.scenario) {
             let is_hopeless = self.record.lie.is_some() && self.incarnation > INCARNATIONS_AFTER_A_LIE_MAX;
@@ -165,9 +169,6 @@ impl World<'_> {
             let agrees = reference.refused == check::is_refusal(outcome);
             Failure::unless(agrees, Check::Status, "a `fail` was missed or made up", outcome)?;
             check::memory(&self.scenario.settings.limits, &reference, self.record.peak_buffered_bytes)?;
-        }
-        if !self.record.disturbed {
-            check::thrift(outcome, &self.history, &self.record)?;
         }
         self.weather.strikes.clear();
         self.phase = Phase::Lingering;

@@ -32,7 +32,7 @@ impl World<'_> {
         self.trace(format_args!("!! {hazard:?} #{victim}"));
         self.count(&format!("struck by {hazard:?}"));
         self.record.destruction |= hazard.destroys();
-        self.record.disturbed |= hazard != Hazard::Status;
+        self.effort.disturbed |= hazard != Hazard::Status;
         self.progress();
     }
 

@@ -264,7 +264,7 @@ impl World<'_> {
             }
             _ => {}
         }
-        self.record.events.push(event);
+        self.effort.events.push(event);
     }
 
     /// Ends a process. If that is `noticed`, the orchestrator reports it.

@@ -11,7 +11,7 @@ mod orchestrator;
 mod scene;
 mod spool;
 
-use crate::check::{Failure, Leases, Record};
+use crate::check::{Effort, Failure, Leases, Record};
 use crate::dice::Dice;
 use crate::oracle::History;
 use crate::scenario::{Plant, Scenario, Weather};
@@ -78,6 +78,7 @@ pub struct World<'a> {
     lingering: BTreeSet<String>,
 
     record: Record,
+    effort: Effort,
     history: History,
     leases: Leases,
     /// When data last moved or a fault last healed, which may be yet to come.
@@ -90,7 +91,8 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, weather: Weather, tracer: Tracer<'a>, tally: &'a mut Tally) -> Self {
         Self {
             scenario,
-            record: Record { disturbed: !weather.is_calm(), ..Record::default() },
+            record: Record::default(),
+            effort: Effort::default(),
             weather,
             tracer,
             tally,
@@ -118,8 +120,7 @@ impl<'a> World<'a> {
         }
     }
 
-    pub fn with(mut self, meddling: Meddling<'a>) -> Self {
-        self.record.disturbed |= matches!(meddling, Meddling::Mangle(_));
+    pub fn with(self, meddling: Meddling<'a>) -> Self {
         Self { meddling, ..self }
     }
 
@@ -127,8 +128,8 @@ impl<'a> World<'a> {
     pub fn run(mut self) -> Result<u64, Failure> {
         let name = match self.meddling {
             Meddling::Mangle(_) => "mangled",
-            _ if self.record.disturbed => "stormy",
-            _ => "calm",
+            _ if self.weather.is_calm() => "calm",
+            _ => "stormy",
         };
         self.trace(format_args!("==== {name} run: {:?}", self.weather));
         self.count(&format!("{name} runs"));

@@ -109,8 +109,9 @@ impl<'a> Scene<'a> {
         self.hosts(name).pop().expect("it has one")
     }
 
+    /// Those of the latest root.
     pub fn events(&self) -> &[Event] {
-        &self.world.record.events
+        &self.world.effort.events
     }
 
     /// Of each root that has ended by itself.

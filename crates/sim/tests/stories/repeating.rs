@@ -57,3 +57,57 @@ fn a_replay_may_diverge_in_a_sink_that_the_root_runs_for_another_engine() {
             assert_eq!(outcome.subgraph.as_deref(), Some("work/exec"));
         });
 }
+
+#[test]
+fn the_failure_of_a_lost_attempt_does_not_haunt_the_attempts_after_it() {
+    story(
+        r#"
+        let tried = try {
+            let work = random_bytes(8) | exec(["work", "failures=1"], repeatable: true, keep: ["kept*"]) on engine()
+            concat("{work.status}" | bytes(), work.files | each(file => file.data), work.stdout) | sha256() | bytes()
+        } on engine()
+        if tried.ok { tried.value } else { "failed" | bytes() } | write("result")
+        "#,
+    )
+    .with(|it| (it.settings.limits.whole_bytes_max, it.settings.limits.checkpoint_every_bytes) = (1, 280))
+    .tell(|run| {
+        run.keep_running("work");
+        let (owner, worker) = (run.host("tried"), run.host("tried/work/exec"));
+        run.wait_ms(20);
+
+        // The owner gets the marks of an attempt that failed, but not all of its files.
+        run.freeze(owner);
+        run.let_exit("work");
+        run.wait_ms(150);
+        run.freeze(worker);
+        run.thaw(owner);
+        run.wait_ms(20);
+        run.kill(worker);
+        run.finish();
+
+        assert!(run.starts("work") <= 3, "it started {} times", run.starts("work"));
+    });
+}
+
+#[test]
+fn a_resume_runs_no_item_twice() {
+    story(
+        r#"
+        exec(["list", "prelude=12", "differs_from=0", "same_length=1"]) | chunks(1) | each(item => {
+            exec(["work{item.path}", "prelude=40", "differs_from=0"]) on pool(size: 2) | write("{item.path}")
+        }, width: 2)
+        "#,
+    )
+    .tell(|run| {
+        // A slow item keeps the one after it, which has finished, long enough for its marks to be journalled.
+        run.keep_running("work00000000");
+        run.until(|run| run.successes("work00000001") == 1);
+        run.wait_ms(150);
+        run.kill(run.root());
+        let items = (0..12).map(|number| format!("work{number:08}"));
+        let before: Vec<_> = items.map(|item| (run.starts(&item), item)).collect();
+        run.finish();
+
+        assert!(before.iter().all(|(starts, item)| run.starts(item) <= starts + 1));
+    });
+}

@@ -1,0 +1,60 @@
+//! A root that meets no fault wastes nothing, and tells of every hand-off.
+
+use super::{Check, Failure};
+use crate::oracle::Reference;
+use offshoot_core::{Event, Outcome};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What one root and its engines have done.
+#[derive(Debug, Default)]
+pub struct Effort {
+    /// Whether any fault has struck them.
+    pub disturbed: bool,
+    pub is_resumed: bool,
+    /// By the command's name.
+    pub starts: BTreeMap<String, u64>,
+    pub rejections: BTreeMap<String, u64>,
+    pub events: Vec<Event>,
+}
+
+impl Effort {
+    pub fn check(&self, outcome: &Outcome, reference: &Reference) -> Result<(), Failure> {
+        if self.disturbed || self.is_resumed || !self.rejections.is_empty() {
+            return Ok(());
+        }
+        self.check_commands(reference)?;
+        self.check_engines()?;
+        Failure::unless(outcome.bytes_redone == 0, Check::Waste, "bytes were redone without a fault", outcome)
+    }
+
+    /// A command starts again only after its own rejection, or that of a command which it depends on.
+    fn check_commands(&self, reference: &Reference) -> Result<(), Failure> {
+        let is_unaffected =
+            |name: &&String| self.rejections.is_empty() || reference.unaffected_by_retries.contains(*name);
+        for (name, &starts) in self.starts.iter().filter(|(name, _)| is_unaffected(name)) {
+            let reasons = self.rejections.get(name).copied().unwrap_or(0);
+            let summary = if self.is_resumed {
+                "a resume started a command twice"
+            } else {
+                "a command started twice without a fault"
+            };
+            Failure::unless(starts <= 1 + reasons, Check::Waste, summary, (name, starts, &self.rejections))?;
+        }
+        Ok(())
+    }
+
+    fn check_engines(&self) -> Result<(), Failure> {
+        let mut working = BTreeSet::new();
+        for event in &self.events {
+            match event {
+                Event::EngineStarted { engine, .. } => drop(working.insert(engine)),
+                Event::EngineFinished { engine } => drop(working.remove(engine)),
+                Event::EngineLost { .. } => {
+                    return Err(Failure::new(Check::Waste, "an engine was lost without a fault", format!("{event:?}")));
+                }
+                _ => {}
+            }
+        }
+        Failure::unless(working.is_empty(), Check::Events, "an engine has no engine_finished", working)
+    }
+}
