@@ -28,6 +28,7 @@ mod contract {
     mod secrets;
     mod steps;
     mod streams;
+    mod trees;
 }
 
 /// Engines that die, freeze, are cut off or are moved.

@@ -48,7 +48,13 @@ pub fn choose(graphs: &mut [Graph], of_run: FileForm) {
             let is_told = is_one_of(node, &MAKERS) || is_first && is_one_of(node, &CHANGED);
             match &mut node.op {
                 Op::Builtin { .. } if is_told => node.args.push(Expr::Const(form.to_argument())),
-                Op::Command(command) => command.kept_form = form,
+                Op::Command(command) => {
+                    command.kept_form = form;
+                    // Its times differ between attempts. Readers must start again with it, or they would get a mixture.
+                    if outputs.clone().any(|need| need.is_laid_out) {
+                        command.options.remove(&CommandOption::Repeatable);
+                    }
+                }
                 Op::Each { body, .. } => {
                     noted.extend(outputs.enumerate().filter(|(_, need)| need.is_laid_out).map(|(at, _)| (*body, at)));
                 }

@@ -8,18 +8,28 @@ const HEIGHTS: [usize; 3] = [360, 240, 144];
 #[test]
 #[ignore = "needs ffmpeg"]
 fn every_rendition_plays_whole_after_the_cutter_and_an_encoder_die() {
+    check_with("libx264");
+}
+
+#[test]
+#[ignore = "needs ffmpeg"]
+fn a_source_whose_codec_mpeg_ts_cannot_hold_keeps_its_video() {
+    check_with("prores");
+}
+
+fn check_with(codec: &str) {
     let folder = Folder::new();
     let sources =
         format!("-f lavfi -i testsrc2=s=640x360:r={FRAMES_PER_SECOND}:d={SECONDS} -f lavfi -i sine=d={SECONDS}");
-    shell(&folder, &format!("ffmpeg -v error {sources} -c:v libx264 -g {FRAMES_PER_SECOND} film.mp4"));
+    shell(&folder, &format!("ffmpeg -v error {sources} -c:v {codec} -g {FRAMES_PER_SECOND} film.mov"));
     // The real ffmpeg, held before it exits, when its output is already on its way.
     let real = shell(&folder, "command -v ffmpeg");
-    let held = r#"case "$*" in *hls_time*) hold cut ;; *) hold encode ;; esac"#;
+    let held = r#"case "$*" in *segment_time*) hold cut ;; *) hold encode ;; esac"#;
     folder.write("bin/ffmpeg", format!("#!/bin/sh -e\n{} \"$@\"\n{held}\n", real.trim()));
     shell(&folder, "chmod +x bin/ffmpeg");
 
     let renditions = HEIGHTS.map(|height| format!(r#"{{"height":{height},"kbps":{}}}"#, 2 * height)).join(",");
-    let words = format!("source=film.mp4 out=out seconds=2 engines=2 renditions=[{renditions}]");
+    let words = format!("source=film.mov out=out seconds=2 engines=2 renditions=[{renditions}]");
     let mut run = folder.start(&example("hls"), &words);
     for (step, commands, subgraph) in [("cut", 1, "pieces/cut"), ("encode", 6, "segments[0]/ladder")] {
         run.until_held(step, commands);
@@ -44,7 +54,7 @@ fn every_rendition_plays_whole_after_the_cutter_and_an_encoder_die() {
         // Segments that were swapped or shifted by a frame would look unlike the source.
         let both = format!("[0:v]setpts=PTS-STARTPTS[seen]; [1:v]scale=-2:{height}[source]; [seen][source]psnr=f=-");
         let frames =
-            shell(&folder, &format!("ffmpeg -v fatal -i {playlist} -i film.mp4 -lavfi '{both}' -an -f null -"));
+            shell(&folder, &format!("ffmpeg -v fatal -i {playlist} -i film.mov -lavfi '{both}' -an -f null -"));
         let scores: Vec<f64> =
             frames.split_whitespace().filter_map(|word| word.strip_prefix("psnr_y:")?.parse().ok()).collect();
         assert!(scores.len() == SECONDS * FRAMES_PER_SECOND && scores.iter().all(|&score| score > 28.0), "{scores:?}");

@@ -3,6 +3,7 @@
 mod build;
 mod hls;
 mod logs;
+mod trees;
 
 use crate::support::{Folder, program};
 
