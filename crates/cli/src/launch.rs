@@ -54,6 +54,7 @@ impl Prepared {
         if options.keep_going {
             program.keep_going();
         }
+        offshoot_lang::fit_to_arguments(&mut program, &arguments);
         let copy = options.events.as_deref().filter(|path| !is_same_file(path, &Root::events_path(state)));
         let open = |path: &Path| {
             let wrong = |error| Error::invalid(format!("cannot write events to `{}`: {error}", path.display()));

@@ -16,6 +16,7 @@ mod units;
 
 pub use arguments::bind_arguments;
 pub use diagnostics::Diagnostics;
+pub use emit::fit_to_arguments;
 pub use format::format_named;
 use offshoot_graph::Program;
 use offshoot_treatment::Registry;

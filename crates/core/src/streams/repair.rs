@@ -3,6 +3,7 @@
 use super::buffer::Found;
 use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
+use offshoot_graph::{Shape, Type};
 
 /// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
 const RERUNS_FOR_ROOM_MAX: u32 = 4;
@@ -53,6 +54,11 @@ impl Streams {
         let stream = &self.streams[stream_id];
         let head = stream.head;
         let verdict = |agrees| if agrees { Verdict::Agrees } else { Verdict::Differs };
+        // No digest covers the times of files, so a reader that got this far without this attempt has another's.
+        let has_times = *stream.shape == Shape::Stream(Type::File) && !stopped && pos.rank() > stream.served;
+        if let Some(offset) = stream.fresh_from.filter(|&offset| has_times && pos.is_past(offset)) {
+            return Verdict::Stale(offset);
+        }
         if pos == head {
             return Verdict::Agrees;
         }

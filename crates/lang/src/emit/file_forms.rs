@@ -3,8 +3,9 @@
 //! A maker is told its [`FileForm`]. An `each` whose files reach a command's `files` notes the item in each of them, so
 //! that the command can tell a clash between items from an overlay.
 
+use super::local_paths::LocalPaths;
 use super::walk;
-use offshoot_graph::{CommandOption, Expr, FileForm, Graph, Node, Op, Shape, Type, Value, WireId};
+use offshoot_graph::{CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
@@ -14,8 +15,8 @@ const MAKERS: [&str; 2] = ["read_files", "untar"];
 const CHANGED: [&str; 3] = ["gzip", "write_files", "_missing_read_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
 const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
-const FORWARDERS: [Hidden; 6] =
-    [Hidden::Copy, Hidden::Enter, Hidden::Recover, Hidden::Salvage, Hidden::Unless, Hidden::WholeFiles];
+const FORWARDERS: [Hidden; 7] =
+    [Hidden::Copy, Hidden::Enter, Hidden::Item, Hidden::Recover, Hidden::Salvage, Hidden::Unless, Hidden::WholeFiles];
 
 #[derive(Clone, Copy, PartialEq)]
 struct Need {
@@ -36,33 +37,61 @@ impl Need {
 /// By graph and wire.
 type Needs = Vec<Vec<Need>>;
 
-pub fn choose(graphs: &mut [Graph], of_run: FileForm) {
-    let mut needs: Needs = graphs.iter().map(|graph| vec![Need::of(FileForm::Tree); graph.wires.len()]).collect();
-    let is_first = of_run == FileForm::First;
-    while !is_first && (0..graphs.len()).fold(false, |has_grown, id| spread(graphs, id, &mut needs) | has_grown) {}
-    let mut noted = BTreeSet::new();
+/// `entries` are the graphs that a run starts, each with its number of arguments.
+pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], of_run: FileForm) {
+    if of_run == FileForm::First {
+        let nodes = graphs.iter_mut().flat_map(|graph| &mut graph.nodes);
+        return nodes.for_each(|node| tell(node, FileForm::First, &[&MAKERS[..], &CHANGED].concat()));
+    }
+    let (needs, mut noted) = (settle(graphs, entries, &[]), BTreeSet::new());
     for (graph, needs) in graphs.iter_mut().zip(needs) {
-        for node in &mut graph.nodes {
-            let outputs = node.outputs.iter().map(|&wire| needs[wire as usize]);
-            let form = if is_first { of_run } else { outputs.clone().fold(FileForm::Tree, |f, need| f.max(need.form)) };
-            let is_told = is_one_of(node, &MAKERS) || is_first && is_one_of(node, &CHANGED);
-            match &mut node.op {
-                Op::Builtin { .. } if is_told => node.args.push(Expr::Const(form.to_argument())),
-                Op::Command(command) => {
-                    command.kept_form = form;
-                    // Its times differ between attempts. Readers must start again with it, or they would get a mixture.
-                    if outputs.clone().any(|need| need.is_laid_out) {
-                        command.options.remove(&CommandOption::Repeatable);
-                    }
+        for Node { op, outputs, .. } in &mut graph.nodes {
+            for output in (0..outputs.len()).filter(|&output| needs[outputs[output] as usize].is_laid_out) {
+                match op {
+                    Op::Each { body, .. } => _ = noted.insert((*body, output)),
+                    // Its times differ between attempts, so its readers must start again with it, or get a mixture.
+                    Op::Command(command) => _ = command.options.remove(&CommandOption::Repeatable),
+                    _ => {}
                 }
-                Op::Each { body, .. } => {
-                    noted.extend(outputs.enumerate().filter(|(_, need)| need.is_laid_out).map(|(at, _)| (*body, at)));
-                }
-                _ => {}
             }
         }
     }
     noted.into_iter().for_each(|(body, output)| note_item(&mut graphs[body as usize], output));
+}
+
+/// Lets a run's files carry less, where its arguments show that they are saved on a disk and not in an object store,
+/// which has no hard links. The same arguments must be given whenever the run is resumed.
+pub fn fit_to_arguments(program: &mut Program, arguments: &[Value]) {
+    if program.file_form != FileForm::First {
+        let entries =
+            [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1)));
+        settle(&mut program.graphs, &entries.collect::<Vec<_>>(), arguments);
+    }
+}
+
+/// Tells each maker its form.
+fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value]) -> Needs {
+    let known = |&(id, count): &(GraphId, usize)| (id, (0..count).map(|at| arguments.get(at).cloned()).collect());
+    let paths = LocalPaths::find(graphs, entries.iter().map(known));
+    let mut needs: Needs = graphs.iter().map(|graph| vec![Need::of(FileForm::Tree); graph.wires.len()]).collect();
+    while (0..graphs.len()).fold(false, |has_grown, id| spread(graphs, id, &paths, &mut needs) | has_grown) {}
+    for (graph, needs) in graphs.iter_mut().zip(&needs) {
+        for node in &mut graph.nodes {
+            let form = node.outputs.iter().map(|&wire| needs[wire as usize].form).max();
+            tell(node, form.unwrap_or(FileForm::Tree), &MAKERS);
+        }
+    }
+    needs
+}
+
+fn tell(node: &mut Node, form: FileForm, builtins: &[&str]) {
+    if is_one_of(node, builtins) {
+        // None of them takes a record of its own.
+        node.args.pop_if(|last| matches!(last, Expr::Const(Value::Record(_))));
+        node.args.push(Expr::Const(form.to_argument()));
+    } else if let Op::Command(command) = &mut node.op {
+        command.kept_form = form;
+    }
 }
 
 fn is_one_of(node: &Node, names: &[&str]) -> bool {
@@ -83,7 +112,7 @@ fn note_item(body: &mut Graph, output: usize) {
 }
 
 /// What a step without a body needs of its files, apart from what its own readers need.
-fn own_need(node: &Node) -> Option<Need> {
+fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
     Some(Need::of(match &node.op {
         Op::Command(command) if command.has(CommandOption::Files) => {
             return Some(Need { form: FileForm::Tree, is_laid_out: true });
@@ -96,19 +125,8 @@ fn own_need(node: &Node) -> Option<Need> {
     }))
 }
 
-/// Whether a path is sure not to be an object store's, which has no hard links.
-fn is_local(path: &Expr) -> bool {
-    match path {
-        Expr::Const(Value::String(text)) => !text.contains(&b':'),
-        Expr::Interpolate(parts) => {
-            matches!(&parts[..], [start @ Expr::Const(Value::String(text)), ..] if is_local(start) && text.contains(&b'/'))
-        }
-        _ => false,
-    }
-}
-
 /// Passes needs upstream in one graph, and into and out of its bodies. Says whether any grew.
-fn spread(graphs: &[Graph], id: usize, needs: &mut Needs) -> bool {
+fn spread(graphs: &[Graph], id: usize, paths: &LocalPaths, needs: &mut Needs) -> bool {
     let mut has_grown = false;
     let mut add = |needs: &mut Needs, graph: usize, wire: WireId, need: Need| {
         let known = &mut needs[graph][wire as usize];
@@ -117,7 +135,7 @@ fn spread(graphs: &[Graph], id: usize, needs: &mut Needs) -> bool {
         }
     };
     for node in graphs[id].nodes.iter().rev() {
-        if let Some(own) = own_need(node) {
+        if let Some(own) = own_need(node, |path| paths.is_local(id, path)) {
             let passed_on = node.outputs.iter().filter(|_| matches!(node.op, Op::Builtin { .. }));
             let need = passed_on.fold(own, |need, &wire| need.and(needs[id][wire as usize]));
             node.inputs.iter().for_each(|&wire| add(needs, id, wire, need));

@@ -35,7 +35,7 @@ pub fn finish(
     }
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
-    file_forms::choose(&mut graphs, file_form);
+    file_forms::choose(&mut graphs, &entries, file_form);
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;
     Ok(graphs.into_iter().map(|(graph, _)| graph).collect())

@@ -8,10 +8,12 @@ mod catching;
 mod file_forms;
 mod finish;
 mod guards;
+mod local_paths;
 mod survey;
 mod verify;
 pub mod walk;
 
+pub use file_forms::fit_to_arguments;
 pub use finish::finish;
 pub use guards::is_sink;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape};

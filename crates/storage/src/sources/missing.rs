@@ -1,4 +1,4 @@
-//! Looks for a source's path before it starts, so that a `try` can catch that it is missing.
+//! Looks at a source's path before it starts, so that a `try` can catch that there is nothing to read.
 
 use super::pattern::{is_optional, no_match};
 use super::tree::LocalGlob;
@@ -7,44 +7,84 @@ use crate::error::Result;
 use crate::root::Root;
 use crate::store::Store;
 use offshoot_graph::{Failure, FileForm, Location};
-use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let message = format!("can't read `{}`: there is no such file or folder", start.args[0].to_text());
-    look(store, start, &message, |root| Ok(is_absent(&root.locate(start.args[0].as_bytes()))))
+/// Its number is journalled.
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    /// Or else something is wrong with the machine, which the source itself will report.
+    Readable,
+    Missing,
+    Unreadable,
 }
 
-pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    look(store, start, &no_match(&start.args[0].to_text()), |root| {
-        let source = LocalGlob::new(root, start.args)?;
-        if FileForm::of_arguments(start.args) == FileForm::First {
-            return Ok(source.is_absent());
-        }
-        Ok(!is_optional(start.args) && (source.is_absent() || source.walk(None).next().is_none()))
+pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let name = start.args[0].to_text();
+    let missing = format!("can't read `{name}`: there is no such file or folder");
+    let unreadable = format!("can't read `{name}`: it isn't a file that this user may read");
+    look(store, start, [missing, unreadable], |root| {
+        let path = root.locate(start.args[0].as_bytes());
+        Ok(match path.metadata() {
+            Ok(found) if !found.is_file() => Finding::Unreadable,
+            found => finding(found.and_then(|_| File::open(path)).map(drop)),
+        })
     })
 }
 
-pub fn is_absent(path: &Path) -> bool {
-    path.try_exists().is_ok_and(|exists| !exists)
+pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let name = start.args[0].to_text();
+    let unreadable = format!("can't read `{name}`: it leads to a file or folder that this user may not read");
+    look(store, start, [no_match(&name), unreadable], |root| {
+        let (source, is_first_form) =
+            (LocalGlob::new(root, start.args)?, FileForm::of_arguments(start.args) == FileForm::First);
+        let mut matches = (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten().peekable();
+        if is_first_form && source.is_absent() || !is_optional(start.args) && matches.peek().is_none() {
+            return Ok(Finding::Missing);
+        }
+        let open = |found: offshoot_filetree::Found| {
+            if found.metadata.is_file() { File::open(found.on_disk).map(drop) } else { Ok(()) }
+        };
+        Ok(finding(matches.try_for_each(|found| open(found?))))
+    })
 }
 
-/// The first answer is journalled, so that every attempt at this step gives it.
+fn finding(opened: io::Result<()>) -> Finding {
+    match opened.map_err(|error| error.kind()) {
+        Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Finding::Missing,
+        Err(ErrorKind::PermissionDenied) => Finding::Unreadable,
+        _ => Finding::Readable,
+    }
+}
+
+pub fn is_absent(path: &Path) -> bool {
+    finding(path.metadata().map(drop)) == Finding::Missing
+}
+
+/// The first finding is journalled, so that every attempt at this step gives it. `messages` are for those that fail.
 fn look(
     store: &Store,
     start: Start,
-    message: &str,
-    is_missing: impl FnOnce(&Root) -> Result<bool>,
+    messages: [String; 2],
+    find: impl FnOnce(&Root) -> Result<Finding>,
 ) -> Result<Box<dyn Treatment>> {
     let given = start.args[0].as_bytes();
     if !matches!(Location::parse(given), Ok(Location::Path(_))) {
         return Ok(Box::new(Report(None)));
     }
     let (root, key) = (store.root()?, key_of(&(start.path, given)));
-    let is_missing = is_missing(root)?;
-    let was_missing = root.identities.lock().first_seen(&root.journal, key, is_missing.into())? != 0;
-    Ok(Box::new(Report(was_missing.then(|| Failure::new(start.name, message, None)))))
+    let message = match find(root) {
+        // A glob that is malformed.
+        Err(Fault::Failed(why)) => Some(why),
+        found => {
+            let first = root.identities.lock().first_seen(&root.journal, key, found? as u64)?;
+            first.checked_sub(1).and_then(|index| messages.into_iter().nth(index as usize))
+        }
+    };
+    Ok(Box::new(Report(message.map(|message| Failure::new(start.name, &message, None)))))
 }
 
 struct Report(Option<Failure>);

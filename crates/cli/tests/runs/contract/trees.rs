@@ -33,9 +33,8 @@ fn a_tree_goes_through_commands_archives_and_sinks_unchanged_and_small() {
     let expected = shell(&folder, "cd in; sh ../describe");
     assert_eq!(folder.text("seen"), expected);
     for saved in ["out/moved", "apart"] {
-        let script = format!(
-            "cd {saved}; sh -c \"$(cat $OLDPWD/describe)\"; [ $(du -sk | cut -f1) -lt 2000 ]; cmp z7 $OLDPWD/in/z1"
-        );
+        let script =
+            format!("cmp {saved}/z7 in/z1; cd {saved}; sh \"$OLDPWD/describe\"; [ $(du -sk | cut -f1) -lt 2000 ]");
         assert_eq!(shell(&folder, &script), expected.replace("4755", "755"), "{saved}");
     }
     assert!(folder.text("carried").parse::<usize>().unwrap() < MIB && folder.read("whole.tar").len() < MIB);
@@ -81,7 +80,7 @@ fn shards_that_give_different_files_with_one_path_fail_the_command_that_takes_th
     let folder = Folder::new();
     let body = |second: &str| {
         format!(
-            r#"let reports = items(["ok", "{second}"]) | each(word => sh("echo {{word}} > report", keep: ["report"]).files, width: 2)
+            r#"let reports = items(["ok", "{second}"]) | each(word => sh("echo $W > report", env: {{ W: word }}, keep: ["report"]).files, width: 2)
             exec(["cat", "report", "patch"], files: concat(reports, "a" | bytes() | file("patch"), "b" | bytes() | file("patch"))) | stdout()"#
         )
     };
@@ -163,7 +162,7 @@ fn names_that_differ_only_by_case_are_both_named_where_they_would_be_one() {
     shell(
         &folder,
         "mkdir in fat; echo 1 > in/Makefile; echo 2 > in/makefile; truncate -s 32M disk; mkfs.exfat disk
-        losetup --find --show disk > device; mount.exfat-fuse $(cat device) fat",
+        losetup --find --show disk > device; env -i /sbin/mount.exfat-fuse $(cat device) fat",
     );
     let _mounted = Mounted(&folder);
     let both = "`Makefile` and `makefile` would be one file";

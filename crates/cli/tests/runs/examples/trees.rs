@@ -28,8 +28,8 @@ fn a_release_builds_from_its_tarball_and_nothing_is_made_twice() {
         "greet/words.c",
         "#include <stdio.h>\n#include \"config.h\"\nint main(void) { puts(PACKAGE_STRING); }\n",
     );
-    ["gcc", "autoconf"].into_iter().for_each(|name| note_calls(&folder, name));
-    folder.run(&example("release"), "source=greet name=greet out=out");
+    note_calls(&folder, "gcc");
+    folder.start_in("state", &example("release"), "source=greet name=greet out=out").succeeds();
 
     assert_eq!(folder.files("out"), ["greet-binary.tar.gz", "greet.tar.gz"]);
     let said = shell(&folder, "cd out; tar -xzf greet-binary.tar.gz; greet/usr/bin/greet; readlink greet/usr/bin/hi");
@@ -39,7 +39,8 @@ fn a_release_builds_from_its_tarball_and_nothing_is_made_twice() {
         2,
         "one compile, one link"
     );
-    assert_eq!(folder.text("calls/autoconf").lines().filter(|call| !call.contains("--trace")).count(), 1);
+    let log = folder.ask("logs state");
+    assert!(log.contains("PASS: greet") && !log.contains("/missing"), "make ran autotools again:\n{log}");
 }
 
 #[test]
