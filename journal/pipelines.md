@@ -8,7 +8,7 @@
 |---|---|
 | `pipefail`, and an `ERR` trap that forgives SIGPIPE | A trap can't change a status. It doesn't run in a condition, and 141 still leaves a function or a `$(...)`. |
 | No `pipefail`, and a `DEBUG` trap that reads `PIPESTATUS` | It can't tell `a \| b` from `a \| b \|\| true`, and `if false \| cat` is true. |
-| `pipefail`, and a `DEBUG` trap that ends the script on SIGPIPE | Never wrong, but `find \| head -1` fails. It is kept only for `eval` and `source`. |
+| `pipefail`, and a `DEBUG` trap that ends the script on SIGPIPE | Never wrong, but `find \| head -1` fails. It is kept only for text that can't be wrapped. |
 | Wrap each stage but the last, so that its SIGPIPE becomes 0 | Chosen. Bash's own `pipefail` then gives the right status everywhere. |
 
 Wrapping needs only where each stage starts and ends, so a scanner of 350 lines does, and no parser's tree is built. It
@@ -24,3 +24,7 @@ Wrappers that failed:
   prints the substitution and reads it again without the `;`.
 
 So the stage is started with `&` and waited for. That costs one more `fork` for each `|`.
+
+At first `eval` and `source` were left to the `DEBUG` trap. But `sh` takes only literal text, so `eval "$LIBRARY"` is how
+programs share shell code, and the project's own history check failed on it at once. Now their text is wrapped when it is
+run, by a call to `offshoot script`.

@@ -66,9 +66,11 @@ impl Treatments<'_> {
     }
 }
 
-/// Runs the command line, with whatever treatments `extra` adds. Return its result from `main` at once: the program
-/// is also started again as each engine and guard.
+/// Runs the command line, with whatever treatments `extra` adds. Call it before any thread starts, and return its
+/// result from `main` at once: the program is also started again as each engine and guard.
 pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
+    offshoot_run::secrets::conceal_credentials();
+    offshoot_os::supervise::leave_an_init_behind();
     let result = match parse_command() {
         Ok(command) => command.run(Treatments { extra: &extra }),
         Err(request) if !request.use_stderr() => {
@@ -79,11 +81,13 @@ pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
     result.map_or_else(Error::report, |()| ExitCode::SUCCESS)
 }
 
-/// An engine and its guard pass the parser by, which would stay resident in each of hundreds.
+/// An engine and its guard pass the parser by, which would stay resident in each of hundreds. So does the helper
+/// that an `sh` calls for its `eval` and `source`.
 fn parse_command() -> std::result::Result<commands::Command, clap::Error> {
     match &Vec::from_iter(std::env::args_os().skip(1))[..] {
         [role] if role == "engine" => Ok(commands::Command::Engine(Default::default())),
         [role] if role == "guard" => Ok(commands::Command::Guard),
+        [role, words @ ..] if role == "script" => offshoot_commands::script_main(words),
         _ => Cli::try_parse().map(|cli| cli.command),
     }
 }

@@ -5,9 +5,15 @@
 
 mod attempt;
 mod guard;
+mod mask;
 mod resources;
 mod runner;
 mod script;
+mod shortage;
+mod workplace;
 
 pub use guard::guard_main;
+pub use mask::{Mask, SecretForms};
 pub use runner::Runner;
+pub use script::script_main;
+pub use workplace::clear_abandoned;

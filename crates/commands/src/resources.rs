@@ -1,6 +1,12 @@
 //! What the commands of one engine share, each with its limit.
 
+use crate::guard::Guard;
+use crate::runner::lock;
+use crate::shortage::Activity;
+use crate::workplace::Workplace;
+use std::io;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -8,6 +14,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const DISK_JOBS_MAX: usize = 4;
 /// Counted apart, so that removing large trees never holds up a start.
 const REMOVALS_MAX: usize = 2;
+/// A job that has had no thread for this long runs without one of its own, since the system may have none to give.
+const THREAD_WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// A pipe that has carried this much is worth growing.
 const BUSY_PIPE_BYTES: usize = 1 << 20;
@@ -16,18 +24,39 @@ const GROWN_PIPE_BYTES: usize = 1 << 20;
 const GROWN_PIPES_MAX: usize = 8;
 
 pub struct Resources {
-    /// Holds every attempt's folder, and nothing else.
-    pub folder: PathBuf,
+    /// Where the first command makes the workplace.
+    pub scratch: PathBuf,
+    workplace: Mutex<Option<Workplace>>,
     pub grace: Duration,
+    pub activity: Activity,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
 }
 
 impl Resources {
-    pub fn new(folder: PathBuf, grace: Duration) -> Self {
+    pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
-        Self { folder, grace, disk_jobs, removals, grown_pipes }
+        let (workplace, activity) = Default::default();
+        Self { scratch, workplace, grace, activity, disk_jobs, removals, grown_pipes }
+    }
+
+    /// The folder for attempts under this guard. It blocks.
+    pub fn workplace(&self, guard: &Guard) -> io::Result<PathBuf> {
+        let mut kept = lock(&self.workplace);
+        let standing = kept.take().filter(Workplace::stands);
+        let workplace = kept.insert(standing.map_or_else(|| Workplace::create(&self.scratch), Ok)?);
+        if workplace.note_guard(guard.first_tag())? {
+            guard.entrust(&workplace.folder);
+        }
+        Ok(workplace.folder.clone())
+    }
+
+    pub async fn remove_workplace(&self) {
+        let workplace = lock(&self.workplace).take();
+        if let Some(workplace) = workplace {
+            self.remove(workplace.folder.clone()).await;
+        }
     }
 
     pub async fn on_disk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -46,8 +75,19 @@ impl Resources {
 }
 
 pub async fn on_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(job).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
+    let unstarted = Arc::new(Mutex::new(Some(job)));
+    let take = move || lock(&unstarted).take();
+    let take_there = take.clone();
+    let mut thread = tokio::task::spawn_blocking(move || take_there().map(|job| job()));
+    let ended = match tokio::time::timeout(THREAD_WAIT_MAX, &mut thread).await {
+        Ok(ended) => ended,
+        Err(_) => match take() {
+            Some(job) => return job(),
+            None => thread.await,
+        },
+    };
+    match ended.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result.expect("only the thread took the job"),
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop this task too.
         Err(Err(_)) => std::future::pending().await,

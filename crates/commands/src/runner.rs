@@ -47,17 +47,16 @@ impl Runner {
         guard_command: Vec<OsString>,
         events: Events,
     ) -> Self {
-        let folder = scratch.join(format!("commands-{:08x}", fastrand::u32(..)));
         // A command's HOME must hold in any working folder.
-        let folder = std::path::absolute(&folder).unwrap_or(folder);
-        let resources = Arc::new(Resources::new(folder, GRACE_DEFAULT));
+        let scratch = std::path::absolute(&scratch).unwrap_or(scratch);
+        let resources = Arc::new(Resources::new(scratch, GRACE_DEFAULT));
         let (lease, unfinished) = (watch::Sender::new(None), watch::Sender::new(()));
         Self { runtime, guard_command, events, resources, lease, unfinished, state: Arc::default() }
     }
 
     /// Sets the time between SIGTERM and SIGKILL.
     pub fn with_grace(mut self, grace: Duration) -> Self {
-        self.resources = Arc::new(Resources::new(self.resources.folder.clone(), grace));
+        self.resources = Arc::new(Resources::new(self.resources.scratch.clone(), grace));
         self
     }
 
@@ -66,9 +65,11 @@ impl Runner {
         if state.shut_down {
             return;
         }
-        let guard = state.guard.take().filter(|guard| guard.is_alive()).unwrap_or_else(|| {
-            Guard::start(&self.runtime, &self.guard_command, &self.resources.folder, self.lease.subscribe())
-        });
+        let guard = state
+            .guard
+            .take()
+            .filter(|guard| guard.is_alive())
+            .unwrap_or_else(|| Guard::start(&self.runtime, &self.guard_command, self.lease.subscribe()));
         state.guard = Some(guard.clone());
         let (attempt, controls, inbox) = Attempt::new(id, spec, guard, self.resources.clone(), self.events.clone());
         if let Some(replaced) = state.commands.insert(id, controls) {
@@ -89,6 +90,11 @@ impl Runner {
     /// process runs.
     pub fn feed(&self, id: u64, input: usize, pieces: Vec<Piece>) {
         self.control(id, |controls| controls.feed(input, Feed::Pieces(pieces)));
+    }
+
+    /// Answers `Ready`, for a command whose spec says that it is `held`.
+    pub fn go(&self, id: u64) {
+        self.control(id, Controls::go);
     }
 
     pub fn end_input(&self, id: u64, input: usize) {
@@ -141,7 +147,7 @@ impl Runner {
         guard.dismiss();
         guard.ended().await;
         self.unfinished.closed().await;
-        self.resources.remove(self.resources.folder.clone()).await;
+        self.resources.remove_workplace().await;
     }
 
     fn control(&self, id: u64, action: impl FnOnce(&Controls)) {

@@ -13,12 +13,18 @@ use tokio::runtime::Handle;
 pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration) -> io::Result<Runner> {
     let (driver, guard) = (driver.clone(), vec![std::env::current_exe()?.into(), "guard".into()]);
     let events = Arc::new(move |id, event| driver.hand_in([Input::Command { id, event }]));
-    Ok(Runner::new(runtime.clone(), scratch.into(), guard, events).with_grace(grace))
+    // A host's engines have their folders there by default, and a path below one would be too long for sockets.
+    let shared = scratch.parent().filter(|parent| *parent == offshoot_os::disk_temp_dir());
+    if let Some(shared) = shared.map(Path::to_owned) {
+        runtime.spawn_blocking(move || offshoot_commands::clear_abandoned(&shared));
+    }
+    Ok(Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace))
 }
 
 pub fn carry_out(runner: &Runner, id: u64, order: CommandOrder) {
     match order {
         CommandOrder::Spawn(spec) => runner.spawn(id, spec),
+        CommandOrder::Go => runner.go(id),
         CommandOrder::Feed { input, pieces } => runner.feed(id, input, pieces),
         CommandOrder::EndInput { input } => runner.end_input(id, input),
         CommandOrder::Read { output, bytes_max } => runner.read(id, output, bytes_max),

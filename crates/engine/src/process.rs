@@ -7,6 +7,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// Sockets and pipes need little: hot connections and treatments get threads of their own.
 const RUNTIME_WORKERS: usize = 2;
 
+/// With room for the first worker, and for another program taking a place meanwhile.
+const THREADS_MIN: usize = RUNTIME_WORKERS + 2;
+
 pub struct Process {
     handle: Handle,
     runtime: Option<Runtime>,
@@ -18,6 +21,7 @@ impl Process {
     pub fn start() -> io::Result<Self> {
         offshoot_os::tune_allocator();
         offshoot_os::raise_open_file_limit()?;
+        require_threads()?;
         let runtime =
             Builder::new_multi_thread().worker_threads(RUNTIME_WORKERS).thread_name("runtime").enable_all().build()?;
         let signals = runtime.block_on(async { StopSignals::listen() })?;
@@ -38,6 +42,18 @@ impl Process {
             }
         });
     }
+}
+
+/// The runtime panics if the system refuses it a thread, so this asks first.
+fn require_threads() -> io::Result<()> {
+    let gate = parking_lot::RwLock::new(());
+    let started = std::thread::scope(|scope| {
+        let _shut = gate.write();
+        (0..THREADS_MIN)
+            .try_for_each(|_| std::thread::Builder::new().spawn_scoped(scope, || drop(gate.read())).map(drop))
+    });
+    let advice = "Raise the limit on processes (`ulimit -u`)";
+    started.map_err(|error| io::Error::new(error.kind(), format!("the system refuses a thread: {error}. {advice}")))
 }
 
 impl Drop for Process {

@@ -1,4 +1,5 @@
-//! Threads for work that may block: made on demand, and retired when idle.
+//! Threads for work that may block: made on demand, and retired when idle. One stays, since the system may refuse
+//! to start another.
 //!
 //! Up to an eager number are made as soon as work waits. Beyond that, one more is made only when no task has been
 //! taken for a while, which means that the busy ones are blocked or slow. So blocked tasks never starve the others.
@@ -60,7 +61,10 @@ impl State {
 
 impl Workers {
     pub fn new(eager_threads_max: usize) -> Self {
-        Self(Arc::new(Shared { state: Mutex::default(), wake: Condvar::new(), eager_threads_max, finishing: 0.into() }))
+        let shared = Shared { state: Mutex::default(), wake: Condvar::new(), eager_threads_max, finishing: 0.into() };
+        let workers = Self(Arc::new(shared));
+        workers.add_worker(&mut workers.0.state.lock());
+        workers
     }
 
     /// Runs the end of a task, which may wait but never for another task. More threads wouldn't help meanwhile.
@@ -87,10 +91,14 @@ impl Workers {
     fn add_worker(&self, state: &mut MutexGuard<'_, State>) {
         state.threads += 1;
         state.free += 1;
-        if !MutexGuard::unlocked(state, || self.spawn("worker", Self::work)) {
-            state.threads -= 1;
-            state.free -= 1;
-            assert!(state.threads > 0, "the system refuses to start a thread");
+        while !MutexGuard::unlocked(state, || self.spawn("worker", Self::work)) {
+            if state.threads > 1 {
+                state.threads -= 1;
+                state.free -= 1;
+                return;
+            }
+            // Nothing can be done without the first.
+            MutexGuard::unlocked(state, || std::thread::sleep(STALL_MAX));
         }
     }
 
@@ -106,7 +114,12 @@ impl Workers {
                 state.free -= 1;
                 self.run_chain(task, &mut state);
                 state.free += 1;
-            } else if self.0.wake.wait_for(&mut state, IDLE_MAX).timed_out() && state.queue.is_empty() {
+            } else if state.threads == 1 {
+                self.0.wake.wait(&mut state);
+            } else if self.0.wake.wait_for(&mut state, IDLE_MAX).timed_out()
+                && state.queue.is_empty()
+                && state.threads > 1
+            {
                 state.threads -= 1;
                 state.free -= 1;
                 return;
@@ -161,15 +174,16 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_runs_on_the_same_thread_which_then_retires() {
+    fn a_successor_runs_on_the_same_thread_and_all_threads_but_one_retire() {
         let (workers, (ran, threads)) = (Workers::new(4), mpsc::channel());
         workers.submit(Task::new(move || {
             ran.send(std::thread::current().id()).unwrap();
             Some(Task::new(move || ran.send(std::thread::current().id()).err().and(None)))
         }));
         assert_eq!(threads.recv_timeout(PATIENCE).unwrap(), threads.recv_timeout(PATIENCE).unwrap());
+        (0..3).for_each(|_| workers.add_worker(&mut workers.0.state.lock()));
         let started = std::time::Instant::now();
-        while workers.0.state.lock().threads > 0 {
+        while workers.0.state.lock().threads != 1 {
             assert!(started.elapsed() < PATIENCE);
             std::thread::sleep(Duration::from_millis(20));
         }

@@ -18,9 +18,23 @@ pub struct Failure {
 impl Failure {
     /// The most that a `try` or a failed run lists.
     pub const LISTED_MAX: usize = 100;
+    /// More of a log than [`Self::with_log`] can use.
+    pub const LOG_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 
     pub fn new(name: &str, message: &str, exit_code: Option<i64>) -> Self {
         Self { name: name.into(), message: message[..message.floor_char_boundary(MESSAGE_BYTES_MAX)].into(), exit_code }
+    }
+
+    /// Adds as many of a log's last lines as fit. The message stays one line.
+    pub fn with_log(self, log: &[u8]) -> Self {
+        let log = String::from_utf8_lossy(log);
+        let lines = log.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty());
+        let (log, head) = (lines.collect::<Vec<_>>().join(" | "), format!("{} (its log ends: ", self.message));
+        let room = MESSAGE_BYTES_MAX.saturating_sub(head.len() + 1);
+        match &log[log.ceil_char_boundary(log.len().saturating_sub(room))..] {
+            "" => self,
+            end => Self { message: format!("{head}{end})"), ..self },
+        }
     }
 
     /// The type of [`Self::to_value`].

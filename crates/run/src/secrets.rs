@@ -3,6 +3,7 @@
 use crate::error::{Error, Result};
 use offshoot_core::Secrets;
 use offshoot_graph::{Program, Type, Value};
+use offshoot_os::supervise::{Exposure, conceal_memory, conceal_variables};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
@@ -25,14 +26,34 @@ fn wrong(name: &str, why: impl std::fmt::Display) -> Error {
     Error::invalid(format!("the secret `{name}`: {why}"))
 }
 
-/// Reads those that weren't sent. Relative paths start from `base`.
+/// Hides the variables that look like credentials from other processes, since commands may run beside this one.
+pub fn conceal_credentials() {
+    const SIGNS: [&str; 6] = ["TOKEN", "SECRET", "PASSW", "_KEY", "CREDENTIAL", "WEBHOOK"];
+    conceal_variables(|name| {
+        // Every command inherits these anyway.
+        let is_credential = !name.starts_with("LC_") && SIGNS.iter().any(|sign| name.to_uppercase().contains(sign));
+        if is_credential { Exposure::Concealed } else { Exposure::Shown }
+    });
+}
+
+/// Reads those that weren't sent, and takes them out of the environment. Relative paths start from `base`.
 pub fn read(program: &Program, arguments: &[Value], base: &Path, sent: &Sent) -> Result<Secrets> {
     let read = places(program, arguments).map(|(name, place)| {
         let text = place.to_text();
         let secret = sent.get(&text).map_or_else(|| read_one(&text, base), |sent| checked(sent.clone().into()));
         Ok((place.as_bytes().clone(), secret.map_err(|why| wrong(name, why))?.into()))
     });
-    read.collect()
+    let secrets: Secrets = read.collect::<Result<_>>()?;
+    if !secrets.is_empty() {
+        conceal_memory();
+    }
+    conceal_variables(|name| match secrets.contains_key(format!("env:{name}").as_bytes()) {
+        false => Exposure::Shown,
+        // The run itself may need these too.
+        true if name.starts_with("AWS_") || name.starts_with("OFFSHOOT_") => Exposure::Concealed,
+        true => Exposure::Forgotten,
+    });
+    Ok(secrets)
 }
 
 /// Reads those that this machine has, and also gives the places of the others. Without a `base`, it has no files.
@@ -69,7 +90,7 @@ fn read_one(place: &str, base: &Path) -> std::result::Result<Vec<u8>, String> {
             let read = std::fs::File::open(base.join(path))
                 .and_then(|file| file.take(BYTES_MAX as u64 + 1).read_to_end(&mut secret));
             read.map_err(|error| format!("cannot read `{path}`: {error}"))?;
-            secret = without_framing(&secret).to_vec();
+            secret = as_typed(secret);
         }
         (_, name) => {
             secret =
@@ -82,18 +103,56 @@ fn read_one(place: &str, base: &Path) -> std::result::Result<Vec<u8>, String> {
 fn checked(secret: Vec<u8>) -> std::result::Result<Vec<u8>, String> {
     match secret.len() {
         BYTES_MIN..=BYTES_MAX if !secret.contains(&0) => Ok(secret),
-        BYTES_MIN..=BYTES_MAX => Err("it has a zero byte, as UTF-16 text does, and no command can be given one".into()),
+        BYTES_MIN..=BYTES_MAX => Err("it has a zero byte, and no command can be given one: save it as UTF-8".into()),
         _ => Err(format!("it must have from {BYTES_MIN} bytes to {} KiB", BYTES_MAX >> 10)),
     }
 }
 
-/// Drops what editors add. A key of several lines keeps its last line end, which some readers need.
-fn without_framing(content: &[u8]) -> &[u8] {
-    // A file that was cut at the limit must stay over it.
-    if content.len() > BYTES_MAX {
-        return content;
+/// Undoes what editors differ in: the encoding, the kind of line end, and the line ends after the text. A key of several
+/// lines ends in one, which some readers need.
+fn as_typed(content: Vec<u8>) -> Vec<u8> {
+    let from_utf16 = |rest: &[u8], unit: fn([u8; 2]) -> u16| {
+        let (pairs, []) = rest.as_chunks() else { return None };
+        Some(String::from_utf16(&Vec::from_iter(pairs.iter().copied().map(unit))).ok()?.into_bytes())
+    };
+    let text = match &content[..] {
+        // A file that was cut at the limit must stay over it.
+        _ if content.len() > BYTES_MAX => None,
+        [0xff, 0xfe, rest @ ..] => from_utf16(rest, u16::from_le_bytes),
+        [0xfe, 0xff, rest @ ..] => from_utf16(rest, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, rest @ ..] | rest => Some(rest.into()),
+    };
+    let is_text = |text: &Vec<u8>| text.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace());
+    let Some(text) = text.filter(is_text) else { return content };
+    let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
+    let mut lines: Vec<_> = lines.flat_map(|line| line.split(|&byte| byte == b'\r')).collect();
+    while lines.pop_if(|line| line.is_empty()).is_some() {}
+    if lines.len() > 1 {
+        lines.push(b"");
     }
-    let content = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content);
-    let line = content.strip_suffix(b"\r\n").or(content.strip_suffix(b"\n")).unwrap_or(content);
-    if line.contains(&b'\n') { content } else { line }
+    lines.join(&b'\n')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::as_typed;
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_saved() {
+        for (typed, expected) in [(" pass wörd", " pass wörd"), ("one\n\ntwo", "one\n\ntwo\n")] {
+            for (line_end, ends) in ["\n", "\r\n", "\r"].into_iter().flat_map(|end| (0..3).map(move |n| (end, n))) {
+                let text = typed.replace('\n', line_end) + &line_end.repeat(ends);
+                let marked = format!("\u{feff}{text}");
+                let in_utf16 = |bytes: fn(u16) -> [u8; 2]| marked.encode_utf16().flat_map(bytes).collect();
+                for saved in [in_utf16(u16::to_le_bytes), in_utf16(u16::to_be_bytes), text.into(), marked.into()] {
+                    assert_eq!(as_typed(saved), expected.as_bytes());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_binary_key_is_left_as_it_is() {
+        assert_eq!(as_typed(b"\x01\r\n\x9f\n".into()), b"\x01\r\n\x9f\n");
+    }
 }

@@ -54,4 +54,5 @@ mod limits {
     mod memory;
     mod spool;
     mod status;
+    mod system;
 }

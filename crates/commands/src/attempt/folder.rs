@@ -1,9 +1,12 @@
 //! An attempt's private folder: where it works, its `HOME` and its `TMPDIR`, side by side.
 
-use super::{Attempt, Feed, Feeds, KILLED, Step, failure};
+use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
+use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
 use offshoot_graph::CommandEvent;
-use std::path::{Path, PathBuf};
+use offshoot_os::supervise::is_shortage;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub struct Folder {
@@ -11,10 +14,27 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Only names it. The name is short, since the paths of sockets in `TMPDIR` are limited to about 100 bytes.
-    pub fn new(parent: &Path) -> Self {
+    /// Its name is short, like the workplace's.
+    pub(super) async fn create(attempt: &Arc<Attempt>) -> Step<Self> {
         static NEXT: AtomicU64 = AtomicU64::new(1);
-        Self { root: parent.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string()) }
+        let mut shortage = Shortage::new(&attempt.resources.activity);
+        loop {
+            let own = attempt.clone();
+            let create = move || {
+                let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
+                let folder = Self { root };
+                let parts = [folder.work(), folder.home(), folder.temporary()];
+                parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part)).map(|()| folder)
+            };
+            match attempt.resources.on_disk(create).await {
+                Ok(folder) => return Ok(folder),
+                Err(error) if is_shortage(&error) => shortage.wait(&error).await?,
+                Err(error) => {
+                    let scratch = attempt.resources.scratch.display();
+                    return Err(trouble(&format!("its folder could not be made in {scratch}"), error));
+                }
+            }
+        }
     }
 
     pub fn work(&self) -> PathBuf {
@@ -27,13 +47,6 @@ impl Folder {
 
     pub fn temporary(&self) -> PathBuf {
         self.root.join("tmp")
-    }
-
-    pub(super) async fn create(&self, attempt: &Attempt) -> Step<()> {
-        let folders = [self.work(), self.home(), self.temporary()];
-        let create = move || folders.iter().try_for_each(|folder| offshoot_os::create_private_dir(folder));
-        let created = attempt.resources.on_disk(create).await;
-        created.map_err(|error| failure(&format!("its folder {} could not be made", self.root.display()), error))
     }
 
     pub(super) async fn lay_out(&self, attempt: &Attempt, (input, mut feeds): Feeds) -> Step<()> {

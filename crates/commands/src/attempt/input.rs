@@ -50,6 +50,7 @@ impl Input {
 
     /// Gives whether the input came to its end.
     async fn feed_all(&self, attempt: &Attempt, (input, feeds): &mut Feeds) -> io::Result<bool> {
+        let _open = attempt.resources.activity.waiting.one();
         let mut growth = attempt.resources.pipe_growth();
         while let Some(feed) = feeds.recv().await {
             let Feed::Pieces(pieces) = feed else { return Ok(true) };

@@ -5,12 +5,13 @@ use super::folder::Folder;
 use super::input::Input;
 use super::output::Output;
 use super::timeout::Timer;
-use super::{Attempt, KILLED, Step, failure};
+use super::{Attempt, KILLED, Step, failure, trouble};
 use crate::guard::{Launch, Process};
 use crate::script;
+use crate::shortage::Shortage;
 use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
-use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter};
+use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter, is_shortage};
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
 use std::sync::Arc;
@@ -94,27 +95,44 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
             .await
             .map_or(Ok(()), |cause| Err(not_started(cause)))?;
     }
-    let mut named = Vec::new();
-    for name in spec.pipes.iter().filter(|_| step == 0) {
-        let path = work.join(name);
-        let created = attempt.resources.on_disk(move || NamedPipe::create(&path)).await;
-        named.push(created.map_err(|error| failure(&format!("its pipe `{name}` could not be made"), error))?);
-    }
     let _turn = attempt.guard.turn_to_start().await;
-    if attempt.abandoned.initialized() {
-        return Err(KILLED);
-    }
-    let mut timer = Timer::new(spec.timeout);
-    let Pipes { inputs, outputs, ends } =
-        Pipes::new(spec, step, named, &mut timer).map_err(|error| failure("its pipes could not be made", error))?;
-    let process = Arc::new(attempt.guard.launch(describe(spec, argv, folder), ends));
-    match process.started().await? {
-        Ok(pid) => Ok(Launched { process, inputs, outputs, timer: timer.for_process(pid) }),
-        Err(error) => {
-            let program = argv[0].clone();
-            Err(not_started(&attempt.resources.on_disk(move || explain(&program, &work, &error)).await))
+    let mut shortage = Shortage::new(&attempt.resources.activity);
+    while !attempt.abandoned.initialized() {
+        match try_launch(attempt, folder, step, argv).await? {
+            Ok(launched) => return Ok(launched),
+            Err(error) if is_shortage(&error) => {
+                let names: Vec<_> = spec.pipes.iter().filter(|_| step == 0).map(|name| work.join(name)).collect();
+                attempt.resources.on_disk(move || names.iter().for_each(|name| NamedPipe::remove(name))).await;
+                shortage.wait(&error).await?;
+            }
+            Err(error) => {
+                let program = argv[0].clone();
+                return Err(not_started(&attempt.resources.on_disk(move || explain(&program, &work, &error)).await));
+            }
         }
     }
+    Err(KILLED)
+}
+
+/// The inner error is a shortage, or the system's reason for not starting the program.
+async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Bytes]) -> Step<io::Result<Launched>> {
+    let (spec, mut named) = (&attempt.spec, Vec::new());
+    for name in spec.pipes.iter().filter(|_| step == 0) {
+        let path = folder.work().join(name);
+        match attempt.resources.on_disk(move || NamedPipe::create(&path)).await {
+            Ok(pipe) => named.push(pipe),
+            Err(error) if is_shortage(&error) => return Ok(Err(error)),
+            Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
+        }
+    }
+    let mut timer = Timer::new(spec.timeout);
+    let Pipes { inputs, outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
+        Ok(pipes) => pipes,
+        Err(error) if is_shortage(&error) => return Ok(Err(error)),
+        Err(error) => return Err(trouble("its pipes could not be made", error)),
+    };
+    let process = Arc::new(attempt.guard.launch(describe(attempt, argv, folder), ends));
+    Ok(process.started().await?.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {
@@ -150,7 +168,7 @@ impl Pipes {
     }
 }
 
-fn describe(spec: &CommandSpec, argv: &[Bytes], folder: &Folder) -> Launch {
+fn describe(attempt: &Attempt, argv: &[Bytes], folder: &Folder) -> Launch {
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.into_string().ok()?;
         let passes = name.starts_with("LC_") || INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name));
@@ -160,12 +178,12 @@ fn describe(spec: &CommandSpec, argv: &[Bytes], folder: &Folder) -> Launch {
     let own = own
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
         .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&path))));
-    let given = spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
+    let given = attempt.spec.env.iter().map(|(name, value)| (name.clone().into(), value.clone()));
     // Systems differ on which folder a relative path to a program starts from.
     let program = match argv[0].contains(&b'/') {
         true => Bytes::copy_from_slice(path_bytes(&folder.work().join(path_from_bytes(&argv[0])))),
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
-    Launch { program, arguments, env, folder: path_bytes(&folder.work()).to_vec() }
+    Launch { program, arguments, env, folder: path_bytes(&folder.work()).to_vec(), grace: attempt.resources.grace }
 }

@@ -8,17 +8,18 @@ mod folder;
 mod input;
 mod keep;
 mod launch;
-mod mask;
 mod output;
+mod tail;
 mod timeout;
 
-use crate::guard::{Guard, Process};
+use crate::guard::{Exit, Guard, Process};
+use crate::mask::{SecretForms, masked};
 use crate::resources::Resources;
 use bytes::Bytes;
 use folder::Folder;
 use launch::Launched;
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
 use tokio::task::JoinSet;
@@ -57,14 +58,17 @@ pub struct Attempt {
     guard: Arc<Guard>,
     resources: Arc<Resources>,
     events: Events,
+    secrets: Arc<SecretForms>,
+    /// The caller lets a `held` command start.
+    allowed: SetOnce<()>,
     /// Holds a permit while no `Log` event awaits its confirmation.
     log_is_free: Notify,
     /// The caller wants no more events.
     killed: SetOnce<()>,
     /// It can no longer be accepted, so what it prints goes only to the log.
     abandoned: SetOnce<()>,
-    /// For each step: its whole tree is gone, so its pipes hold all that they ever will.
-    exited: Vec<SetOnce<()>>,
+    /// For each step: its whole tree is gone, so its pipes hold all that they ever will. It says whether the step passed.
+    exited: Vec<SetOnce<bool>>,
 }
 
 impl Controls {
@@ -74,6 +78,10 @@ impl Controls {
 
     pub fn read(&self, output: CommandOutput, bytes_max: usize) {
         self.reads.get(output as usize).map(|reads| reads.send(bytes_max));
+    }
+
+    pub fn go(&self) {
+        self.attempt.allowed.set(()).ok();
     }
 
     pub fn log_saved(&self) {
@@ -107,34 +115,60 @@ impl Attempt {
         let input_count = spec.inputs().len();
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
-        let (killed, abandoned) = (SetOnce::new(), SetOnce::new());
+        let [allowed, killed, abandoned] = Default::default();
+        let secrets = Arc::new(SecretForms::new(&spec.secrets));
         let exited = (0..=spec.later_steps.len()).map(|_| SetOnce::new()).collect();
         let log_is_free = Notify::new();
         log_is_free.notify_one();
-        let attempt = Arc::new(Self { id, spec, guard, resources, events, log_is_free, killed, abandoned, exited });
+        let attempt = Arc::new(Self {
+            id,
+            spec,
+            guard,
+            resources,
+            events,
+            secrets,
+            allowed,
+            log_is_free,
+            killed,
+            abandoned,
+            exited,
+        });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox { feeds: feeds.into_iter().enumerate().collect(), reads: [stdout.1, stderr.1, files.1] };
         (attempt, controls, inbox)
     }
 
     pub async fn run(self: &Arc<Self>, inbox: Inbox) {
-        let folder = Folder::new(&self.resources.folder);
-        let outcome = self.run_in(&folder, inbox).await.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
-        self.emit(CommandEvent::Finished(match outcome {
-            CommandOutcome::Failed(why) => CommandOutcome::Failed(mask::masked(why, &self.spec.secrets)),
-            CommandOutcome::DiskFull(why) => CommandOutcome::DiskFull(mask::masked(why, &self.spec.secrets)),
-            outcome => outcome,
-        }));
-        self.resources.remove(folder.root).await;
+        let folder = Folder::create(self).await;
+        let result = match &folder {
+            Ok(folder) => self.run_in(folder, inbox).await,
+            Err(outcome) => Err(outcome.clone()),
+        };
+        let mut outcome = result.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
+        if let CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) =
+            &mut outcome
+        {
+            *why = String::from_utf8_lossy(&masked(std::mem::take(why).into(), &self.secrets)).into();
+        }
+        self.emit(CommandEvent::Finished(outcome));
+        if let Ok(folder) = folder {
+            self.resources.remove(folder.root).await;
+        }
     }
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, file_reads] } = inbox;
         let keep = keep::Keep::new(&self.spec)?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
-        folder.create(self).await?;
         if self.spec.files {
             folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
+        }
+        if self.spec.held {
+            self.emit(CommandEvent::Ready);
+            tokio::select! {
+                _ = self.allowed.wait() => {}
+                _ = self.abandoned.wait() => return Err(KILLED),
+            }
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (mut result, mut tasks) = self.run_step(folder, 0, &argvs[0], feeds, &reads).await?;
@@ -167,6 +201,7 @@ impl Attempt {
         reads: &[Arc<Mutex<Reads>>; 2],
     ) -> Step<(Step<i64>, PipeTasks)> {
         let Launched { process, inputs, outputs, timer } = launch::launch(self, folder, step, argv).await?;
+        let _running = self.resources.activity.running.one();
         let mut tasks = JoinSet::new();
         for (input, feeds) in inputs.into_iter().zip(feeds) {
             tasks.spawn(input.run(self.clone(), process.clone(), feeds));
@@ -178,7 +213,7 @@ impl Attempt {
         if !self.wants_outputs(&result) {
             self.abandoned.set(()).ok();
         }
-        self.exited[step].set(()).ok();
+        self.exited[step].set(result.is_ok()).ok();
         Ok((result, tasks))
     }
 
@@ -194,19 +229,29 @@ impl Attempt {
     async fn await_status(&self, process: &Process, timer: timeout::Timer) -> Step<i64> {
         tokio::select! {
             biased;
-            status = process.exited() => {
-                let status = status?;
-                let accepted = self.spec.check.as_ref().is_none_or(|accepted| accepted.contains(&status));
-                return if accepted { Ok(status) } else { Err(CommandOutcome::Rejected(status)) };
-            }
+            exit = process.exited() => return self.judge(exit?),
             // It was killed, or one of its pipes broke.
             _ = self.abandoned.wait() => {}
             () = timer.expired() => {}
         }
         let timed_out = self.abandoned.set(()).is_ok();
-        process.stop(self.resources.grace);
-        let status = process.exited().await?;
+        process.stop();
+        let status = process.exited().await?.status;
         if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
+    }
+
+    fn judge(&self, Exit { status, cut_off }: Exit) -> Step<i64> {
+        match cut_off {
+            _ if self.spec.check.as_ref().is_some_and(|accepted| !accepted.contains(&status)) => {
+                Err(CommandOutcome::Rejected(status))
+            }
+            Some(program) => Err(CommandOutcome::Failed(format!(
+                "`{program}` was still reading what the command wrote {:?} after it had exited, and was killed. \
+                 Have the command `wait` for it, or start a daemon with `</dev/null`",
+                self.resources.grace
+            ))),
+            None => Ok(status),
+        }
     }
 
     /// Waits until the last piece of the log is confirmed. [`Self::log`] must follow.
@@ -234,9 +279,22 @@ async fn drain(tasks: PipeTasks) -> Step<()> {
     moved.map_err(|error| failure("a pipe to it broke", error))
 }
 
+/// For an error that the command or its files may have caused. Any that they can't have is the engine's.
 fn failure(context: &str, error: io::Error) -> CommandOutcome {
-    let outcome = if offshoot_os::is_disk_full(&error) { CommandOutcome::DiskFull } else { CommandOutcome::Failed };
-    outcome(format!("{context}: {error}"))
+    use ErrorKind::*;
+    match error.kind() {
+        NotFound | PermissionDenied | AlreadyExists | NotADirectory | IsADirectory | DirectoryNotEmpty
+        | InvalidInput | InvalidData | InvalidFilename | UnexpectedEof | TooManyLinks | Unsupported | Other => {
+            CommandOutcome::Failed(format!("{context}: {error}"))
+        }
+        _ => trouble(context, error),
+    }
+}
+
+/// For the engine's own, which no program may take for the command's failure.
+fn trouble(context: &str, error: io::Error) -> CommandOutcome {
+    let is_limit = offshoot_os::is_disk_full(&error) || offshoot_os::supervise::is_shortage(&error);
+    (if is_limit { CommandOutcome::OverLimit } else { CommandOutcome::Trouble })(format!("{context}: {error}"))
 }
 
 /// Cuts short an attempt that was killed. Nobody hears of it.

@@ -1,7 +1,8 @@
 //! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them.
 
-use super::mask::Mask;
+use super::tail::Tail;
 use super::{Attempt, Reads};
+use crate::mask::Mask;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutput, Piece};
 use offshoot_os::supervise::PipeReader;
@@ -18,6 +19,12 @@ pub struct Output {
     pub step: usize,
 }
 
+/// What is kept of the bytes for the log.
+enum Record {
+    All(Mask),
+    Last(Tail),
+}
+
 impl Output {
     pub async fn run(self, attempt: Arc<Attempt>, reads: Arc<Mutex<Reads>>) -> io::Result<()> {
         self.carry_all(&attempt, &mut *reads.lock().await).await.inspect_err(|_| {
@@ -26,7 +33,8 @@ impl Output {
     }
 
     async fn carry_all(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<()> {
-        let mut mask = Mask::new(&attempt.spec.secrets);
+        let mut record =
+            if self.logged { Record::All(Mask::new(attempt.secrets.clone())) } else { Record::Last(Tail::default()) };
         let mut growth = attempt.resources.pipe_growth();
         loop {
             tokio::select! {
@@ -34,15 +42,19 @@ impl Output {
                 _ = attempt.exited[self.step].wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
             }
-            growth.carried(self.carry_some(attempt, reads, &mut mask).await?, |bytes| self.pipe.grow(bytes));
+            growth.carried(self.carry_some(attempt, reads, &mut record).await?, |bytes| self.pipe.grow(bytes));
             tokio::task::coop::consume_budget().await;
         }
         // Counted once, since a process that could not be killed might write for ever.
         let mut left = self.pipe.queued_bytes();
         while left > 0 && self.pipe.queued_bytes() > 0 {
-            left = left.saturating_sub(self.carry_some(attempt, reads, &mut mask).await?);
+            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?);
         }
-        let rest = mask.finish();
+        let rest = match record {
+            Record::All(mut mask) => mask.flush(),
+            Record::Last(_) if *attempt.exited[self.step].wait().await => Bytes::new(),
+            Record::Last(tail) => tail.into_log(&attempt.secrets),
+        };
         if !rest.is_empty() {
             attempt.turn_to_log().await;
             attempt.log(rest);
@@ -52,14 +64,17 @@ impl Output {
 
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
-    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, mask: &mut Mask) -> io::Result<usize> {
+    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<usize> {
         let request = match attempt.spec.read[self.name as usize] {
             false => None,
-            true => tokio::select! {
-                biased;
-                _ = attempt.abandoned.wait() => None,
-                request = reads.recv() => request,
-            },
+            true => {
+                let _blocked = attempt.resources.activity.waiting.one();
+                tokio::select! {
+                    biased;
+                    _ = attempt.abandoned.wait() => None,
+                    request = reads.recv() => request,
+                }
+            }
         };
         if self.logged {
             attempt.turn_to_log().await;
@@ -70,8 +85,9 @@ impl Output {
         if length == 0 {
             return Err(io::Error::other("another process read its output"));
         }
-        if self.logged {
-            attempt.log(mask.pass(data.clone()));
+        match record {
+            Record::All(mask) => attempt.log(mask.pass(data.clone())),
+            Record::Last(tail) => tail.add(&data),
         }
         if request.is_some() {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });

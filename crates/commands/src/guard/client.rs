@@ -3,8 +3,9 @@
 use super::protocol::{Launch, Report, Request, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
+use crate::shortage::{Activity, Shortage};
 use offshoot_graph::CommandOutcome;
-use offshoot_os::supervise::{GuardLine, PipeEnd, kill_tagged};
+use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
@@ -45,30 +46,49 @@ pub struct Process {
     reports: tokio::sync::Mutex<mpsc::UnboundedReceiver<Report>>,
 }
 
+pub struct Exit {
+    pub status: i64,
+    /// A program that was killed while it still worked on what the command wrote.
+    pub cut_off: Option<String>,
+}
+
+/// All of a guard's tags, if this could be its first.
+pub fn tags_from(first: u64) -> Option<RangeInclusive<u64>> {
+    (first.trailing_zeros() >= 32 && (1..1 << 63).contains(&first)).then(|| first..=first + u64::from(u32::MAX))
+}
+
 impl Guard {
-    pub fn start(runtime: &tokio::runtime::Handle, command: &[OsString], folder: &Path, lease: Lease) -> Arc<Self> {
+    pub fn start(runtime: &tokio::runtime::Handle, command: &[OsString], lease: Lease) -> Arc<Self> {
         let (requests, outgoing) = mpsc::unbounded_channel();
-        let first_tag = fastrand::u64(1..1 << 31) << 32;
         let guard = Arc::new(Self {
             requests,
             listeners: Mutex::default(),
-            tags: first_tag..=first_tag + u64::from(u32::MAX),
+            tags: tags_from(fastrand::u64(1..1 << 31) << 32).expect("it is a first tag"),
             started: AtomicU32::new(0),
             starts: Semaphore::new(STARTS_IN_FLIGHT_MAX),
             dismissed: Notify::new(),
             alive: AtomicBool::new(true),
             outcome: SetOnce::new(),
         });
-        guard.send(Request::Folder(offshoot_os::path_bytes(folder).to_vec()), Vec::new());
         let (this, command) = (guard.clone(), command.to_vec());
         runtime.spawn(async move {
-            let outcome = this.run(&command, outgoing, lease).await.unwrap_or_else(|error| {
-                CommandOutcome::Failed(format!("the guard process, which starts commands, failed: {error}"))
-            });
+            let outcome = match start_process(&command).await {
+                Ok((line, child)) => this.run(line, child, outgoing, lease).await.unwrap_or_else(guard_failure),
+                Err(outcome) => outcome,
+            };
             this.alive.store(false, Ordering::Relaxed);
             this.outcome.set(outcome).ok();
         });
         guard
+    }
+
+    pub fn first_tag(&self) -> u64 {
+        *self.tags.start()
+    }
+
+    /// Has it remove this folder once the engine is gone.
+    pub fn entrust(&self, folder: &Path) {
+        self.send(Request::Folder(offshoot_os::path_bytes(folder).to_vec()), Vec::new());
     }
 
     pub fn is_alive(&self) -> bool {
@@ -105,14 +125,11 @@ impl Guard {
 
     async fn run(
         &self,
-        command: &[OsString],
+        line: GuardLine,
+        child: Child,
         outgoing: mpsc::UnboundedReceiver<Outgoing>,
         lease: Lease,
     ) -> io::Result<CommandOutcome> {
-        let (program, arguments) = command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
-        let mut command = Command::new(program);
-        command.args(arguments);
-        let (line, child) = GuardLine::start(command)?;
         tokio::select! {
             _ = send_requests(&line, outgoing, lease) => {}
             _ = self.deliver_reports(&line) => {}
@@ -148,6 +165,23 @@ impl Guard {
     }
 }
 
+async fn start_process(argv: &[OsString]) -> Result<(GuardLine, Child), CommandOutcome> {
+    let none_running = Activity::default();
+    let mut shortage = Shortage::new(&none_running);
+    loop {
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]);
+        match GuardLine::start(command) {
+            Err(error) if is_shortage(&error) => shortage.wait(&error).await?,
+            started => return started.map_err(guard_failure),
+        }
+    }
+}
+
+fn guard_failure(error: io::Error) -> CommandOutcome {
+    CommandOutcome::Trouble(format!("the guard process, which starts commands, failed: {error}"))
+}
+
 async fn send_requests(
     line: &GuardLine,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
@@ -181,9 +215,9 @@ impl Process {
     }
 
     /// Gives its status once its whole tree is gone. Cancelling this loses nothing.
-    pub async fn exited(&self) -> Result<i64, CommandOutcome> {
+    pub async fn exited(&self) -> Result<Exit, CommandOutcome> {
         match self.next_report().await? {
-            Report::Exited { status } => Ok(status),
+            Report::Exited { status, cut_off } => Ok(Exit { status, cut_off }),
             _ => Err(CommandOutcome::Lost),
         }
     }
@@ -192,8 +226,8 @@ impl Process {
         self.guard.send(Request::EndInput { tag: self.tag, writer }, Vec::new());
     }
 
-    pub fn stop(&self, grace: Duration) {
-        self.guard.send(Request::Stop { tag: self.tag, grace }, Vec::new());
+    pub fn stop(&self) {
+        self.guard.send(Request::Stop { tag: self.tag }, Vec::new());
     }
 
     async fn next_report(&self) -> Result<Report, CommandOutcome> {

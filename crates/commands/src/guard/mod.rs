@@ -1,9 +1,10 @@
 //! The guard process, and the engine's handle on it.
 
 mod client;
+mod leftovers;
 mod protocol;
 mod server;
 
-pub use client::{Guard, Process};
+pub use client::{Exit, Guard, Process, tags_from};
 pub use protocol::Launch;
 pub use server::guard_main;

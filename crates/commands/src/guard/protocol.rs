@@ -25,7 +25,6 @@ pub enum Request {
     },
     Stop {
         tag: u64,
-        grace: Duration,
     },
 }
 
@@ -35,14 +34,25 @@ pub struct Launch {
     pub arguments: Vec<Bytes>,
     pub env: Vec<(Bytes, Bytes)>,
     pub folder: Vec<u8>,
+    /// How long its processes have to end, once they are asked to or its own has.
+    pub grace: Duration,
 }
 
 /// Sent with a command's tag. Each but `Started` is the last for that command, and means that its whole tree is gone.
 #[derive(Serialize, Deserialize)]
 pub enum Report {
-    Started { pid: u32 },
-    NotStarted { os_error: Option<i32>, message: String },
-    Exited { status: i64 },
+    Started {
+        pid: u32,
+    },
+    NotStarted {
+        os_error: Option<i32>,
+        message: String,
+    },
+    /// With the name of a program that was killed while it still worked on what the command wrote.
+    Exited {
+        status: i64,
+        cut_off: Option<String>,
+    },
     Lost,
 }
 

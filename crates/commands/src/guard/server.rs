@@ -1,5 +1,6 @@
 //! The guard process: one thread that starts commands, and sees to it that all they started is gone when they are over.
 
+use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{Launch, Report, Request, decode, encode};
 use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
@@ -53,11 +54,23 @@ struct Server {
 #[derive(Default)]
 struct Running {
     input_writers: Vec<Option<PipeEnd>>,
+    /// The identities of the pipes that the engine gave it.
+    pipes: Vec<u64>,
+    grace: Duration,
     /// That of its own process, once that has exited.
     status: Option<i64>,
+    /// From then until `kill_at` is set.
+    leftovers: Option<Leftovers>,
+    cut_off: Option<String>,
     /// Set once it is ending: when whatever is left of it gets SIGKILL.
     kill_at: Option<Duration>,
     lost: bool,
+}
+
+impl Running {
+    fn is_ending(&self) -> bool {
+        self.status.is_some() || self.kill_at.is_some()
+    }
 }
 
 impl Server {
@@ -74,10 +87,8 @@ impl Server {
 
     fn longest_wait(&self) -> Option<Duration> {
         let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
-        let waits = self.commands.values().filter_map(|command| match command.kill_at {
-            Some(_) => Some(SWEEP_PERIOD),
-            None => lease,
-        });
+        let waits =
+            self.commands.values().filter_map(|command| if command.is_ending() { Some(SWEEP_PERIOD) } else { lease });
         waits.min()
     }
 
@@ -100,9 +111,9 @@ impl Server {
             Request::EndInput { tag, writer } => {
                 self.commands.get_mut(&tag).and_then(|command| command.input_writers.get_mut(writer)?.take());
             }
-            Request::Stop { tag, grace } => {
+            Request::Stop { tag } => {
                 if let Some(command) = self.commands.get_mut(&tag).filter(|command| command.kill_at.is_none()) {
-                    command.kill_at = Some(now().saturating_add(grace));
+                    command.kill_at = Some(now().saturating_add(command.grace));
                     self.trees.survey();
                     self.trees.terminate(tag);
                 }
@@ -111,6 +122,7 @@ impl Server {
     }
 
     fn start(&mut self, tag: u64, launch: Launch, ends: Vec<PipeEnd>) -> io::Result<u32> {
+        let pipes = ends.iter().map(PipeEnd::identity).collect();
         let mut ends = ends.into_iter();
         let mut next_end = || ends.next().ok_or(io::ErrorKind::InvalidInput);
         let mut command = Command::new(os_string_from_bytes(&launch.program));
@@ -123,7 +135,8 @@ impl Server {
             .stdout(next_end()?)
             .stderr(next_end()?);
         let pid = self.trees.spawn(tag, command)?;
-        self.commands.insert(tag, Running { input_writers: ends.map(Some).collect(), ..Running::default() });
+        let input_writers = ends.map(Some).collect();
+        self.commands.insert(tag, Running { input_writers, pipes, grace: launch.grace, ..Running::default() });
         Ok(pid)
     }
 
@@ -131,7 +144,7 @@ impl Server {
     fn lose_all(&mut self) {
         let now = now();
         for command in self.commands.values_mut() {
-            command.lost |= command.status.is_none();
+            command.lost |= command.status.is_none() || command.kill_at.is_none();
             command.kill_at = Some(command.kill_at.unwrap_or(now).min(now));
         }
     }
@@ -142,15 +155,15 @@ impl Server {
         for (tag, status) in self.trees.reap() {
             if let Some(command) = self.commands.get_mut(&tag) {
                 command.status = Some(status);
-                // During a grace period the rest keep theirs: a shell dies at once, and its program still cleans up.
-                command.kill_at.get_or_insert(now);
+                command.leftovers = Some(Leftovers::new(now, command.grace));
             }
         }
-        let ending: Vec<_> = self.commands.iter().filter_map(|(&tag, command)| Some((tag, command.kill_at?))).collect();
-        if ending.is_empty() {
+        if !self.commands.values().any(Running::is_ending) {
             return;
         }
         self.trees.survey();
+        self.judge_leftovers(now);
+        let ending: Vec<_> = self.commands.iter().filter_map(|(&tag, command)| Some((tag, command.kill_at?))).collect();
         // A process that has shed its tag could be any command's, so it goes with the last.
         let all_due = ending.len() == self.commands.len() && ending.iter().all(|&(_, kill_at)| kill_at <= now);
         let strays_remain = all_due && self.trees.kill_strays();
@@ -165,11 +178,23 @@ impl Server {
         }
     }
 
+    /// Those of a command that is being stopped keep their grace: a shell dies at once, and its program still cleans up.
+    fn judge_leftovers(&mut self, now: Duration) {
+        for (&tag, command) in self.commands.iter_mut().filter(|(_, command)| command.kill_at.is_none()) {
+            let Some(leftovers) = &mut command.leftovers else { continue };
+            match leftovers.judge(now, &self.trees.survivors(tag, &command.pipes)) {
+                Verdict::Wait(daemons) => daemons.into_iter().for_each(|pid| _ = offshoot_os::kill_process(pid)),
+                Verdict::Over => command.kill_at = Some(now),
+                Verdict::CutOff(program) => (command.kill_at, command.cut_off) = (Some(now), Some(program)),
+            }
+        }
+    }
+
     fn finish(&mut self, tag: u64) {
         self.trees.forget(tag);
         match self.commands.remove(&tag) {
-            Some(Running { lost: false, status, .. }) => {
-                self.report(tag, Report::Exited { status: status.unwrap_or(KILLED_STATUS) });
+            Some(Running { lost: false, status, cut_off, .. }) => {
+                self.report(tag, Report::Exited { status: status.unwrap_or(KILLED_STATUS), cut_off });
             }
             _ => self.report(tag, Report::Lost),
         }

@@ -4,7 +4,10 @@
 //! exception, and no trap can change a pipeline's status afterwards. So each stage but the last is put in a wrapper that
 //! turns SIGPIPE into success. No line moves. See `journal/pipelines.md`.
 
+mod inclusions;
 mod scan;
+
+pub use inclusions::script_main;
 
 use bytes::Bytes;
 use scan::{Outline, Stop};
@@ -21,13 +24,19 @@ const STAGE_END: &str = " ) <&0 & { wait $! || exit $(($? == 141 ? 0 : $?)); } 2
 /// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
 /// made a condition false. The trap on returns only makes the other one run.
 const WATCH: &str = "set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]]; } 2>&- \
-    || { trap - DEBUG; echo \"SIGPIPE in a pipeline under eval or source: run that text with bash, or set +o pipefail\" \
+    || { trap - DEBUG; echo \"SIGPIPE in a pipeline that sh could not look into: run that text with bash, or set +o pipefail\" \
     >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; ";
 
 pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let Outline { early_stages, is_partial } = match scan::outline(script) {
+    let text = [STRICT_SUBSTITUTIONS.as_bytes(), &wrapped(script, &inclusions::hook())?].concat();
+    Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
+}
+
+/// `hook` goes first if the script includes other text.
+fn wrapped(script: &[u8], hook: &[u8]) -> Result<Vec<u8>, String> {
+    let Outline { early_stages, inclusions, is_partial } = match scan::outline(script) {
         Ok(outline) => outline,
-        Err(Stop::Unknown) => Outline { early_stages: Vec::new(), is_partial: script.contains(&b'|') },
+        Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
         Err(Stop::Unended(last_line)) => {
             let last_line = String::from_utf8_lossy(&last_line);
             return Err(format!(
@@ -35,16 +44,18 @@ pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
             ));
         }
     };
-    let edges = early_stages.iter().flat_map(|stage| [(stage.start, STAGE_START), (stage.end, STAGE_END)]);
-    let mut edges: Vec<_> = edges.collect();
+    // The numbers order what meets at one place.
+    let stages = early_stages.iter().flat_map(|it| [(it.start, 2, STAGE_START), (it.end, 1, STAGE_END)]);
+    let included = inclusions.iter().flat_map(|it| [(it.start, 3, inclusions::START), (it.end, 0, inclusions::END)]);
+    let mut edges: Vec<_> = stages.chain(included).chain([(script.len(), 4, "")]).collect();
     edges.sort();
-    let mut text = [STRICT_SUBSTITUTIONS, if is_partial { WATCH } else { "" }].concat().into_bytes();
-    let mut copied = 0;
-    for (at, wrapper) in edges.into_iter().chain([(script.len(), "")]) {
+    let (mut text, mut copied) = (if inclusions.is_empty() { Vec::new() } else { hook.to_vec() }, 0);
+    text.extend(if is_partial { WATCH } else { "" }.bytes());
+    for (at, _, wrapper) in edges {
         text.extend([&script[copied..at], wrapper.as_bytes()].concat());
         copied = at;
     }
-    Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
+    Ok(text)
 }
 
 #[cfg(all(test, unix))]

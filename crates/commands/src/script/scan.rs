@@ -9,7 +9,9 @@ const DEPTH_MAX: usize = 100;
 pub struct Outline {
     /// Each stage of a pipeline but its last, up to the `|`. They may nest.
     pub early_stages: Vec<Range<usize>>,
-    /// Whether it may run pipelines that aren't listed, as through `eval` or `source`.
+    /// Each `eval` or `source`, without its redirections.
+    pub inclusions: Vec<Range<usize>>,
+    /// Whether it may run pipelines that neither of those leads to.
     pub is_partial: bool,
 }
 
@@ -82,10 +84,11 @@ impl<'t> Scanner<'t> {
 
     /// Scans up to `end` as if the script stopped there. Bash reads such a part only if it runs it.
     fn part(&mut self, end: usize, scan: impl FnOnce(&mut Self) -> Scanned) {
-        let (whole, awaited, known) = (self.text, std::mem::take(&mut self.awaited), self.outline.early_stages.len());
+        let (whole, awaited, start) = (self.text, std::mem::take(&mut self.awaited), self.at);
         self.text = &whole[..end];
         if self.nested(scan).is_err() {
-            self.outline.early_stages.truncate(known);
+            self.outline.early_stages.retain(|stage| stage.start < start);
+            self.outline.inclusions.retain(|inclusion| inclusion.start < start);
             self.outline.is_partial = true;
         }
         (self.text, self.awaited, self.at) = (whole, awaited, end);
@@ -138,12 +141,19 @@ impl<'t> Scanner<'t> {
     fn stage(&mut self) -> Scanned {
         let (start, first) = (self.at, self.keyword());
         let is_compound = self.compound()?;
-        self.words(is_compound)?;
+        let words_end = self.words(is_compound)?;
         let stage = start..self.at;
         if stage.is_empty() {
             return Err(Stop::Unknown);
         }
-        self.outline.is_partial |= matches!(first, "eval" | "source" | ".");
+        if matches!(first, "eval" | "source" | ".") {
+            // The words will be put in an array, where these would mean something else.
+            let fits = |&end: &usize| !self.text[start..end].windows(2).any(|pair| matches!(pair, b"<(" | b"=("));
+            match words_end.filter(fits) {
+                Some(end) => self.outline.inclusions.push(start..end),
+                None => self.outline.is_partial = true,
+            }
+        }
         if !self.sees("||") && (self.eat("|&") || self.eat("|")) {
             // These report on the shell itself, and would see another from inside a subshell.
             let looks_at_shell = matches!(first, "jobs" | "trap")
@@ -217,25 +227,32 @@ impl<'t> Scanner<'t> {
         Ok(())
     }
 
-    /// The rest of a command. After a compound one, only redirections belong to it.
-    fn words(&mut self, only_redirections: bool) -> Scanned {
+    /// The rest of a command. After a compound one, only redirections belong to it. Gives where its words end, if they
+    /// all come before those.
+    fn words(&mut self, only_redirections: bool) -> Result<Option<usize>, Stop> {
+        let (mut words_end, mut is_redirected) = (None, false);
         loop {
             self.blanks();
             let descriptor = self.rest().iter().take_while(|byte| byte.is_ascii_digit()).count();
             match self.rest()[descriptor..] {
-                [b'<' | b'>', b'(', ..] => self.word()?,
+                [b'<' | b'>', b'(', ..] => {}
                 [b'<' | b'>', ..] | [b'&', b'>', ..] => {
-                    self.at += descriptor;
+                    (self.at, is_redirected) = (self.at + descriptor, true);
                     self.redirection()?;
+                    continue;
                 }
                 [b'(', ..] if self.rest()[1..].trim_ascii_start().starts_with(b")") => {
                     // A function's name is over, and its body is scanned as the next command.
                     self.at += 1;
-                    return self.enclosed(b')');
+                    return self.enclosed(b')').map(|()| None);
                 }
-                _ if only_redirections || self.sees("#") || self.rest().first().is_none_or(ends_word) => return Ok(()),
-                _ => self.word()?,
+                _ if only_redirections || self.sees("#") || self.rest().first().is_none_or(ends_word) => {
+                    return Ok(words_end);
+                }
+                _ => {}
             }
+            self.word()?;
+            words_end = (!is_redirected).then_some(self.at);
         }
     }
 

@@ -6,8 +6,10 @@ fn bash(arguments: impl IntoIterator<Item = String>) -> Output {
     Command::new("bash").args(arguments).current_dir(&folder).stdin(Stdio::null()).output().unwrap()
 }
 
+/// This program can't wrap included text, so that is out of sight here.
 fn run(script: &str) -> Output {
-    bash(argv(script.as_bytes()).unwrap()[1..].iter().map(|word| String::from_utf8(word.to_vec()).unwrap()))
+    let words = argv(script.as_bytes()).unwrap();
+    bash(words[1..].iter().map(|word| String::from_utf8_lossy(word).replace("/proc/$PPID/exe", "false")))
 }
 
 /// Its status, and the words that it printed.
@@ -95,7 +97,9 @@ fn all_else_is_as_in_plain_bash() {
         "f() { echo a | cat; }; export -f f; bash -ec f",
         "sh -c 'kill -INT $$; echo deaf' | cat || echo $?",
         "set -x; echo a | tr a b",
-        "eval :; mkdir d && cd $_ && false || echo $? ${PWD##*/}",
+        "eval 'true | true'; mkdir d && cd $_ && false || echo $? ${PWD##*/}",
+        "i=0; eval x$((i++))=1 2>&1; (exit 3) || eval 'echo $? $i $x0' | cat; f() { eval local y=2; echo $y; }; f",
+        "f() { eval 'echo a'; }; export -f f; bash -ec f; eval a=(1 2); . <(echo 'echo ${a[1]}')",
         "echo before\necho 'unclosed | cat",
     ] {
         let (ours, plain) = (run(script), bash(["-eo", "pipefail", "-c", script].map(String::from)));

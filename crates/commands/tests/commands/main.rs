@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod files;
+mod leftovers;
 mod orphans;
 mod starting;
 mod streams;

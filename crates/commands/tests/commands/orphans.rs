@@ -176,6 +176,33 @@ fn the_kernel_kills_a_commands_group_when_neither_engine_nor_guard_can() {
 }
 
 #[test]
+fn what_a_dead_engine_and_guard_left_is_cleared_and_a_living_engines_is_not() {
+    let (_dir, notes) = notes();
+    let (engine, [.., daemon]) = Engine::start(&notes);
+    let folder = std::path::PathBuf::from(notes.read("folder"));
+    let scratch = folder.ancestors().nth(3).unwrap();
+    signal(engine.0.id(), Signal::STOP);
+    signal(notes.pid("guard"), Signal::KILL);
+    offshoot_commands::clear_abandoned(scratch);
+    assert!(runs(daemon) && folder.exists());
+    drop(engine);
+    offshoot_commands::clear_abandoned(scratch);
+    assert!(!runs(daemon) && scratch.read_dir().unwrap().count() == 0);
+}
+
+#[test]
+fn a_killed_command_sees_no_end_of_its_inputs() {
+    let (bench, (_dir, notes)) = (Bench::with_grace(Duration::from_millis(300)), notes());
+    let script =
+        r#"trap '' TERM; { cat p; touch "$NOTES/ended"; } & echo $$ > "$NOTES/leader"; cat; touch "$NOTES/ended""#;
+    bench.runner.spawn(1, CommandSpec { stdin: true, pipes: vec!["p".into()], ..notes.sh(script) });
+    let leader = notes.pid("leader");
+    bench.runner.kill(1);
+    all_end(&[leader]);
+    assert!(!notes.0.join("ended").exists());
+}
+
+#[test]
 fn a_command_is_outside_the_engines_session() {
     let stdout = Bench::new().run(sh("echo $$; cut -d' ' -f6 /proc/$$/stat"), vec![]).1.stdout();
     let (pid, session) = stdout.trim_end().split_once('\n').unwrap();

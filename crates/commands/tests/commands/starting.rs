@@ -93,10 +93,26 @@ fn what_cannot_start_says_why() {
 }
 
 #[test]
-fn a_guard_that_cannot_start_fails_the_command() {
+fn a_held_command_starts_only_when_it_is_let() {
+    let (bench, (_dir, notes)) = (Bench::new(), notes());
+    for id in [1, 2] {
+        bench.runner.spawn(id, CommandSpec { held: true, files: true, ..notes.sh(r#"echo ran >> "$NOTES/ran""#) });
+        assert!(bench.events.recv_timeout(std::time::Duration::from_millis(100)).is_err());
+        bench.runner.end_input(id, 0);
+        assert_eq!(bench.next(), CommandEvent::Ready);
+    }
+    bench.runner.kill(1);
+    bench.runner.go(2);
+    assert_eq!(bench.next(), CommandEvent::Finished(Accepted(0)));
+    bench.runtime.block_on(bench.runner.shutdown(true));
+    assert_eq!(notes.read("ran"), "ran");
+}
+
+#[test]
+fn a_guard_that_cannot_start_is_the_engines_trouble() {
     for guard in ["no-such-program", "false"] {
         let bench = Bench::with(&std::env::temp_dir(), PATIENCE, vec![guard.into()]);
-        assert!(bench.failure(sh("true"), vec![]).contains("guard"));
+        assert!(matches!(bench.run(sh("true"), vec![]).0, Trouble(why) if why.contains("guard")));
     }
 }
 

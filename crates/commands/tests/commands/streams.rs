@@ -69,8 +69,28 @@ fn an_accepted_command_finishes_only_after_its_output_is_read() {
 fn a_rejected_command_gives_its_whole_log_without_any_reader() {
     let bench = Bench::new();
     bench.runner.spawn(1, CommandSpec { read: [true; 3], ..sh("echo out; echo why >&2; exit 1") });
-    assert_eq!(bench.next(), CommandEvent::Log("why\n".into()));
+    let mut log = [(); 2].map(|()| {
+        let CommandEvent::Log(text) = bench.next() else { panic!("its log comes first") };
+        bench.runner.log_saved(1);
+        text
+    });
+    log.sort();
+    assert_eq!(log, ["Its stdout:\nout\n", "why\n"]);
     assert_eq!(bench.next(), CommandEvent::Finished(Rejected(1)));
+}
+
+#[test]
+fn the_end_of_a_stdout_that_is_read_is_logged_if_the_command_fails_and_it_is_text() {
+    let log = |script| {
+        let spec = CommandSpec { secrets: vec!["hunter2".into()], ..sh(script) };
+        String::from_utf8(Bench::new().run(spec, vec![]).1.log).unwrap()
+    };
+    let long = log("seq 100000; echo hunter2; exit 1");
+    let (heading, lines) = long.split_once('\n').unwrap();
+    let first: u32 = lines.lines().next().unwrap().parse().unwrap();
+    assert_eq!(heading, "The end of its stdout:");
+    assert!(first < 99_000 && lines.lines().eq((first..=100_000).map(|n| n.to_string()).chain(["***".into()])));
+    assert_eq!([log("seq 3"), log("printf 'a\\0'; exit 1")], ["", ""]);
 }
 
 #[test]

@@ -116,6 +116,7 @@ impl Bench {
         let mut record = Record::default();
         loop {
             match self.next() {
+                CommandEvent::Ready => self.runner.go(id),
                 CommandEvent::NextStep(_) => panic!("these commands have one step"),
                 CommandEvent::Fed { input } => feed(input),
                 CommandEvent::Closed { input } => record.closed.push(input),

@@ -41,6 +41,8 @@ pub(crate) struct CommandRun {
     statuses: Vec<Value>,
     /// Whether a piece of its log is on its way to the root.
     logging: bool,
+    /// The end of the current step's log, if a `try` would catch its failure.
+    last_logged: Vec<u8>,
 }
 
 fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
@@ -81,6 +83,7 @@ impl Execution {
             statuses: Vec::new(),
             unclaimed: Some(spec),
             logging: false,
+            last_logged: Vec::new(),
         };
         self.commands.insert(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
@@ -250,6 +253,7 @@ impl Execution {
         self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_rollbacks(id));
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
+            CommandEvent::Ready => self.order(id, CommandOrder::Go),
             CommandEvent::Fed { input } => {
                 let reader = self.nodes[id].inputs()[input];
                 self.command(id).feeds[input] = Feed::Ready;
@@ -264,11 +268,17 @@ impl Execution {
                 self.streams.produce(self.nodes[id].outs[output as usize], pieces);
             }
             CommandEvent::Log(text) => {
-                self.command(id).logging = true;
+                let run = self.command(id);
+                run.logging = true;
+                if run.on_failure == OnFailure::Catch {
+                    let log = [&run.last_logged[..], &text].concat();
+                    run.last_logged = log[log.len().saturating_sub(Failure::LOG_BYTES_MAX)..].into();
+                }
                 return self.log(id, text);
             }
             CommandEvent::NextStep(status) => {
                 self.command(id).statuses.push(Value::Int(status));
+                self.command(id).last_logged.clear();
                 self.begin_log(id);
             }
             CommandEvent::Finished(outcome) => {
@@ -292,7 +302,8 @@ impl Execution {
             }
             CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
-            CommandOutcome::DiskFull(why) => return self.check(id, Err(Fault::OverLimit(why))),
+            CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::OverLimit(why))),
+            CommandOutcome::Trouble(why) => return self.check(id, Err(Fault::Trouble(why))),
             CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
             CommandOutcome::TimedOut(code) => (code, "the command reached its timeout".into()),
         };
@@ -315,7 +326,10 @@ impl Execution {
                 self.fail(Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
             }
             OnFailure::KeepGoing => self.fail_step(id, failure, true),
-            OnFailure::Catch => self.give_last(id, CommandOutput::Failures, &failure.to_value()),
+            OnFailure::Catch => {
+                let failure = failure.with_log(&self.command(id).last_logged);
+                self.give_last(id, CommandOutput::Failures, &failure.to_value());
+            }
         }
     }
 }

@@ -133,6 +133,8 @@ pub enum Action {
 #[allow(clippy::large_enum_variant, reason = "an order is made and carried out at once")]
 pub enum CommandOrder {
     Spawn(CommandSpec),
+    /// Answers [`CommandEvent::Ready`].
+    Go,
     Feed {
         input: usize,
         pieces: Vec<Piece>,

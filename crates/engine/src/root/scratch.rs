@@ -1,11 +1,12 @@
 //! Where the root and its local engines keep what lasts only as long as they do.
 
+use offshoot_commands::clear_abandoned;
 use offshoot_filetree::remove_tree;
 use std::path::{Path, PathBuf};
 
 pub struct Scratch {
     pub folder: PathBuf,
-    /// Where commands run, unless it is in each engine's own folder. The first command makes it.
+    /// Where each engine makes a folder for its commands, unless that is in its own folder.
     pub commands: Option<PathBuf>,
 }
 
@@ -17,21 +18,16 @@ impl Scratch {
     pub fn prepare(chosen: Option<&Path>, state: &Path) -> Self {
         let folder = chosen.map_or_else(|| state.join(offshoot_run::folder::SCRATCH), Path::to_owned);
         let folder = std::path::absolute(&folder).unwrap_or(folder);
-        let run = format!("offshoot-{}-", &blake3::hash(offshoot_os::path_bytes(&folder)).to_hex()[..16]);
-        let shared = offshoot_os::disk_temp_dir();
-        if folder.exists() {
-            _ = remove_tree(&folder);
-            let entries = shared.read_dir().into_iter().flatten().flatten();
-            let is_left = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| offshoot_os::is_own_file(&it));
-            let named = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&run));
-            named.map(|entry| entry.path()).filter(is_left).for_each(|left| _ = remove_tree(&left));
+        let scratch = Self { folder, commands: chosen.is_none().then(offshoot_os::disk_temp_dir) };
+        if scratch.folder.exists() {
+            scratch.remove();
         }
-        // Other users mustn't be able to make it first.
-        let commands = chosen.is_none().then(|| shared.join(format!("{run}{:016x}", fastrand::u64(..))));
-        Self { folder, commands }
+        scratch
     }
 
     pub fn remove(&self) {
-        self.commands.iter().chain([&self.folder]).for_each(|folder| _ = remove_tree(folder));
+        let engines = self.folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        engines.chain(self.commands.clone()).for_each(|parent| clear_abandoned(&parent));
+        _ = remove_tree(&self.folder);
     }
 }

@@ -16,6 +16,8 @@ pub enum CommandOutput {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum CommandEvent {
+    /// The files of a `held` command are laid out, and it waits for leave to start.
+    Ready,
     /// The last pieces fed to this input were taken, so more may follow.
     Fed { input: usize },
     /// The command will take nothing more on this input. It answers any feed that is outstanding.
@@ -38,8 +40,10 @@ pub enum CommandOutcome {
     TimedOut(i64),
     /// It could not be started, or its files could not be laid out or collected.
     Failed(String),
-    /// The disk filled up under the runner.
-    DiskFull(String),
+    /// The engine ran out of disk, descriptors, processes or memory. This is no fault of the command.
+    OverLimit(String),
+    /// Nor is this: the engine's disk or guard failed.
+    Trouble(String),
     /// The guard killed it because the engine's lease ran out. This is no fault of the command.
     Lost,
 }

@@ -57,6 +57,8 @@ macro_rules! options {
             pub read: [bool; 3],
             /// Whether what it printed and kept is wanted even if it is rejected or times out.
             pub salvage: bool,
+            /// Whether it waits for leave to start, once its files are laid out.
+            pub held: bool,
             /// Of the files that it keeps.
             pub kept_form: crate::FileForm,
             $(#[doc = $doc] pub $field: held::$kind,)*

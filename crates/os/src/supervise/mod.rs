@@ -2,6 +2,8 @@
 //! process trees.
 
 mod frame;
+mod init;
+mod privacy;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -12,9 +14,12 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use init::leave_an_init_behind;
+pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
+pub use system::{create_new_private_dir, is_shortage};
 
 /// The most pipe ends that one message can carry. Unix systems refuse at about 250.
 pub const MESSAGE_ENDS_MAX: usize = 128;
@@ -23,4 +28,19 @@ pub const MESSAGE_ENDS_MAX: usize = 128;
 pub struct Message {
     pub bytes: Vec<u8>,
     pub ends: Vec<PipeEnd>,
+}
+
+/// A process that is left after its command's own has exited. Only Linux can list them.
+#[derive(Default)]
+pub struct Survivor {
+    pub pid: u32,
+    pub parent: u32,
+    pub name: String,
+    /// Rather than asleep.
+    pub is_running: bool,
+    pub cpu_time: std::time::Duration,
+    /// The pipes that it reads as its `stdin` or by name, apart from the engine's. Each is a [`PipeEnd::identity`].
+    pub reads: Vec<u64>,
+    pub has_unread_input: bool,
+    pub writes: Vec<u64>,
 }

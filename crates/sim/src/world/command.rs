@@ -85,7 +85,7 @@ impl Command {
                 bytes_max > 0 && index.is_some_and(|index| self.requests[index].replace(bytes_max).is_none())
             }
             CommandOrder::LogSaved => std::mem::take(&mut self.log_unsaved),
-            CommandOrder::Spawn(_) | CommandOrder::Kill | CommandOrder::Stop => false,
+            CommandOrder::Spawn(_) | CommandOrder::Go | CommandOrder::Kill | CommandOrder::Stop => false,
         }
     }
 

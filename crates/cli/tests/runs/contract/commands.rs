@@ -160,3 +160,30 @@ fn a_once_command_does_not_start_after_a_failed_check() {
     folder.start_body(body, "").ends("failed");
     assert_eq!(folder.tally("deploy"), 0);
 }
+
+#[test]
+fn a_caught_failure_gives_the_end_of_its_log() {
+    let body = r#"let test = try { sh('''seq 1000 >&2; printf 'no\r\nsuch file\n' >&2; exit 2''') }
+        test.failures[0].message | bytes() | stdout()"#;
+    let folder = Folder::new();
+    let ended = folder.start_body(body, "").succeeds();
+    let message = ended.text();
+    assert!(message.starts_with("the command ended with status 2 (its log ends: ") && message.len() <= 1000);
+    assert!(message.ends_with(" 999 | 1000 | no | such file)"), "{message}");
+}
+
+#[test]
+fn pipelines_in_text_that_is_evaluated_or_sourced_follow_the_same_rules() {
+    let body = r#"sh('''
+        cat > lib.sh <<'END'
+        eval 'first() { yes "$1" | head -1; }'
+        if yes | grep -q y; then echo "sourced with $1"; fi
+        return 0
+        END
+        . ./lib.sh "it's" > said
+        eval "$KIT" | cat said -
+        echo 'echo $BASH_SOURCE' > named; source named
+        eval 'false | cat' || echo failed
+    ''', env: { KIT: "first one; yes | grep -q y && echo two" }) | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "sourced with it's\none\ntwo\nnamed\nfailed\n");
+}

@@ -88,7 +88,7 @@ fn commands_run_outside_the_project_and_leave_nothing() {
     let places: Vec<_> = ended.text().lines().map(std::path::Path::new).collect();
     assert_eq!(places.len(), 2);
     for place in places {
-        assert!(!place.starts_with(folder.root()));
+        assert!(!place.starts_with(folder.root()) && place.as_os_str().len() <= 32);
         let made = place.strip_prefix(offshoot_os::disk_temp_dir()).unwrap().iter().next().unwrap();
         assert!(!offshoot_os::disk_temp_dir().join(made).exists());
     }

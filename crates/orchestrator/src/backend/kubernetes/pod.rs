@@ -82,7 +82,8 @@ fn merge(base: &mut Value, more: Value) {
 }
 
 pub(super) fn secret(launch: &Launch, listen: Option<IpAddr>, pod: &Value) -> io::Result<Value> {
-    let ticket = launch.ticket(format!("{SCRATCH_FOLDER}/engine").into(), listen);
+    // The name is short, since commands work below it and the path of a Unix socket is limited.
+    let ticket = launch.ticket(format!("{SCRATCH_FOLDER}/e").into(), listen);
     let name = launch.key.to_string();
     Ok(json!({
         "apiVersion": "v1",

@@ -1,8 +1,12 @@
 //! What Linux offers for keeping track of processes.
 
+use crate::supervise::Survivor;
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -83,6 +87,39 @@ pub fn children(pid: Pid) -> Vec<Pid> {
 pub fn cpu_time(pid: Pid) -> Option<Duration> {
     let ticks: u64 = statistics(pid)?.split(' ').skip(11).take(4).filter_map(|field| field.parse::<u64>().ok()).sum();
     Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
+}
+
+/// `None` if it has exited.
+pub fn survivor(pid: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
+    let fields = statistics(pid).filter(|fields| !fields.starts_with(['Z', 'X']))?;
+    let mut survivor = Survivor {
+        pid: pid.as_raw_pid() as u32,
+        parent: fields.split(' ').nth(1)?.parse().ok()?,
+        name: String::from_utf8_lossy(fs::read(format!("/proc/{pid}/comm")).ok()?.trim_ascii()).into(),
+        is_running: fields.starts_with(['R', 'D']),
+        cpu_time: cpu_time(pid)?,
+        ..Survivor::default()
+    };
+    for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
+        let link = entry.path();
+        let Some(pipe) = pipe_behind(&link).filter(|pipe| !engines_pipes.contains(pipe)) else { continue };
+        // The link's own mode says how the pipe was opened.
+        let mode = entry.metadata().map_or(0, |metadata| metadata.mode());
+        survivor.writes.extend((mode & 0o200 != 0).then_some(pipe));
+        let has_name = || fs::read_link(&link).is_ok_and(|target| target.is_absolute());
+        if mode & 0o400 != 0 && (entry.file_name() == "0" || has_name()) {
+            survivor.reads.push(pipe);
+            let opened = rustix::fs::open(&link, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+            survivor.has_unread_input |= opened.and_then(rustix::io::ioctl_fionread).is_ok_and(|bytes| bytes > 0);
+        }
+    }
+    Some(survivor)
+}
+
+/// It doesn't ask a file's server, which may never answer.
+fn pipe_behind(link: &Path) -> Option<u64> {
+    let status = rustix::fs::statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::INO).ok()?;
+    (FileType::from_raw_mode(status.stx_mode.into()) == FileType::Fifo).then_some(status.stx_ino)
 }
 
 pub fn grow_pipe(end: &OwnedFd, bytes: usize) -> bool {

@@ -31,6 +31,10 @@ pub fn tag(_pid: Pid) -> Option<u64> {
     None
 }
 
+pub fn survivor(_pid: Pid, _engines_pipes: &[u64]) -> Option<crate::supervise::Survivor> {
+    None
+}
+
 pub fn kill_tagged(_tags: RangeInclusive<u64>) {}
 
 pub fn children(pid: Pid) -> Vec<Pid> {

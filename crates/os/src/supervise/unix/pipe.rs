@@ -4,7 +4,8 @@ use super::kernel;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use std::io::{self, IoSlice};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use tokio::io::{Interest, unix::AsyncFd};
@@ -34,6 +35,11 @@ pub struct NamedPipe {
 impl PipeEnd {
     pub fn try_clone(&self) -> io::Result<Self> {
         self.0.try_clone().map(Self)
+    }
+
+    /// The same for both ends of a pipe, in every process.
+    pub fn identity(&self) -> u64 {
+        rustix::fs::fstat(&self.0).map_or(0, |status| status.st_ino)
     }
 
     /// Whether a write to this end would wait.
@@ -140,6 +146,13 @@ impl NamedPipe {
         Ok((pipe, PipeWriter(OwnEnd::new(open(path, OFlags::WRONLY)?, Interest::WRITABLE)?)))
     }
 
+    /// Removes what is at this path, if it is a pipe.
+    pub fn remove(path: &Path) {
+        if path.symlink_metadata().is_ok_and(|metadata| metadata.file_type().is_fifo()) {
+            let _ = std::fs::remove_file(path);
+        }
+    }
+
     /// Opening a named pipe waits for a writer. After the last has gone, this lets in whoever is waiting now.
     pub fn admit_readers(&self) {
         // The command is free to remove the name.
@@ -151,8 +164,15 @@ fn open(path: &Path, access: OFlags) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, access | OFlags::NONBLOCK | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::empty())?)
 }
 
+/// Keeps an eighth of the descriptors for the engine's files and links. The system always gives the lowest free number.
+fn leave_room(end: &OwnedFd) -> io::Result<()> {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    if (end.as_raw_fd() as u64) < limit - limit / 8 { Ok(()) } else { Err(rustix::io::Errno::MFILE.into()) }
+}
+
 impl OwnEnd {
     fn new(end: OwnedFd, interest: Interest) -> io::Result<Self> {
+        leave_room(&end)?;
         rustix::io::ioctl_fionbio(&end, true)?;
         // SAFETY: an `OwnedFd` keeps its descriptor open and the same, and it is never replaced.
         let pipe = unsafe { AsyncFd::register_with_interest(end, interest) }?;

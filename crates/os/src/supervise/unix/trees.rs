@@ -4,6 +4,7 @@
 //! and on Linux afterwards too, because this process adopts it.
 
 use super::kernel;
+use crate::supervise::Survivor;
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use std::collections::HashMap;
 use std::io;
@@ -82,6 +83,12 @@ impl ProcessTrees {
         };
         self.adopted =
             orphans.filter(|pid| !self.tags_by_leader.contains_key(pid)).map(|pid| (pid, tag_of(pid))).collect();
+    }
+
+    /// The living processes of a tree whose first one has exited. Parents come before their children.
+    pub fn survivors(&self, tag: u64, engines_pipes: &[u64]) -> Vec<Survivor> {
+        let all = with_descendants(self.adopted_with(Some(tag)).collect());
+        all.into_iter().filter_map(|pid| kernel::survivor(pid, engines_pipes)).collect()
     }
 
     pub fn terminate(&self, tag: u64) {

@@ -12,3 +12,11 @@ const POLL_PERIOD: Duration = Duration::from_millis(2);
 fn check(succeeded: i32) -> io::Result<()> {
     if succeeded == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
+
+pub fn is_shortage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+}
+
+pub fn create_new_private_dir(path: &std::path::Path) -> io::Result<()> {
+    std::fs::create_dir(path)
+}

@@ -31,6 +31,11 @@ impl PipeEnd {
         Ok(Self { file: self.file.try_clone()?, reader: self.reader.as_ref().map(File::try_clone).transpose()? })
     }
 
+    /// No survivor is listed here, so none is compared.
+    pub fn identity(&self) -> u64 {
+        0
+    }
+
     pub fn is_full(&self) -> bool {
         self.reader.as_ref().is_some_and(|reader| peek(reader).is_ok_and(|bytes| bytes >= PIPE_BYTES))
     }
@@ -114,6 +119,8 @@ impl PipeReader {
 }
 
 impl NamedPipe {
+    pub fn remove(_path: &Path) {}
+
     pub fn create(_path: &Path) -> io::Result<(Self, PipeWriter)> {
         Err(io::Error::new(io::ErrorKind::Unsupported, "Windows has no named pipes in folders"))
     }

@@ -60,6 +60,10 @@ impl ProcessTrees {
 
     pub fn survey(&mut self) {}
 
+    pub fn survivors(&self, _tag: u64, _engines_pipes: &[u64]) -> Vec<crate::supervise::Survivor> {
+        Vec::new()
+    }
+
     /// Windows can't ask a process to end.
     pub fn terminate(&self, tag: u64) {
         self.kill(tag);

@@ -1,0 +1,153 @@
+//! The forms in which ordinary tools print a secret, and how each is recognised.
+//!
+//! Tools disagree on which characters to escape, so a form is matched a character at a time, each in any spelling.
+
+use base64::Engine;
+use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
+use bytes::Bytes;
+use serde_json::Value;
+use std::collections::BTreeSet;
+
+/// Hiding anything shorter, such as a lone brace, would garble the log and hide nothing.
+pub const PART_BYTES_MIN: usize = 4;
+/// Shorter strings in a JSON secret are words like `user`.
+const JSON_STRING_BYTES_MIN: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Form {
+    text: Vec<u8>,
+    /// Whether line ends may come anywhere after its start, as in base64.
+    wraps: bool,
+}
+
+/// What to hide.
+pub struct SecretForms {
+    forms: Vec<Form>,
+    /// For each byte, the forms that can start with it.
+    starts: Vec<Vec<usize>>,
+}
+
+#[derive(Default)]
+pub struct Found {
+    /// The length of the longest form at the start of the text, or 0.
+    pub length: usize,
+    /// Whether the text ends in the middle of a form.
+    pub is_open: bool,
+}
+
+impl SecretForms {
+    pub fn new(secrets: &[Bytes]) -> Self {
+        let mut values: Vec<Vec<u8>> = secrets.iter().map(|secret| secret.to_vec()).collect();
+        for json in secrets.iter().filter_map(|secret| serde_json::from_slice(secret).ok()) {
+            add_strings(json, &mut values);
+        }
+        let mut forms = BTreeSet::new();
+        for value in &values {
+            // Each line counts too, since tools indent lines and change their ends.
+            let lines = value.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
+            forms.extend(lines.chain([&value[..]]).map(|text| Form { text: text.into(), wraps: false }));
+            forms.extend(in_base64(value).map(|text| Form { text, wraps: true }));
+        }
+        let forms: Vec<_> = forms.into_iter().filter(|form| form.text.len() >= PART_BYTES_MIN).collect();
+        let mut starts = vec![Vec::new(); if forms.is_empty() { 0 } else { 256 }];
+        for (index, Form { text, .. }) in forms.iter().enumerate() {
+            let escapes = b"\\%&+".iter().filter(|_| !text[0].is_ascii_alphanumeric());
+            escapes.chain(&text[..1]).for_each(|&byte| starts[usize::from(byte)].push(index));
+        }
+        Self { forms, starts }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.forms.is_empty()
+    }
+
+    pub(super) fn find_at_start(&self, text: &[u8]) -> Found {
+        let mut found = Found::default();
+        self.starts[usize::from(text[0])].iter().for_each(|&index| self.forms[index].find(text, &mut found));
+        found
+    }
+}
+
+impl Form {
+    fn find(&self, text: &[u8], found: &mut Found) {
+        // How much of the form has been matched by how much of the text, in the readings that are still to be tried.
+        let (mut readings, mut next) = (BTreeSet::new(), Some((0, 0)));
+        while let Some((mut matched, mut at)) = next {
+            let plain = self.text[matched..].iter().zip(&text[at..]);
+            let plain = plain.take_while(|(wanted, seen)| wanted == seen && wanted.is_ascii_alphanumeric()).count();
+            (matched, at) = (matched + plain, at + plain);
+            match (self.text.get(matched), text.get(at)) {
+                (None, _) => found.length = found.length.max(at),
+                (_, None) => found.is_open = true,
+                (_, Some(b'\r' | b'\n')) if self.wraps => {
+                    readings.extend((matched >= PART_BYTES_MIN).then_some((matched, at + 1)));
+                }
+                (Some(wanted), _) if wanted.is_ascii_alphanumeric() => {}
+                (Some(wanted), Some(seen)) => {
+                    readings.extend((wanted == seen).then_some((matched + 1, at + 1)));
+                    // Each layer of quoting adds backslashes.
+                    readings.extend((*seen == b'\\').then_some((matched, at + 1)));
+                    for (stands_for, spelling) in spellings(&self.text[matched..], *seen) {
+                        let common = spelling.len().min(text.len() - at);
+                        if spelling.as_bytes()[..common].eq_ignore_ascii_case(&text[at..at + common]) {
+                            found.is_open |= common < spelling.len();
+                            readings.extend((common == spelling.len()).then_some((matched + stands_for, at + common)));
+                        }
+                    }
+                }
+            }
+            next = readings.pop_first();
+        }
+    }
+}
+
+/// The escapes that start with `opener` for the first character of `text`, each with the bytes that it stands for.
+fn spellings(text: &[u8], opener: u8) -> Vec<(usize, String)> {
+    let byte = text[0];
+    let named = |names: &[(u8, &str)]| names.iter().filter(|it| it.0 == byte).map(|it| (1, it.1.into())).collect();
+    match opener {
+        b'%' => vec![(1, format!("%{byte:02x}")), (1, format!("%25{byte:02x}"))],
+        b'+' => named(&[(b' ', "+")]),
+        b'\'' => named(&[(b'\'', r"'\''"), (b'\'', r"'\\''"), (b'\'', r#"'"'"'"#), (b'\'', "''")]),
+        b'"' => named(&[(b'"', "\"\"")]),
+        b'&' => {
+            let mut all: Vec<_> = named(&[(b'&', "&amp;"), (b'<', "&lt;"), (b'>', "&gt;"), (b'"', "&quot;")]);
+            all.extend([(1, format!("&#{byte};")), (1, format!("&#x{byte:x};"))]);
+            all
+        }
+        b'\\' => {
+            let mut all: Vec<_> = named(&[(b'\n', r"\n"), (b'\r', r"\r"), (b'\t', r"\t"), (8, r"\b"), (12, r"\f")]);
+            all.extend([(1, format!(r"\x{byte:02x}")), (1, format!(r"\{byte:03o}"))]);
+            let letter = text[..text.len().min(4)].utf8_chunks().next().and_then(|chunk| chunk.valid().chars().next());
+            all.extend(letter.map(|letter| {
+                let units = letter.encode_utf16(&mut [0; 2]).iter().map(|unit| format!(r"\u{unit:04x}")).collect();
+                (letter.len_utf8(), units)
+            }));
+            all
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn add_strings(json: Value, strings: &mut Vec<Vec<u8>>) {
+    match json {
+        Value::String(text) if text.len() >= JSON_STRING_BYTES_MIN => strings.push(text.into()),
+        Value::Array(items) => items.into_iter().for_each(|item| add_strings(item, strings)),
+        Value::Object(fields) => fields.into_values().for_each(|item| add_strings(item, strings)),
+        _ => {}
+    }
+}
+
+/// The letters that depend on `value` alone, wherever it stands in what was encoded, as in `user:password`.
+fn in_base64(value: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..3).flat_map(move |before: usize| {
+        let placed = [&[0; 2][..before], value].concat();
+        let own = (before * 8).div_ceil(6)..placed.len() * 8 / 6;
+        [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD].into_iter().flat_map(move |alphabet| {
+            let letters = alphabet.encode(&placed).as_bytes().get(own.clone()).unwrap_or_default().to_vec();
+            // A line may end among the first letters, where waiting for the rest would hold up too many lines.
+            let later = letters.get(PART_BYTES_MIN - 1..).filter(|later| later.len() >= 2 * PART_BYTES_MIN);
+            later.map(<[u8]>::to_vec).into_iter().chain([letters])
+        })
+    })
+}

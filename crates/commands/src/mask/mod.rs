@@ -1,0 +1,163 @@
+//! Hides secrets in what a command prints, however that is cut into pieces.
+
+mod forms;
+
+pub use forms::SecretForms;
+
+use bytes::Bytes;
+use forms::PART_BYTES_MIN;
+use std::sync::Arc;
+
+const MASK: &[u8] = b"***";
+
+/// For one stream.
+pub struct Mask {
+    forms: Arc<SecretForms>,
+    /// The last bytes, from the first that may yet turn out to start a secret.
+    open: Vec<u8>,
+    /// How many of those have been given out already, and how many are known to be secret.
+    given: usize,
+    secret: usize,
+    /// Whether the last byte given out was hidden.
+    hiding: bool,
+}
+
+impl Mask {
+    pub fn new(forms: Arc<SecretForms>) -> Self {
+        Self { forms, open: Vec::new(), given: 0, secret: 0, hiding: false }
+    }
+
+    /// Gives what can be shown so far.
+    pub fn pass(&mut self, data: Bytes) -> Bytes {
+        if self.forms.is_empty() {
+            return data;
+        }
+        self.open.extend(data);
+        self.give(false)
+    }
+
+    /// Gives the rest. The start of a secret is hidden too, as the command may have been killed while printing it. If
+    /// the secret does go on, so does the hiding.
+    pub fn flush(&mut self) -> Bytes {
+        self.give(true)
+    }
+
+    /// Whether what comes next could complete a secret.
+    pub fn is_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    fn give(&mut self, flushing: bool) -> Bytes {
+        let (mut shown, mut secret_end, mut first_open) = (Vec::new(), self.secret, None);
+        for at in 0..self.open.len() {
+            let found = self.forms.find_at_start(&self.open[at..]);
+            if found.is_open {
+                first_open.get_or_insert((at, secret_end.saturating_sub(at)));
+                if !flushing {
+                    break;
+                } else if self.open.len() - at >= PART_BYTES_MIN {
+                    secret_end = self.open.len();
+                }
+            }
+            secret_end = secret_end.max(at + found.length);
+            if at >= self.given {
+                self.given = at + 1;
+                match (at < secret_end, std::mem::replace(&mut self.hiding, at < secret_end)) {
+                    (false, _) => shown.push(self.open[at]),
+                    (true, false) => shown.extend(MASK),
+                    (true, true) => {}
+                }
+            }
+        }
+        let (settled, secret) = first_open.unwrap_or((self.open.len(), 0));
+        (self.open, self.given, self.secret) = (self.open[settled..].to_vec(), self.given - settled, secret);
+        shown.into()
+    }
+}
+
+/// Hides secrets in a whole text.
+pub fn masked(text: Bytes, forms: &Arc<SecretForms>) -> Vec<u8> {
+    let mut mask = Mask::new(forms.clone());
+    [mask.pass(text), mask.flush()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
+
+    /// Asserts that the result is the same however the text is cut.
+    fn shown(secrets: &[&'static str], text: &str) -> String {
+        let forms = Arc::new(SecretForms::new(&secrets.iter().map(|&secret| secret.into()).collect::<Vec<_>>()));
+        let whole = masked(text.to_owned().into(), &forms);
+        for size in 1..text.len() {
+            let mut mask = Mask::new(forms.clone());
+            let mut cut: Vec<u8> = text.as_bytes().chunks(size).flat_map(|it| mask.pass(it.to_vec().into())).collect();
+            cut.extend(mask.flush());
+            assert_eq!(cut, whole, "{text} in pieces of {size}");
+        }
+        String::from_utf8(whole).unwrap()
+    }
+
+    #[test]
+    fn secrets_are_hidden_whole_by_line_overlapping_or_cut_short() {
+        let secrets = ["abab-c", "-cdef", "{\n  first line\r\nsecond\n}\n"];
+        for (text, expected) in [
+            ("x ababab-c y", "x ab*** y"),
+            ("abab-cdef abab- aba", "*** abab- aba"),
+            ("<{\n  first line\r\nsecond\n}\n>", "<***>"),
+            ("> first line\n> second\n> }", "> ***\n> ***\n> }"),
+            ("killed at abab", "killed at ***"),
+        ] {
+            assert_eq!(shown(&secrets, text), expected);
+        }
+    }
+
+    #[test]
+    fn a_secret_is_hidden_however_it_is_escaped() {
+        for text in [
+            r#"$it'\''s "a/é\😀"#,
+            r#"$it'"'"'s "a/é\😀"#,
+            r#"\$it\'s\ \"a/\303\251\\😀"#,
+            r#"$it's \"a\/\u00e9\\\ud83d\ude00"#,
+            r#"$it\u0027s \\\"a/é\\\\😀"#,
+            r#"$it\'s "a/\xc3\xa9\\\xf0\x9f\x98\x80"#,
+            "%24it%27s%20%22a%2F%C3%A9%5C%F0%9F%98%80",
+            "%24it's+%22a/%c3%a9%5c%f0%9f%98%80",
+            r"$it&#39;s &quot;a/é\😀",
+        ] {
+            assert_eq!(shown(&[r#"$it's "a/é\😀"#], &format!("<{text}>")), "<***>", "{text}");
+        }
+    }
+
+    #[test]
+    fn the_strings_of_a_json_secret_are_hidden_on_their_own() {
+        let secret = "{\n \"kind\": \"user\",\n \"keys\": [\"line one\\nline two\"]\n}";
+        assert_eq!(
+            shown(&[secret], r#"{"kind":"user","keys":["line one\nline two"]}"#),
+            r#"{"kind":"user","keys":["***"]}"#
+        );
+        assert_eq!(shown(&[secret], "> line one\n> line two\n"), "> ***\n> ***\n");
+    }
+
+    #[test]
+    fn a_secret_is_hidden_in_base64_at_any_place_and_across_lines() {
+        const SECRET: &str = "correct?>horse~~battery???staple";
+        for (before, alphabet) in (0..12).flat_map(|before| [(before, BASE64_STANDARD), (before, BASE64_URL_SAFE)]) {
+            let encoded = alphabet.encode(format!("{}{SECRET}\n", "x".repeat(before)));
+            let lines: Vec<_> = encoded.as_bytes().chunks(16).map(|line| str::from_utf8(line).unwrap()).collect();
+            let shown = shown(&[SECRET], &(lines.join("\n") + "\n")).replace('\n', "");
+            let (start, end) = shown.split_once("***").unwrap();
+            assert!(start.len() <= before * 4 / 3 + 4 && end.len() <= 5, "{shown}");
+        }
+    }
+
+    #[test]
+    fn hiding_goes_on_after_a_flush() {
+        let mut mask = Mask::new(Arc::new(SecretForms::new(&["password".into()])));
+        let pieces =
+            [mask.pass("a pa".into()), mask.flush(), mask.pass("sswor".into()), mask.flush(), mask.pass("d b".into())];
+        assert_eq!(pieces.concat(), b"a pa*** b");
+        assert!(!mask.is_open());
+    }
+}
