@@ -69,7 +69,11 @@ fn the_failure_of_a_lost_attempt_does_not_haunt_the_attempts_after_it() {
         if tried.ok { tried.value } else { "failed" | bytes() } | write("result")
         "#,
     )
-    .with(|it| (it.settings.limits.whole_bytes_max, it.settings.limits.checkpoint_every_bytes) = (1, 280))
+    .with(|it| {
+        it.settings.direct = false;
+        // Nothing of the command's fits in a checkpoint, and too little moves for checkpoints to be urgent.
+        (it.settings.limits.whole_bytes_max, it.settings.limits.checkpoint_every_bytes) = (6, 222);
+    })
     .tell(|run| {
         run.keep_running("work");
         let (owner, worker) = (run.host("tried"), run.host("tried/work/exec"));
@@ -78,7 +82,7 @@ fn the_failure_of_a_lost_attempt_does_not_haunt_the_attempts_after_it() {
         // The owner gets the marks of an attempt that failed, but not all of its files.
         run.freeze(owner);
         run.let_exit("work");
-        run.wait_ms(150);
+        run.wait_ms(300);
         run.freeze(worker);
         run.thaw(owner);
         run.wait_ms(20);
