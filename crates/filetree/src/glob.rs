@@ -136,18 +136,24 @@ impl Glob {
     }
 
     pub(crate) fn start(&self) -> Position {
-        self.position(self.starts.clone())
+        let mut steps = Vec::new();
+        self.starts.iter().for_each(|&at| self.reach(at, &mut steps));
+        Position { steps, spelt_out: Vec::new() }
     }
 
-    /// Finds the parts that stand for their own spelling in a folder. `is_folder` gives `None` for a missing name.
-    pub(crate) fn spell_out(&self, position: &mut Position, is_folder: impl Fn(&[u8]) -> Option<bool>) {
-        let is_there = |at: &usize| match &self.steps[*at] {
-            Step::Name { pattern, .. } if wildcard::may_be_a_name(pattern) => {
-                is_folder(pattern).is_some_and(|is_folder| is_folder || !pattern.contains(&b'*'))
+    /// Notes the parts that stand for their own spelling in a folder, since it has this entry. Says whether any is new.
+    pub(crate) fn spell_out(&self, position: &mut Position, name: &[u8], is_folder: impl Fn() -> bool) -> bool {
+        let known = position.spelt_out.len();
+        for &at in &position.steps {
+            if matches!(&self.steps[at], Step::Name { pattern, .. } if pattern == name)
+                && wildcard::may_be_a_name(name)
+                && !position.spelt_out.contains(&at)
+                && (!name.contains(&b'*') || is_folder())
+            {
+                position.spelt_out.push(at);
             }
-            _ => false,
-        };
-        position.spelt_out = position.steps.iter().copied().filter(is_there).collect();
+        }
+        position.spelt_out.len() > known
     }
 
     /// Where the patterns stand after `name`, or `None` if it is excluded.
@@ -172,21 +178,21 @@ impl Glob {
     }
 
     fn advance_by(&self, from: &Position, name: &[u8], may_take: impl Fn(usize) -> bool) -> Option<Position> {
-        let mut reached = Vec::new();
+        let mut reached = Vec::with_capacity(2 * from.steps.len());
         for &at in from.steps.iter().filter(|&&at| may_take(at)) {
             match &self.steps[at] {
                 Step::Name { pattern, .. } if from.spelt_out.contains(&at) => match self.steps[at + 1] {
                     _ if pattern != name => {}
                     // A last part that names a folder gives all below it, as if it had no wildcard.
-                    Step::Include { .. } => reached.push(self.steps.len() - 1),
-                    _ => reached.push(at + 1),
+                    Step::Include { .. } => self.reach(self.steps.len() - 1, &mut reached),
+                    _ => self.reach(at + 1, &mut reached),
                 },
-                Step::Name { pattern, .. } => reached.extend(wildcard::matches(pattern, name).then_some(at + 1)),
-                Step::AnyDepth { .. } | Step::Include { tree: true } => reached.push(at),
-                Step::Include { tree: false } | Step::Exclude => {}
+                Step::Name { pattern, .. } if wildcard::matches(pattern, name) => self.reach(at + 1, &mut reached),
+                Step::AnyDepth { .. } | Step::Include { tree: true } => self.reach(at, &mut reached),
+                Step::Name { .. } | Step::Include { tree: false } | Step::Exclude => {}
             }
         }
-        let position = self.position(reached);
+        let position = Position { steps: reached, spelt_out: Vec::new() };
         (!self.any(&position, |step| matches!(step, Step::Exclude))).then_some(position)
     }
 
@@ -209,15 +215,15 @@ impl Glob {
         position.steps.iter().any(|&at| test(&self.steps[at]))
     }
 
-    /// Adds what follows each `**`, which may stand for no folder at all.
-    fn position(&self, mut all: Vec<usize>) -> Position {
-        for place in 0..all.len() {
-            let at = all[place];
-            all.extend(matches!(self.steps[at], Step::AnyDepth { .. }).then_some(at + 1));
+    /// Adds a step to a sorted list, and what follows it if it is `**`, which may stand for no folder at all.
+    fn reach(&self, at: usize, reached: &mut Vec<usize>) {
+        // Steps come nearly in order, so a repeat is among the last.
+        for at in at..=at + usize::from(matches!(self.steps[at], Step::AnyDepth { .. })) {
+            let place = reached.iter().rposition(|&known| known <= at).map_or(0, |place| place + 1);
+            if place == 0 || reached[place - 1] != at {
+                reached.insert(place, at);
+            }
         }
-        all.sort_unstable();
-        all.dedup();
-        Position { steps: all, spelt_out: Vec::new() }
     }
 }
 

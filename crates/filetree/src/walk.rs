@@ -126,9 +126,6 @@ impl Walk {
         if listed_to.is_empty() {
             let metadata = fs::metadata(on_disk)?;
             folder.mode_and_time = (file_mode(&metadata), file_identity(&metadata).modified_ns);
-            let look =
-                |name: &[u8]| Some(on_disk.join(path_from_bytes(name))).filter(|path| path.symlink_metadata().is_ok());
-            self.glob.spell_out(&mut folder.position, |name| look(name).map(|path| path.is_dir()));
         }
         for entry in fs::read_dir(on_disk)? {
             let in_range = |key: &[u8]| {
@@ -136,15 +133,13 @@ impl Walk {
                 still_to_come && key > listed_to && lowest_left_out.as_deref().is_none_or(|limit| key < limit)
             };
             let entry = entry?;
-            if folder.own_kind.is_none() && own::is_sign(os_str_bytes(&entry.file_name())) {
-                folder.own_kind = own::kind_of(on_disk);
-                match folder.own_kind {
-                    Some(_) if folder.is_named => return self.list(folder, on_disk, listed_to),
-                    Some(_) => return Ok(()),
-                    None => {}
-                }
+            let name = entry.file_name();
+            let name = os_str_bytes(&name);
+            if self.learn(folder, &entry, name) {
+                let is_passed_over = folder.own_kind.is_some() && !folder.is_named;
+                return if is_passed_over { Ok(()) } else { self.list(folder, on_disk, listed_to) };
             }
-            let Some(key) = self.key(folder, &entry, in_range)? else { continue };
+            let Some(key) = self.key(folder, &entry, name, in_range)? else { continue };
             key_bytes += key.len() + KEY_OVERHEAD_BYTES;
             keys.push(key);
             while key_bytes > room
@@ -161,10 +156,24 @@ impl Walk {
         Ok(())
     }
 
+    /// Says whether an entry changes what the rest of its folder means, so that listing has to start again.
+    fn learn(&self, folder: &mut Folder, entry: &DirEntry, name: &[u8]) -> bool {
+        if folder.own_kind.is_none() && own::is_sign(name) {
+            folder.own_kind = own::kind_of(&folder.on_disk);
+            return folder.own_kind.is_some();
+        }
+        self.glob.spell_out(&mut folder.position, name, || entry.path().is_dir())
+    }
+
     /// The entry's key, if it is in range and is a match or may hold one.
-    fn key(&self, folder: &Folder, entry: &DirEntry, in_range: impl Fn(&[u8]) -> bool) -> io::Result<Option<Key>> {
-        let (kind, name) = (entry.file_type()?, entry.file_name());
-        let (name, position) = (os_str_bytes(&name), &folder.position);
+    fn key(
+        &self,
+        folder: &Folder,
+        entry: &DirEntry,
+        name: &[u8],
+        in_range: impl Fn(&[u8]) -> bool,
+    ) -> io::Result<Option<Key>> {
+        let (kind, position) = (entry.file_type()?, &folder.position);
         let is_own = own::is_own_name(name) || folder.own_kind.is_some_and(|kind| kind.has(name));
         if is_own && !self.glob.names(position, name) {
             return Ok(None);

@@ -1,5 +1,7 @@
 //! Matches one name against one part of a glob: `*`, `?`, `[a-z]`, `[!a-z]` and `\` before a literal character.
 
+const SPECIAL: &[u8] = b"*?[\\";
+
 /// The name that `pattern` stands for, if it has no wildcard.
 pub fn literal(mut pattern: &[u8]) -> Option<Vec<u8>> {
     let mut name = Vec::new();
@@ -13,13 +15,19 @@ pub fn literal(mut pattern: &[u8]) -> Option<Vec<u8>> {
 
 /// Whether it has characters that a pattern treats specially, but could well be a name that was put into one.
 pub fn may_be_a_name(pattern: &[u8]) -> bool {
-    pattern.iter().any(|byte| b"*?[\\".contains(byte)) && pattern.iter().any(|&byte| byte != b'*')
+    pattern.iter().any(|byte| SPECIAL.contains(byte)) && pattern.iter().any(|&byte| byte != b'*')
 }
 
 /// A name also matches its own spelling, so `[id].js` finds the file of that name.
 pub fn matches(mut pattern: &[u8], mut name: &[u8]) -> bool {
     if pattern == name {
         return true;
+    }
+    // By far the most usual pattern.
+    if let [b'*', ending @ ..] = pattern
+        && ending.iter().all(|byte| byte.is_ascii() && !SPECIAL.contains(byte))
+    {
+        return name.ends_with(ending);
     }
     // Only the latest star ever needs to take more, which keeps the work quadratic at worst.
     let mut latest_star: Option<(&[u8], &[u8])> = None;

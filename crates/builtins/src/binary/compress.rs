@@ -60,6 +60,8 @@ fn gzip_part(level: i32, frame: &[u8], place: Place<'_>) -> Vec<u8> {
     const WINDOW_BITS: u8 = 15;
     const FLUSH_BYTES_MAX: usize = 16;
     let mut part = if place.is_first { HEADER.to_vec() } else { Vec::new() };
+    // The library's own level 1 gives a third more bytes than other tools' do.
+    let level = if level == 1 { 2 } else { level };
     let (start, mut deflate) = (part.len(), Deflate::new(level, false, WINDOW_BITS));
     part.resize(start + zlib_rs::compress_bound(frame.len()) + FLUSH_BYTES_MAX, 0);
     let flush = if place.is_last { DeflateFlush::Finish } else { DeflateFlush::SyncFlush };

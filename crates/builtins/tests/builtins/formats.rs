@@ -81,7 +81,7 @@ fn compressed_bytes_are_pinned() {
     };
     let all = |form| [digest("zstd", 3, form), digest("gzip", 1, form), digest("gzip", 6, form)];
     assert_eq!(all(FileForm::First), ["f44ed67533c76845", "50d28a1b297ada82", "893c427e7f412659"]);
-    assert_eq!(all(FileForm::default()), ["f44ed67533c76845", "7903b01a4a706043", "f6446514e01418fb"]);
+    assert_eq!(all(FileForm::default()), ["f44ed67533c76845", "da60a148eafc8101", "f6446514e01418fb"]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn a_release_builds_from_its_tarball_and_nothing_is_made_twice() {
         "one compile, one link"
     );
     let log = folder.ask("logs state");
-    assert!(log.contains("PASS: greet") && !log.contains("/missing"), "make ran autotools again:\n{log}");
+    assert!(log.contains("PASS: greet") && !log.contains("aclocal"), "make ran autotools again:\n{log}");
 }
 
 #[test]
