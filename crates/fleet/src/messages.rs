@@ -15,6 +15,8 @@ pub struct Want {
     pub subgraph: String,
     /// The item numbers of the enclosing `each`es, outermost first: lower is more urgent.
     pub items: Vec<u64>,
+    /// Its subgraph's place in the program. A step never needs the output of one whose path sorts after its own.
+    pub path: Vec<u64>,
     pub needs: Needs,
     /// A pool's second or later engine, or a move. The run can finish without it, so it never ends the run as
     /// `no_engine`, and is given back first.
@@ -44,6 +46,8 @@ pub enum Order {
     Start { engine: EngineId, needs: Needs, priority: Priority },
     /// Cancels the request, or ends the engine: at once if it is `unused`, and otherwise after time to stop by itself.
     Release { engine: EngineId, unused: bool },
+    /// It has reached the root, so its machine works.
+    Arrived { engine: EngineId },
 }
 
 /// From an orchestrator to a run.
@@ -75,6 +79,10 @@ pub enum Notice {
         among: Needs,
         up_to: Priority,
     },
+    /// These engines of the run hold the only room for an essential one, and would fit elsewhere.
+    InTheWay {
+        engines: Vec<EngineId>,
+    },
 }
 
 /// What the broker's caller must do.
@@ -86,6 +94,11 @@ pub enum Decision {
     Assign { want: u64, engine: EngineId },
     /// Give it back for capacity: treat it as lost, free of charge, and call `lost`.
     Evict { engine: EngineId },
+    /// Have its parent take its output into the spool, so that it can end and free its place.
+    Unload { engine: EngineId },
+    /// It is about to be evicted for a step that it may read from. Have its parent keep its inputs whole, or the two
+    /// would take turns for ever.
+    KeepInputs { engine: EngineId },
     /// An engine that had arrived is gone: call `lost`.
     Exited { engine: EngineId, reason: String },
     /// The want is over, and the run fails.

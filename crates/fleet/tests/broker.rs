@@ -13,7 +13,7 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        Self { broker: Broker::new(Policy::default(), ROOT, 0), now: Duration::ZERO }
+        Self { broker: Broker::new(Policy::default(), Duration::from_secs(6), ROOT, 0), now: Duration::ZERO }
     }
 
     fn decisions(&mut self) -> Vec<Decision> {
@@ -45,14 +45,18 @@ impl Story {
         self.decisions()
     }
 
-    /// Stops at the first decisions.
+    /// Stops at the first decisions that cost something.
     fn wait(&mut self, seconds: u64) -> Vec<Decision> {
+        self.wait_for(seconds, |decision| !matches!(decision, Decision::Unload { .. }))
+    }
+
+    fn wait_for(&mut self, seconds: u64, counts: fn(&Decision) -> bool) -> Vec<Decision> {
         let end = self.now + Duration::from_secs(seconds);
         while let Some(at) = self.broker.poll_timeout().filter(|at| *at <= end) {
             self.now = at;
             self.broker.tick(at);
             let decisions = self.decisions();
-            if !decisions.is_empty() {
+            if decisions.iter().any(counts) {
                 return decisions;
             }
         }
@@ -175,4 +179,43 @@ fn engines_that_vanish_on_their_way_are_asked_for_again_at_a_steady_pace() {
     }
     assert!(story.broker.arrived(story.now, engine));
     assert_eq!(story.decisions()[0], Decision::Assign { want: 1, engine });
+}
+
+fn at(path: &[u64], want: Want) -> Want {
+    Want { path: path.into(), ..want }
+}
+
+#[test]
+fn a_later_step_gives_way_once_it_stands_still_with_its_output_taken() {
+    let mut story = Story::new();
+    let later = story.place(at(&[1], step(1)));
+    story.queue(at(&[0], step(2)));
+    for _ in 0..20 {
+        story.broker.progress(story.now, later);
+        assert_eq!(story.wait(3), []);
+    }
+    assert_eq!(story.wait_for(10, |_| true), [Decision::Unload { engine: later }]);
+    assert_eq!(story.wait(10), [Decision::KeepInputs { engine: later }, Decision::Evict { engine: later }]);
+}
+
+#[test]
+fn an_earlier_step_is_unloaded_and_never_gives_way() {
+    let mut story = Story::new();
+    let earlier = story.place(at(&[0], step(1)));
+    story.queue(at(&[1], step(2)));
+    assert_eq!(story.wait_for(10, |_| true), [Decision::Unload { engine: earlier }]);
+    assert!(matches!(story.wait(1000)[0], Decision::NoEngine { want: 2, .. }));
+    assert_eq!(story.now, Policy::default().deadline);
+}
+
+#[test]
+fn a_pause_of_the_root_is_no_wait_for_an_engine() {
+    let mut story = Story::new();
+    let engine = story.want(step(1));
+    story.notice(Notice::Accepted { engine });
+    story.now += 10 * Policy::default().deadline;
+    story.broker.tick(story.now);
+    assert_eq!(story.decisions(), []);
+    assert!(story.broker.arrived(story.now, engine));
+    assert_eq!(story.decisions(), [Decision::Assign { want: 1, engine }]);
 }

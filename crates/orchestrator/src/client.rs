@@ -65,6 +65,7 @@ impl Client {
             on_notice,
             engines: BTreeMap::new(),
             welcomed: false,
+            hears_arrivals: false,
         };
         runtime.spawn(task.run());
         Ok(Self { orders, grace, heard_closing })
@@ -100,6 +101,7 @@ struct Task {
     /// Those whose `Start` may have reached the orchestrator, until they are released.
     engines: BTreeMap<EngineId, Needs>,
     welcomed: bool,
+    hears_arrivals: bool,
     heard_closing: Arc<Notify>,
 }
 
@@ -136,7 +138,7 @@ impl Task {
         let engines = self.engines.iter().map(|(&engine, needs)| Claim { engine, needs: needs.clone() }).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
-        reader.welcome().await?;
+        self.hears_arrivals = reader.welcome().await?;
         self.welcomed = true;
         Ok((reader, writer))
     }
@@ -153,6 +155,7 @@ impl Task {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
                 Some(Order::Release { engine, .. }) => _ = self.engines.remove(&engine),
+                Some(Order::Arrived { .. }) => {}
                 None => return false,
             }
         }
@@ -169,6 +172,7 @@ impl Task {
         let mut pings = tokio::time::interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
         let mut heard = Instant::now();
         loop {
+            orders.retain(|order| self.hears_arrivals || !matches!(order, Some(Order::Arrived { .. })));
             if !orders.is_empty() {
                 // The answer to `Close` may be long in coming, so a ping goes first.
                 let ping = orders.iter().any(Option::is_none).then_some(Request::Ping);
@@ -208,6 +212,7 @@ impl Task {
                 self.engines.remove(&engine);
                 Request::Release { engine, unused }
             }
+            Some(Order::Arrived { engine }) => Request::Arrived { engine },
             None => Request::Close,
         }
     }

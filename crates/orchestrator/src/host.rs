@@ -219,7 +219,7 @@ impl Agent {
     }
 
     fn launch(&mut self, launch: Launch, listen: Option<IpAddr>) {
-        let (key, wanted) = (launch.key, launch.needs.gpus.unwrap_or(0) as usize);
+        let (key, wanted) = (launch.key, self.join.offer.gpus_for(&launch.needs) as usize);
         let is_free = |device: &&String| self.engines.values().all(|(_, taken)| !taken.contains(device));
         let devices: Vec<_> = self.options.gpu_devices.iter().filter(is_free).take(wanted).cloned().collect();
         if self.leaving || devices.len() < wanted {

@@ -87,16 +87,23 @@ pub enum Request {
         engine: EngineId,
         unused: bool,
     },
+    /// The engine has reached the root. It is sent only if the welcome asks for it.
+    Arrived {
+        engine: EngineId,
+    },
     /// Releases everything, and ends the session.
     Close,
     Ping,
 }
 
-/// To a run. Those that name an engine, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
+/// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Reply {
-    Welcome,
+    Welcome {
+        #[serde(default)]
+        hears_arrivals: bool,
+    },
     Denied {
         reason: String,
     },
@@ -124,6 +131,9 @@ pub enum Reply {
         among: Needs,
         up_to: Priority,
     },
+    InTheWay {
+        engines: Vec<EngineId>,
+    },
     Closed,
     Pong,
 }
@@ -137,7 +147,8 @@ impl Reply {
             Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason } => Notice::Exited { engine, reason },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
-            Self::Welcome | Self::Denied { .. } | Self::Closed | Self::Pong => return None,
+            Self::InTheWay { engines } => Notice::InTheWay { engines },
+            Self::Welcome { .. } | Self::Denied { .. } | Self::Closed | Self::Pong => return None,
         })
     }
 }

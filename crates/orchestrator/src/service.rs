@@ -43,6 +43,9 @@ pub struct ServiceOptions {
     pub reap_after: Duration,
     #[command(flatten)]
     pub common: LocalOptions,
+    /// With `hosts`: hosts are started on demand, so a need that none so far could meet waits for the run's deadline
+    #[arg(long)]
+    pub autoscaled: bool,
     /// With `kubernetes` or `command`: engines accept no connections, and their streams are relayed where need be
     #[arg(long)]
     pub dial_out: bool,
@@ -79,7 +82,9 @@ impl Service {
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let mut gate = Gate { tls: Some(crate::tls::acceptor(&token, &host_token)?), token, hosts: None };
         let backend: Box<dyn Backend + Send> = match options.backend {
-            BackendKind::Hosts => Box::new(gate.hosts.insert((Hosts::new(sender), host_token)).0.clone()),
+            BackendKind::Hosts => {
+                Box::new(gate.hosts.insert((Hosts::new(sender, options.autoscaled), host_token)).0.clone())
+            }
             BackendKind::Local => Box::new(service.local(&options, sender)?),
             BackendKind::Kubernetes => Box::new(service.kubernetes(&options, sender).await?),
             BackendKind::Command => Box::new(service.command(&options, sender).await?),

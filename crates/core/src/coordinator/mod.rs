@@ -23,7 +23,7 @@ use offshoot_fleet::{Broker, EngineId};
 use offshoot_graph::Value;
 use once::OnceCommands;
 use requests::Query;
-use roster::{Attempts, Member};
+use roster::{Attempts, Member, quiet_time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What the rest of the root engine must do, in order.
@@ -85,7 +85,7 @@ impl Coordinator {
     /// Plans the run, and gives the checkpoints that its journal holds.
     pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, CheckpointStore), String> {
         let (settings, me) = (setup.settings.clone(), setup.me);
-        let mut broker = Broker::new(settings.policy.clone(), me.id, run.seed);
+        let mut broker = Broker::new(settings.policy.clone(), quiet_time(settings.lease), me.id, run.seed);
         if !settings.single {
             broker.forecast(now, run.forecast);
         }
@@ -163,11 +163,11 @@ impl Coordinator {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(want),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
-            ToRoot::Started { engine, subgraph, items } => {
-                self.broker.working_on(engine, items);
+            ToRoot::Started { engine, subgraph, items, path } => {
+                self.broker.working_on(engine, items, path);
                 self.on_started_on(engine, subgraph);
             }
-            ToRoot::Advanced { engine, items } => self.broker.working_on(engine, items),
+            ToRoot::Advanced { engine, items, path } => self.broker.working_on(engine, items, path),
             ToRoot::Release { engine } => self.release_engine(engine),
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
             ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),

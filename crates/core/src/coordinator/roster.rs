@@ -2,9 +2,14 @@
 
 use super::{Coordinator, Directive};
 use crate::wire::FromRoot;
-use crate::{Action, Event, Outcome, Peer, Status};
+use crate::{Action, Event, Outcome, Peer, Status, Time};
 use offshoot_fleet::{Decision, EngineId, Notice, Order, Want};
 use std::collections::BTreeSet;
+
+/// Word of an engine's progress waits for its own beat and then for its parent's, each a quarter of a lease.
+pub(super) fn quiet_time(lease: Time) -> Time {
+    lease * 3 / 5
+}
 
 pub(super) struct Member {
     pub peer: Peer,
@@ -50,6 +55,7 @@ impl Coordinator {
         if self.broker.arrived(self.now, peer.id) {
             self.members.insert(peer.id, Member::new(peer, pid));
             self.direct(Directive::KeepIdle(peer));
+            self.outbox.act(Action::Order(Order::Arrived { engine: peer.id }));
         } else {
             self.tell(peer, FromRoot::Shutdown { orphaned: None });
             self.direct(Directive::Forget(peer.id));
@@ -84,6 +90,8 @@ impl Coordinator {
             }
             Decision::Assign { want, engine } => self.assign(want, engine),
             Decision::Evict { engine } => self.revoke(engine, "it was given back for more urgent work".into(), false),
+            Decision::Unload { engine } => self.tell_parent(engine, FromRoot::Unload { engine }),
+            Decision::KeepInputs { engine } => self.tell_parent(engine, FromRoot::KeepInputs { engine }),
             Decision::Exited { engine, reason } => self.revoke(engine, reason, true),
             Decision::NoEngine { want, message } => {
                 if let Some((_, _, subgraph)) = self.wanters.remove(&want) {
@@ -126,6 +134,16 @@ impl Coordinator {
         }
     }
 
+    fn parent_of(&self, engine: EngineId) -> Option<Peer> {
+        Some(self.members[&self.members.get(&engine)?.parent?].peer)
+    }
+
+    fn tell_parent(&mut self, engine: EngineId, message: FromRoot) {
+        if let Some(parent) = self.parent_of(engine) {
+            self.tell(parent, message);
+        }
+    }
+
     /// The engine, and then all below it.
     fn subtree(&self, engine: EngineId) -> Vec<EngineId> {
         let members = &self.members;
@@ -146,8 +164,7 @@ impl Coordinator {
 
     /// Gives an engine up on the word of anyone but its parent, and tells its parent.
     pub(super) fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
-        let members = &self.members;
-        let parent = members.get(&engine).and_then(|member| member.parent).map(|parent| members[&parent].peer);
+        let parent = self.parent_of(engine);
         self.give_up(engine, &reason);
         parent.into_iter().for_each(|to| self.tell(to, FromRoot::Revoked { engine, reason: reason.clone(), charged }));
     }

@@ -3,6 +3,7 @@
 use super::agenda::Errand;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
+use crate::EngineId;
 use crate::checkpoints::Checkpoint;
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
@@ -167,6 +168,29 @@ impl Execution {
             self.streams.set_source(out, Source::Ended(checkpoint.ending(port)));
         }
         self.stand_in(id, &checkpoint);
+    }
+
+    /// Takes in what a child makes, so that it can end before its readers do.
+    pub(super) fn unload(&mut self, engine: EngineId) {
+        for hand_off in self.placement.hand_offs_on(engine) {
+            self.nodes[self.hand_offs[hand_off]].outs.iter().for_each(|&out| self.streams.take_in(out));
+        }
+    }
+
+    /// Keeps what a child reads. What other engines make of it is taken in too, so that they can end meanwhile.
+    pub(super) fn keep_inputs(&mut self, engine: EngineId) {
+        for hand_off in self.placement.hand_offs_on(engine) {
+            for &reader in self.nodes[self.hand_offs[hand_off]].inputs() {
+                let stream = self.streams.stream_of(reader);
+                self.streams.keep_whole(stream);
+                let hands_off = |node: NodeId| self.nodes[node].step().contents.has(Contents::HAND_OFF);
+                if self.streams.is_inbound(stream)
+                    || matches!(self.producers[stream], Producer::Node(node) if hands_off(node))
+                {
+                    self.streams.take_in(stream);
+                }
+            }
+        }
     }
 
     /// Starts moving the scopes here whose name is, or ends in, `name`. Says whether there are any.

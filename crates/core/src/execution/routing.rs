@@ -136,6 +136,8 @@ impl Execution {
             FromRoot::Frozen { id } => self.placement.on_frozen(id),
             FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.placement.forget(engine)),
             FromRoot::Shed => self.placement.shed_idle_members(),
+            FromRoot::Unload { engine } => self.unload(engine),
+            FromRoot::KeepInputs { engine } => self.keep_inputs(engine),
             FromRoot::Claimed { id } => self.on_claimed(id),
             FromRoot::ClaimAgain { id } => self.on_claim_again(id),
             FromRoot::Logged { id } => self.on_logged(id),

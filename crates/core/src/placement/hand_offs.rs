@@ -117,9 +117,9 @@ impl Placement {
     pub(super) fn want(&mut self, hand_off: HandOffId, purpose: Purpose, needs: Needs, optional: bool) -> u64 {
         let (id, parent) = (self.outbox.new_id(), self.outbox.me.id);
         self.wants.insert(id, purpose);
-        let Subgraph { name: subgraph, items, nests, .. } = self.hand_offs[hand_off].subgraph.clone();
+        let Subgraph { name: subgraph, items, path, nests, .. } = self.hand_offs[hand_off].subgraph.clone();
         let moves = optional && purpose == Purpose::HandOff(hand_off);
-        self.outbox.tell_root(ToRoot::Want(Want { id, parent, subgraph, items, needs, optional, moves, nests }));
+        self.outbox.tell_root(ToRoot::Want(Want { id, parent, subgraph, items, path, needs, optional, moves, nests }));
         id
     }
 
@@ -155,8 +155,9 @@ impl Placement {
         self.hand_offs[id].site = Site::On { delegate, attempt, stage: Stage::Unshipped };
         if delegate != self.outbox.root {
             let subgraph = self.hand_offs[id].subgraph.name.clone();
-            let items = self.hand_offs[self.oldest_on(delegate.id).unwrap_or(id)].subgraph.items.clone();
-            self.outbox.tell_root(ToRoot::Started { engine: delegate.id, subgraph, items });
+            let Subgraph { items, path, .. } =
+                self.hand_offs[self.oldest_on(delegate.id).unwrap_or(id)].subgraph.clone();
+            self.outbox.tell_root(ToRoot::Started { engine: delegate.id, subgraph, items, path });
         }
         self.events.push_back(Event::Placed(id));
     }
@@ -168,6 +169,11 @@ impl Placement {
     pub fn delegate_of(&self, id: HandOffId) -> Option<EngineId> {
         let Site::On { delegate, .. } = self.hand_offs[id].site else { return None };
         Some(delegate.id)
+    }
+
+    /// The hand-offs that a child runs.
+    pub fn hand_offs_on(&self, engine: EngineId) -> Vec<HandOffId> {
+        self.attempts.values().copied().filter(|&id| self.delegate_of(id) == Some(engine)).collect()
     }
 
     pub fn is_pooled(&self, id: HandOffId) -> bool {

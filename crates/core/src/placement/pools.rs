@@ -1,6 +1,6 @@
 //! Pools: engines that the items of an `each` share.
 
-use super::{Event, HandOffId, Home, Placement, PoolId, Purpose};
+use super::{Event, HandOffId, Home, Placement, PoolId, Purpose, Subgraph};
 use crate::plan::PlanId;
 use crate::wire::ToRoot;
 use crate::{EngineId, MoveReason, Time};
@@ -188,7 +188,8 @@ impl Placement {
         member.running.retain(|&other| other != hand_off);
         // Otherwise later items would go on waiting for a place that an earlier one seems about to free.
         if let Some(&next) = member.running.first().filter(|_| was_oldest) {
-            self.outbox.tell_root(ToRoot::Advanced { engine, items: self.hand_offs[next].subgraph.items.clone() });
+            let Subgraph { items, path, .. } = self.hand_offs[next].subgraph.clone();
+            self.outbox.tell_root(ToRoot::Advanced { engine, items, path });
         }
         self.review_pool(id);
     }

@@ -211,7 +211,7 @@ impl Streams {
 
     /// Says whether the producer should run ahead into the spool.
     pub fn set_eager(&mut self, id: StreamId, eager: bool) {
-        self.streams[id].eager = eager;
+        self.streams[id].eager = eager || self.streams[id].taken_in;
     }
 
     /// Adds a barrier that an earlier attempt put there.

@@ -53,8 +53,10 @@ impl Streams {
         else {
             return;
         };
+        let is_for_absent_reader = stream.taken_in && self.has_unsought(id);
         if !stream.is_block()
             && !stream.head.ended()
+            && !is_for_absent_reader
             && self.counted_readers(id).all(|reader| reader.mode == Mode::Unsought)
         {
             return;
@@ -64,7 +66,7 @@ impl Streams {
         let needs_check =
             |reader: &Reader| stream.nondeterministic && reader.mode == Mode::Stopped && reader.check != Check::Good;
         let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
-        let start = claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank());
+        let start = claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank()).filter(|_| !is_for_absent_reader);
         if let Some(start) =
             start.filter(|&start| start != stream.head && stream.buffer.base().is_none() && !stream.is_block())
         {

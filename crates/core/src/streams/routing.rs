@@ -32,6 +32,18 @@ impl Streams {
         }
     }
 
+    /// From now on the stream comes to this engine, and runs ahead of its readers into the spool.
+    pub fn take_in(&mut self, id: StreamId) {
+        let stream = &mut self.streams[id];
+        (stream.direct, stream.eager, stream.taken_in) = (false, true, true);
+        self.touch(id);
+    }
+
+    /// From now on nothing is let go for having been read.
+    pub fn keep_whole(&mut self, id: StreamId) {
+        self.streams[id].retained = true;
+    }
+
     pub(super) fn is_bypassed(&self, id: StreamId) -> bool {
         let stream = &self.streams[id];
         let unopened = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_none());

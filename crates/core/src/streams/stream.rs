@@ -42,6 +42,8 @@ pub(super) struct Stream {
     pub direct: bool,
     /// Whether its producer should run ahead into the spool.
     pub eager: bool,
+    /// It is eager for good, and is fetched even before any reader asks, so that its producer's engine can end.
+    pub taken_in: bool,
     /// The window that it would like.
     pub window: u64,
     /// Where the latest rollback was: only this stream's own readers can have seen what came after.
@@ -138,6 +140,7 @@ impl Stream {
             retained: matches!(*wire.shape, Shape::Block(_)),
             direct: true,
             eager: false,
+            taken_in: false,
             window,
             fresh_from: None,
             produced: 0,

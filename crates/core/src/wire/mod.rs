@@ -227,11 +227,13 @@ pub(crate) enum ToRoot {
         engine: EngineId,
         subgraph: String,
         items: Vec<u64>,
+        path: Path,
     },
     /// A pool's engine has finished its earliest item, and this is the next that it runs.
     Advanced {
         engine: EngineId,
         items: Vec<u64>,
+        path: Path,
     },
     Release {
         engine: EngineId,
@@ -359,4 +361,12 @@ pub(crate) enum FromRoot {
     StopCommands,
     /// Let go of idle engines: the run needs their places.
     Shed,
+    /// This child holds a place that is needed, so take its output whether or not anything reads it yet.
+    Unload {
+        engine: EngineId,
+    },
+    /// This child is about to give way, so keep all that it reads for its next attempt.
+    KeepInputs {
+        engine: EngineId,
+    },
 }

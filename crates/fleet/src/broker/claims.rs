@@ -2,7 +2,7 @@
 //!
 //! Any program can finish with one item of each `each` at a time, and one engine in each pool. The claims that such a
 //! run would make are *essential*. All others give way to them, so a run never deadlocks on a capacity that could
-//! have served it.
+//! have served it. Among essential claims, the earlier in the program goes first.
 
 use crate::{EngineId, Want};
 use offshoot_graph::Needs;
@@ -27,6 +27,8 @@ pub(super) enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Urgency {
     pub standing: Standing,
+    /// Empty unless it is essential.
+    path: Vec<u64>,
     items: Vec<u64>,
     pub claim: ClaimId,
 }
@@ -38,6 +40,17 @@ pub(super) struct Claim {
     pub since: Duration,
     pub engine: Option<EngineId>,
     pub pinned: bool,
+    pub activity: Activity,
+}
+
+/// What is known of the work on a claim's engine.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Activity {
+    /// When it last made progress, or was given the chance to.
+    pub since: Duration,
+    pub has_worked: bool,
+    /// Whether its parent has been told to take all its output.
+    pub unloaded: bool,
 }
 
 /// The claims that wait for one kind of engine.
@@ -70,7 +83,8 @@ pub(super) struct Claims {
 
 impl Claim {
     pub fn urgency(&self, claim: ClaimId) -> Urgency {
-        Urgency { standing: self.standing, items: self.want.items.clone(), claim }
+        let path = if self.standing == Standing::Essential { self.want.path.clone() } else { Vec::new() };
+        Urgency { standing: self.standing, path, items: self.want.items.clone(), claim }
     }
 
     /// Whether it belongs to a later item of an `each` that `other` is in too.
@@ -101,7 +115,8 @@ impl Claims {
         let overtaken = if want.optional { None } else { self.line_up(&want, id) };
         self.by_want.insert(want.id, id);
         self.by_parent.insert((want.parent, id));
-        let mut claim = Claim { want, standing: Standing::Optional, since: now, engine: None, pinned: false };
+        let activity = Activity::default();
+        let mut claim = Claim { want, standing: Standing::Optional, since: now, engine: None, pinned: false, activity };
         claim.standing = self.standing(id, &claim);
         self.all.insert(id, claim);
         self.list(id);
@@ -138,7 +153,7 @@ impl Claims {
     /// Gives the engine to the most urgent claim of its kind, and names that want.
     pub fn bind(&mut self, now: Duration, needs: &Needs, engine: EngineId) -> Option<u64> {
         let id = self.queues.get(needs)?.order.first()?.claim;
-        self.edit(id, |claim| claim.engine = Some(engine));
+        self.edit(id, |claim| (claim.engine, claim.activity.since) = (Some(engine), now));
         self.by_engine.insert(engine, id);
         let want = self[id].want.clone();
         self.by_want.remove(&want.id);
@@ -159,14 +174,34 @@ impl Claims {
     }
 
     /// A pool's engine has gone on to another item.
-    pub fn set_items(&mut self, engine: EngineId, items: Vec<u64>) {
-        let Some(id) = self.of_engine(engine).filter(|&id| self[id].want.items != items) else { return };
+    pub fn set_place(&mut self, engine: EngineId, items: Vec<u64>, path: Vec<u64>) {
+        let Some(id) = self.of_engine(engine) else { return };
         let claim = self.all.get_mut(&id).expect("the claim exists");
+        claim.activity.unloaded = false;
+        claim.want.path = path;
+        if claim.want.items == items {
+            return;
+        }
         let before = std::mem::replace(&mut claim.want.items, items);
         if let Some(line) = self.places.get_mut(&place(&claim.want)).filter(|_| !claim.want.optional) {
             line.remove(&(before, id));
             line.insert((claim.want.items.clone(), id));
         }
+    }
+
+    /// Says whether that may lead to the engine's end. A `live` command that only fills the spool may never have one.
+    pub fn note_progress(&mut self, now: Duration, engine: EngineId) -> bool {
+        let Some(claim) = self.by_engine.get(&engine).and_then(|id| self.all.get_mut(id)) else { return false };
+        claim.activity.has_worked = true;
+        let counts = !(claim.pinned && claim.activity.unloaded);
+        if counts {
+            claim.activity.since = now;
+        }
+        counts
+    }
+
+    pub fn note_unloaded(&mut self, now: Duration, id: ClaimId) {
+        self.edit(id, |claim| claim.activity = Activity { since: now, unloaded: true, ..claim.activity });
     }
 
     pub fn restart_clock(&mut self, now: Duration, id: ClaimId) {

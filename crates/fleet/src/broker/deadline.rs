@@ -7,6 +7,11 @@ use crate::{Decision, EngineId, Want, is_among};
 use offshoot_graph::Needs;
 use std::time::Duration;
 
+/// While a deadline runs, the broker looks at the clock this often, so that it notices a pause.
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
+/// For a jam to be looked at, once its engines are known to stand still.
+const VERDICT_TIME: Duration = Duration::from_millis(1500);
+
 impl Broker {
     /// The engine is freeing its place, or working towards that.
     pub(super) fn excuse_waits_for(&mut self, engine: EngineId) {
@@ -24,7 +29,7 @@ impl Broker {
             return false;
         };
         if self.now < due {
-            self.wake(due);
+            self.wake(due.min(self.now + WATCH_PERIOD));
             return false;
         }
         let want = &self.claims[id].want;
@@ -32,6 +37,10 @@ impl Broker {
         if !hopeless && self.waits_for_earlier_item(id) {
             self.claims.restart_clock(self.now + Duration::from_millis(1), id);
             return true;
+        }
+        if let Some(at) = self.verdict_on_rivals(id).filter(|&at| !hopeless && self.now < at) {
+            self.wake(at);
+            return false;
         }
         let (name, why) = (if want.subgraph.is_empty() { "main" } else { &want.subgraph }, self.explain(want));
         let message = if hopeless {
@@ -42,6 +51,13 @@ impl Broker {
         self.stock.decisions.push_back(Decision::NoEngine { want: want.id, message });
         self.claims.remove(self.now, id);
         true
+    }
+
+    /// Under a short deadline, it isn't known by then whether the run's own engines will free a place.
+    fn verdict_on_rivals(&self, id: ClaimId) -> Option<Duration> {
+        let want = &self.claims[id];
+        let rivals = self.rivals(want, &self.shortage(&want.want.needs)?.among);
+        rivals.map(|(.., rival)| self.quiet_at(rival) + VERDICT_TIME).max()
     }
 
     fn is_hopeless(&self, needs: &Needs) -> bool {

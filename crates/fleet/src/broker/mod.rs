@@ -2,10 +2,13 @@
 //!
 //! Requests aren't tied to wants. Each kind of engine has a demand, [`supply`] keeps that many idle or on their way,
 //! and whichever arrives goes to the most urgent want. When the orchestrator has no room, [`scarcity`] gives engines
-//! back in the order that [`claims`] defines. Calls only record what happened: `poll` works out what follows.
+//! back in the order that [`claims`] defines, and [`jam`] makes the run go one step at a time. Calls only record what
+//! happened: `poll` works out what follows.
 
 mod claims;
+mod clock;
 mod deadline;
+mod jam;
 mod pace;
 mod scarcity;
 mod stock;
@@ -13,8 +16,10 @@ mod supply;
 
 use crate::{Decision, EngineId, Notice, Policy, Want};
 use claims::Claims;
+use clock::Clock;
 use offshoot_graph::Needs;
 use scarcity::Scarcity;
+use std::cmp::Reverse;
 use std::time::Duration;
 use stock::{Stage, Stock};
 
@@ -25,6 +30,9 @@ pub struct Broker {
     claims: Claims,
     stock: Stock,
     scarcity: Scarcity,
+    /// An engine that is working is reported to [`Self::progress`] more often than this.
+    quiet_time: Duration,
+    clock: Clock,
     now: Duration,
     /// Whether anything has happened since the last plan.
     stale: bool,
@@ -33,7 +41,8 @@ pub struct Broker {
 }
 
 impl Broker {
-    pub fn new(policy: Policy, root: EngineId, seed: u64) -> Self {
+    /// An engine with no progress for `quiet_time` is taken to be waiting for another.
+    pub fn new(policy: Policy, quiet_time: Duration, root: EngineId, seed: u64) -> Self {
         Self {
             // That leaves a second request as long as the first had.
             stock: Stock::new(root, policy.deadline / 2),
@@ -41,6 +50,8 @@ impl Broker {
             rng: fastrand::Rng::with_seed(seed),
             claims: Claims::default(),
             scarcity: Scarcity::default(),
+            quiet_time,
+            clock: Clock::default(),
             now: Duration::ZERO,
             stale: false,
             wake_at: None,
@@ -90,15 +101,17 @@ impl Broker {
     }
 
     /// The engine has moved data, or its command has worked, since the last call. While that goes on it may yet free
-    /// its place, so a wait for that place doesn't count toward the deadline. Once a second is plenty.
+    /// its place, so a wait for that place doesn't count toward the deadline.
     pub fn progress(&mut self, now: Duration, engine: EngineId) {
-        self.now = self.now.max(now);
-        self.excuse_waits_for(engine);
+        self.set_time(now);
+        if self.claims.note_progress(self.now, engine) {
+            self.excuse_waits_for(engine);
+        }
     }
 
-    /// The engine now works for these items, which may be later than those that it was wanted for.
-    pub fn working_on(&mut self, engine: EngineId, items: Vec<u64>) {
-        self.claims.set_items(engine, items);
+    /// The engine now works at this place, which may be later than the one that it was wanted for.
+    pub fn working_on(&mut self, engine: EngineId, items: Vec<u64>, path: Vec<u64>) {
+        self.claims.set_place(engine, items, path);
     }
 
     /// The engine is about to start a `once` command, so neither it nor its ancestors are ever evicted.
@@ -142,12 +155,17 @@ impl Broker {
                 }
             },
             Notice::Reclaim { among, up_to } => self.reclaim(among, up_to),
+            Notice::InTheWay { engines } => self.step_aside(&engines),
         }
     }
 
     pub fn tick(&mut self, now: Duration) {
-        self.now = self.now.max(now);
+        self.set_time(now);
         self.stale = true;
+    }
+
+    fn set_time(&mut self, now: Duration) {
+        self.now = self.now.max(self.clock.read(now, self.wake_at.map(|at| at.max(self.now))));
     }
 
     pub fn poll(&mut self) -> Option<Decision> {
@@ -159,7 +177,7 @@ impl Broker {
 
     /// When to call `tick`, on the same clock as `now`.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        if self.stale { Some(self.now) } else { self.wake_at }
+        if self.stale { Some(self.now) } else { self.wake_at }.map(|at| self.clock.outer(at))
     }
 
     /// The run is over: drops every want and releases every engine.
@@ -172,7 +190,7 @@ impl Broker {
 
     /// Every engine, used or not, from request to release. Time in the orchestrator's queue doesn't count.
     pub fn engine_seconds(&self, now: Duration) -> f64 {
-        self.stock.engine_time(now).as_secs_f64()
+        self.stock.engine_time(self.clock.inner(now)).as_secs_f64()
     }
 
     /// Whether a want that isn't optional has been waiting for capacity. A later item's counts too, since the earlier
@@ -202,8 +220,12 @@ impl Broker {
             return;
         }
         let mut kinds: Vec<_> = self.stock.kinds.keys().cloned().collect();
-        // An orchestrator that runs out of room part-way has then granted the requests that matter.
-        kinds.sort_by_cached_key(|needs| self.claims.queue(needs).order.first().cloned().ok_or(()));
+        // An orchestrator that runs out of room part-way has then granted the requests that matter. Of those
+        // that are only foreseen, the large go first, since they fit in the fewest places.
+        kinds.sort_by_cached_key(|needs| {
+            let size = Reverse((needs.gpus, needs.cpus, needs.memory, needs.disk, needs.tags.len()));
+            (self.claims.queue(needs).order.first().cloned().ok_or(()), size)
+        });
         kinds.iter().for_each(|needs| self.supply(needs));
         self.stock.kinds.retain(|needs, kind| !kind.is_empty() || !self.claims.queue(needs).order.is_empty());
         self.stock.next_check().into_iter().for_each(|at| self.wake(at));

@@ -34,6 +34,8 @@ pub(super) struct Scarcity {
     crowded: BTreeMap<Needs, Duration>,
     parked_until: Option<Duration>,
     parked_time: Duration,
+    /// The want that the last jam was broken for, and how many engines went.
+    pub last_jam: Option<(ClaimId, usize)>,
 }
 
 impl Broker {
@@ -122,7 +124,7 @@ impl Broker {
         }
     }
 
-    /// Gives back at most one engine, and says how long to wait for the effect.
+    /// Gives back what is least missed, and says how long to wait for the effect.
     fn relieve(&mut self, needs: &Needs, urgency: &Urgency) -> Duration {
         let kind = &self.stock.kinds[needs];
         let among =
@@ -136,8 +138,8 @@ impl Broker {
         }
         let want = &self.claims[urgency.claim];
         let impatient = want.since + PATIENCE <= self.now;
-        let victim = match (urgency.standing, among) {
-            (Standing::Essential, Some(among)) => self.victim(&among, |claim, stuck| {
+        let victim = match (urgency.standing, &among) {
+            (Standing::Essential, Some(among)) => self.victim(among, |claim, stuck| {
                 (stuck || impatient)
                     && (claim.standing > Standing::Essential || claim.is_after(want))
                     && !self.claims.is_above(claim, want)
@@ -145,7 +147,10 @@ impl Broker {
             (Standing::Propping, _) if impatient => self.abandon_optional_ancestor(urgency.claim),
             _ => None,
         };
-        let Some(victim) = victim else { return REVIEW_PERIOD };
+        let Some(victim) = victim else {
+            let has_evicted = among.filter(|_| essential).is_some_and(|among| self.break_jam(urgency.claim, &among));
+            return if has_evicted { RELEASE_TIME } else { REVIEW_PERIOD };
+        };
         self.evict(victim);
         EVICTION_TIME
     }
@@ -172,9 +177,7 @@ impl Broker {
     /// The engine that is least missed: one that is stuck anyway, or else the least urgent.
     fn victim(&self, among: &Needs, may_go: impl Fn(&Claim, bool) -> bool) -> Option<EngineId> {
         let rivals = self.claims.working().filter(|(engine, _, claim)| {
-            !claim.pinned
-                && is_among(&claim.want.needs, among)
-                && self.stock.get(*engine).is_some_and(|it| it.stage == Stage::Working)
+            !claim.pinned && is_among(&claim.want.needs, among) && self.is_working(*engine)
         });
         let rated = rivals.map(|(engine, id, claim)| (self.claims.is_stuck(engine), claim, id, engine));
         let allowed = rated.filter(|(stuck, claim, ..)| may_go(claim, *stuck));
@@ -201,8 +204,8 @@ impl Broker {
         self.stale = true;
     }
 
-    fn evict(&mut self, engine: EngineId) {
-        if self.stock.get(engine).is_some_and(|record| record.stage == Stage::Working) {
+    pub(super) fn evict(&mut self, engine: EngineId) {
+        if self.is_working(engine) {
             self.excuse_waits_for(engine);
             self.scarcity.evicted.insert(engine);
             self.stock.advance(self.now, engine, Stage::Leaving);

@@ -101,7 +101,7 @@ pub enum Placement {
     },
 }
 
-/// Neither call may block. What comes of them is reported later, in [`Report`]s.
+/// No call may block. What comes of them is reported later, in [`Report`]s.
 pub trait Backend {
     /// `passed_over` are the kinds that more urgent requests are waiting for. Room that they could grow into
     /// should be left to them.
@@ -109,6 +109,14 @@ pub trait Backend {
 
     /// Leads to [`Report::Gone`], even if the engine is unknown. It has `grace` to end by itself.
     fn stop(&mut self, key: Key, grace: Duration);
+
+    /// The engine has started and been heard from.
+    fn arrived(&mut self, _key: Key) {}
+
+    /// Engines of this run that could run elsewhere, and whose going would make room for `needs`.
+    fn in_the_way(&mut self, _session: Session, _needs: &Needs) -> Vec<Key> {
+        Vec::new()
+    }
 }
 
 impl Backend for Box<dyn Backend + Send> {
@@ -118,6 +126,14 @@ impl Backend for Box<dyn Backend + Send> {
 
     fn stop(&mut self, key: Key, grace: Duration) {
         (**self).stop(key, grace);
+    }
+
+    fn arrived(&mut self, key: Key) {
+        (**self).arrived(key);
+    }
+
+    fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {
+        (**self).in_the_way(session, needs)
     }
 }
 

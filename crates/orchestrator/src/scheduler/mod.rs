@@ -137,6 +137,7 @@ impl<B: Backend> Scheduler<B> {
                 });
             }
             Request::Release { engine, unused } => self.release(Key { session, engine }, unused),
+            Request::Arrived { engine } => self.backend.arrived(Key { session, engine }),
             Request::Close => self.close(session, false),
             Request::Ping => self.reply(session, Reply::Pong),
         }
@@ -245,7 +246,7 @@ impl<B: Backend> Scheduler<B> {
     fn try_grant(&mut self, now: Duration, rank: Rank, needs: &Needs, passed_over: &[Needs]) -> bool {
         let key = rank.key;
         let run = &self.runs[&key.session];
-        let bootstrap = run.bootstrap.clone().unwrap_or_default();
+        let (bootstrap, born_ms) = (run.bootstrap.clone().unwrap_or_default(), run.born_ms);
         let launch = Launch { key, needs: needs.clone(), bootstrap, delay: run.waiting(key.engine).delay };
         match self.limits.full(needs).unwrap_or_else(|| self.backend.start(&launch, passed_over)) {
             Placement::Full { reason, among } => {
@@ -258,7 +259,8 @@ impl<B: Backend> Scheduler<B> {
                 self.hold(key, launch.needs, true);
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }
-            Placement::Refused { reason, permanent } => self.refuse(key, reason, permanent),
+            // A run that is older than this orchestrator may have used machines that have yet to come back.
+            Placement::Refused { reason, permanent } => self.refuse(key, reason, permanent && born_ms >= 0),
         }
         self.edit(key.session, |run| run.take_waiting(key.engine));
         true

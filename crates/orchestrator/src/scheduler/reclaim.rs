@@ -1,7 +1,7 @@
 //! Asks runs to give engines back. The runs choose which, since only they know what each is doing.
 
 use super::{Run, Scheduler};
-use crate::backend::Backend;
+use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::Priority;
 use offshoot_graph::Needs;
@@ -39,6 +39,22 @@ impl<B: Backend> Scheduler<B> {
             if wait.waited >= PATIENCE {
                 self.make_room(now, &wait, &among);
             }
+            if wait.essential && wait.stalled >= PATIENCE {
+                self.clear_a_machine(rank.key);
+            }
+        }
+    }
+
+    /// The run's own engines may be spread so that no machine has room, though there is enough in all.
+    fn clear_a_machine(&mut self, Key { session, engine }: Key) {
+        let run = &self.runs[&session];
+        let needs = &run.waiting(engine).needs;
+        if run.is_shrinking() || self.limits.full(needs).is_some() {
+            return;
+        }
+        let engines: Vec<_> = self.backend.in_the_way(session, needs).into_iter().map(|key| key.engine).collect();
+        if !engines.is_empty() {
+            self.reply(session, Reply::InTheWay { engines });
         }
     }
 

@@ -84,7 +84,7 @@ impl<B: Backend> Server<B> {
                 self.deliver(now);
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
-                    _ = replies.try_send(Reply::Welcome);
+                    _ = replies.try_send(Reply::Welcome { hears_arrivals: true });
                     self.connections.insert(hello.session, replies);
                 } else {
                     _ = replies.try_send(Reply::Denied { reason: "the session is another run's".to_owned() });

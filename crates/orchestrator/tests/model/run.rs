@@ -62,6 +62,7 @@ struct Site {
     items: Vec<u64>,
     /// Its position among its siblings.
     position: usize,
+    path: Vec<u64>,
 }
 
 pub struct Run {
@@ -82,10 +83,11 @@ pub struct Run {
 }
 
 const ROOT: EngineId = 0;
+const QUIET_TIME: Duration = Duration::from_secs(6);
 
 impl Run {
     pub fn new(now: Duration, program: Each, policy: Policy, seed: u64) -> Self {
-        let mut broker = Broker::new(policy, ROOT, seed);
+        let mut broker = Broker::new(policy, QUIET_TIME, ROOT, seed);
         let mut engines = Vec::new();
         program.forecast(1, &mut engines);
         broker.forecast(now, engines);
@@ -102,7 +104,7 @@ impl Run {
         while std::mem::take(&mut changed) {
             self.wake_at = None;
             let (program, mut top) = (self.program.clone(), std::mem::take(&mut self.top));
-            let site = Site { engine: ROOT, name: "main".into(), items: Vec::new(), position: 0 };
+            let site = Site { engine: ROOT, name: "main".into(), items: Vec::new(), position: 0, path: Vec::new() };
             if self.outcome.is_none() && self.advance_group(&program, &mut top, &site) {
                 self.end(Ok(()));
             }
@@ -111,6 +113,7 @@ impl Run {
                 changed |= !matches!(decision, Decision::Order(_));
                 match decision {
                     Decision::Order(order) => orders.push(order),
+                    Decision::Unload { .. } | Decision::KeepInputs { .. } => {}
                     Decision::Assign { want, engine } => {
                         self.assignments += 1;
                         self.assigned.insert(want, engine);
@@ -200,11 +203,15 @@ impl Run {
         for (position, (child, group)) in each.children.iter().zip(&mut item.groups).enumerate() {
             let name = format!("{}[{}]/step{position}", site.name, item.number);
             let items = [&site.items[..], &[item.number]].concat();
-            done &= self.advance_group(child, group, &Site { engine, name, items, position });
+            let path = [&site.path[..], &[item.number, position as u64]].concat();
+            done &= self.advance_group(child, group, &Site { engine, name, items, position, path });
         }
         let done_at = *done.then(|| item.done_at.get_or_insert(self.now + each.work))?;
         if self.now < done_at {
-            self.wake_at = Some(self.wake_at.map_or(done_at, |at| at.min(done_at)));
+            let above = std::iter::successors(Some(engine), |engine| self.parents.get(engine).copied());
+            above.for_each(|engine| self.broker.progress(self.now, engine));
+            let next = done_at.min(self.now + QUIET_TIME / 2);
+            self.wake_at = Some(self.wake_at.map_or(next, |at| at.min(next)));
         }
         (done_at <= self.now).then_some(engine)
     }
@@ -234,6 +241,7 @@ impl Run {
             parent: site.engine,
             subgraph: format!("{}[{number}]", site.name),
             items: [&site.items[..], &[number]].concat(),
+            path: [&site.path[..], &[number]].concat(),
             needs: each.needs.clone(),
             optional,
             moves: false,

@@ -197,6 +197,7 @@ impl World {
                     Request::Start { engine, needs, priority }
                 }
                 Order::Start { engine, priority, .. } => Request::Prioritize { engine, priority },
+                Order::Arrived { engine } => Request::Arrived { engine },
                 Order::Release { engine, unused } => Request::Release { engine, unused },
             };
             self.cloud().after(LATENCY, Event::Request(session, request));

@@ -20,7 +20,7 @@ fn gpus(count: u64) -> Needs {
 
 #[tokio::test]
 async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
-    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(words("--autoscaled", &[])).await);
     let mut run = orchestrator.run();
     assert_refused(run.start(9, Needs::default()).await, "no host has joined", false);
     let _plain = join(&orchestrator, &stage, "--name plain --os other --disk 1GiB --dial-out");
@@ -90,4 +90,24 @@ async fn a_host_that_leaves_tells_its_engines_to_drain() {
 fn lists_may_have_spaces_after_their_commas() {
     let options: HostOptions = parse(&["URL", "--tags", "a, b", "--gpu-devices", "0, 1"].map(String::from));
     assert_eq!([options.tags, options.gpu_devices], [["a", "b"], ["0", "1"]]);
+}
+
+#[tokio::test]
+async fn a_need_that_no_host_has_ever_met_is_refused_for_good() {
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
+    let (_plain, gone) =
+        (join(&orchestrator, &stage, "--name a"), join(&orchestrator, &stage, "--name b --gpu-devices 0"));
+    let mut run = orchestrator.run();
+    run.start_eventually(1, gpus(1)).await;
+    drop(gone);
+    assert_refused(run.next_about(1).await, "went away", false);
+    let is_final = |notice| matches!(notice, Notice::Refused { permanent: true, .. });
+    for engine in 2.. {
+        assert!(engine < 600, "it was never refused for good");
+        if is_final(run.start(engine, gpus(2)).await) {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    assert_refused(run.start(1000, gpus(1)).await, "no host has what it needs", false);
 }

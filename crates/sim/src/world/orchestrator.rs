@@ -51,6 +51,7 @@ impl World<'_> {
             Order::Start { engine, priority, .. } => {
                 self.orchestrator.queued.entry(engine).and_modify(|queued| *queued = priority);
             }
+            Order::Arrived { .. } => {}
             Order::Release { engine, unused } => {
                 self.orchestrator.seen.insert(engine);
                 self.orchestrator.queued.remove(&engine);

@@ -1,6 +1,7 @@
 //! Scripted runs of the production core on the virtual clock. Each aims a fault at one rule of recovery.
 
 mod acknowledging;
+mod capacity;
 mod changed_values;
 mod engines;
 mod repeating;

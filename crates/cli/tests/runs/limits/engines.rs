@@ -163,3 +163,32 @@ fn engines_that_crash_at_start_are_retried_slowly_until_the_deadline() {
     assert!((2..40).contains(&shared.folder.tally("start")), "{} starts", shared.folder.tally("start"));
     shared.kill();
 }
+
+#[test]
+fn steps_take_turns_on_one_place_however_much_passes_between_them() {
+    let body = r#"
+        let build = sh('''head -c 30000000 /dev/zero > app''', keep: ["app"]) on engine(cpus: 2)
+        sh('''cat app''', files: build.files) on engine() | xor(1) on engine(tags: ["a"]) | write("out")"#;
+    let folder = Folder::new();
+    folder.start_body(body, "--capacity 1 --lease 2s --deadline 1s").succeeds();
+    assert_same(&folder.read("out"), &vec![1; 30_000_000]);
+}
+
+#[test]
+fn parents_side_by_side_make_room_for_the_first_ones_child() {
+    let job =
+        |name| format!(r#"{{ exec(["echo", sh('''echo -n {name}''') | text()]).stdout on engine() }} on engine()"#);
+    let body = format!("concat({}) | stdout()", ["a", "b", "c"].map(job).join(", "));
+    assert_eq!(Folder::new().start_body(&body, "--capacity 2 --deadline 5s").succeeds().text(), "a\nb\nc\n");
+}
+
+#[test]
+fn a_pause_of_the_root_does_not_count_toward_the_deadline() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"exec(["echo", "late"]) on engine() | stdout()"#, "--delay 1 --deadline 3s");
+    run.until("it asked for an engine", |events| !events.of("engine_requested").is_empty());
+    folder.signal(run.pid(), Signal::STOP);
+    keep_up_for(4.0);
+    folder.signal(run.pid(), Signal::CONT);
+    assert_eq!(run.succeeds().text(), "late\n");
+}

@@ -3,24 +3,29 @@
 //! A host that falls silent may only be cut off. So its engines are never said to have exited: their leases decide,
 //! and the host lists those that are left when it returns.
 
+mod health;
 mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
-use crate::protocol::Reply;
+use crate::protocol::{Reply, Session};
 use crate::transport::{Reader, Writer, within};
 use offshoot_graph::Needs;
 pub(crate) use placement::Offer;
-use placement::{Machine, place};
+use placement::{Choice, Fleet, Machine};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
 /// Engines sent to a dead host wait until it is dropped, and dropping a live one costs only a reconnection.
 pub(crate) const HOST_PING_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const HOST_SILENCE_MAX: Duration = Duration::from_secs(5);
+/// Hosts that were started together, or were waiting for an orchestrator, have all joined within this of each other.
+const GATHERING_TIME: Duration = Duration::from_secs(3);
+/// Kinds of host, which an autoscaler repeats.
+const OFFERS_REMEMBERED_MAX: usize = 1024;
 /// A host that leaves more unread is disconnected.
 const ORDERS_QUEUED_MAX: usize = 65_536;
 
@@ -63,6 +68,13 @@ struct Table {
     connections: u64,
     locations: HashMap<Key, u64>,
     reports: Reports,
+    born: Instant,
+    /// What every host that has ever joined had, since one that has gone may come back. Names are left out.
+    offers: Vec<Offer>,
+    /// When the last new kind of host joined.
+    grown_at: Duration,
+    /// Whether hosts of new kinds are started on demand.
+    autoscaled: bool,
 }
 
 struct Host {
@@ -73,8 +85,11 @@ struct Host {
 }
 
 impl Hosts {
-    pub fn new(reports: Reports) -> Self {
-        Self(Arc::new(Mutex::new(Table { hosts: BTreeMap::new(), connections: 0, locations: HashMap::new(), reports })))
+    pub fn new(reports: Reports, autoscaled: bool) -> Self {
+        let (hosts, connections, locations, offers, grown_at) = Default::default();
+        let table =
+            Table { hosts, connections, locations, reports, born: Instant::now(), offers, grown_at, autoscaled };
+        Self(Arc::new(Mutex::new(table)))
     }
 
     pub async fn serve(&self, mut reader: Reader, mut writer: Writer, join: Join) -> io::Result<()> {
@@ -89,7 +104,7 @@ impl Hosts {
             }
         };
         let write = async {
-            writer.send(&[Reply::Welcome]).await?;
+            writer.send(&[Reply::Welcome { hears_arrivals: false }]).await?;
             writer.forward(&mut orders).await
         };
         let outcome = tokio::select! {
@@ -107,6 +122,12 @@ impl Table {
             self.remove(old);
         }
         self.connections += 1;
+        let kind = Offer { name: String::new(), ..join.offer.clone() };
+        if !self.offers.contains(&kind) {
+            self.grown_at = self.born.elapsed();
+            self.offers.drain(..self.offers.len().saturating_sub(OFFERS_REMEMBERED_MAX));
+            self.offers.push(kind);
+        }
         let mut machine = Machine::new(join.offer);
         for (key, needs) in join.engines {
             self.locations.insert(key, self.connections);
@@ -132,7 +153,13 @@ impl Table {
     fn handle(&mut self, id: u64, message: FromHost) {
         let Some(host) = self.hosts.get_mut(&id) else { return };
         match message {
-            FromHost::Ping => self.send(id, ToHost::Pong),
+            FromHost::Ping => {
+                // Time alone can end a failing host's rest.
+                if host.machine.health.is_troubled() {
+                    self.report(Report::Room);
+                }
+                self.send(id, ToHost::Pong);
+            }
             FromHost::Leaving => {
                 host.leaving = true;
                 let reason = format!("host {:?} is leaving", host.machine.offer.name);
@@ -144,7 +171,16 @@ impl Table {
             FromHost::Report(
                 report @ (Report::Exited { key, .. } | Report::Unaccounted { key, .. } | Report::Gone { key }),
             ) if self.locations.get(&key) == Some(&id) => {
+                if let Report::Exited { reason, .. } | Report::Unaccounted { reason, .. } = &report
+                    && host.machine.health.ended(self.born.elapsed(), key)
+                {
+                    log!(
+                        "host {:?} is passed over, since an engine there failed to start: {reason}",
+                        host.machine.offer.name
+                    );
+                }
                 if report == (Report::Gone { key }) {
+                    host.machine.health.stopped(self.born.elapsed(), key);
                     host.machine.remove(key);
                     self.locations.remove(&key);
                 }
@@ -152,6 +188,30 @@ impl Table {
             }
             FromHost::Report(_) => {}
         }
+    }
+
+    fn fleet(&self) -> Fleet<'_> {
+        let open = self.hosts.iter().filter(|(_, host)| !host.leaving).map(|(&id, host)| (id, &host.machine));
+        Fleet { now: self.born.elapsed(), hosts: open.collect() }
+    }
+
+    fn machine_of(&mut self, key: Key) -> Option<&mut Machine> {
+        Some(&mut self.hosts.get_mut(self.locations.get(&key)?)?.machine)
+    }
+
+    /// It is for good if the fleet has gathered, and has never had such a host.
+    fn refusal(&self, needs: &Needs) -> Placement {
+        let Fleet { now, hosts } = self.fleet();
+        let is_unheard_of = !self.offers.is_empty() && !self.offers.iter().any(|offer| offer.suits(needs));
+        let permanent = is_unheard_of && !self.autoscaled && now >= self.grown_at + GATHERING_TIME;
+        let mut reason = match hosts.len() {
+            0 => "no host has joined the orchestrator".to_owned(),
+            count => format!("no host has what it needs, of the {count} that have joined"),
+        };
+        if permanent {
+            reason += ". If such hosts are started on demand, give the orchestrator --autoscaled";
+        }
+        Placement::Refused { reason, permanent }
     }
 
     fn send(&mut self, id: u64, message: ToHost) {
@@ -168,23 +228,57 @@ impl Table {
 impl Backend for Hosts {
     fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement {
         let table = &mut *self.0.lock().unwrap();
-        let open: Vec<_> =
-            table.hosts.iter().filter(|(_, host)| !host.leaving).map(|(&id, host)| (id, &host.machine)).collect();
-        let id = match place(&open, &launch.needs, passed_over) {
-            Ok(id) => id,
-            Err(placement) => return *placement,
+        if launch.needs.image.is_some() {
+            return Placement::Refused { reason: "hosts don't run images".to_owned(), permanent: true };
+        }
+        let fleet = table.fleet();
+        let id = match fleet.place(launch.key.session, &launch.needs, passed_over) {
+            Choice::Host(id) => id,
+            Choice::Full(count, among) => {
+                let reason = format!("every host that could run it is full ({count} of {})", fleet.hosts.len());
+                return Placement::Full { reason, among };
+            }
+            Choice::Unsuited => return table.refusal(&launch.needs),
         };
-        table.hosts.entry(id).and_modify(|host| host.machine.add(launch.key, launch.needs.clone()));
+        let begins_at = fleet.now + launch.delay;
         table.locations.insert(launch.key, id);
+        let machine = table.machine_of(launch.key).expect("it was chosen");
+        machine.add(launch.key, launch.needs.clone());
+        machine.health.launched(launch.key, begins_at);
         table.send(id, ToHost::Launch(launch.clone()));
         Placement::Started
     }
 
     fn stop(&mut self, key: Key, grace: Duration) {
         let mut table = self.0.lock().unwrap();
+        let now = table.born.elapsed();
+        if let Some(machine) = table.machine_of(key)
+            && machine.health.stopped(now, key)
+        {
+            log!("host {:?} is passed over, since an engine there never reached its run", machine.offer.name);
+        }
         match table.locations.get(&key) {
             Some(&id) => table.send(id, ToHost::Stop { key, grace }),
             None => table.report(Report::Gone { key }),
         }
+    }
+
+    fn arrived(&mut self, key: Key) {
+        let mut table = self.0.lock().unwrap();
+        if let Some(machine) = table.machine_of(key)
+            && machine.health.arrived(key)
+        {
+            log!("host {:?} starts engines again", machine.offer.name);
+            table.report(Report::Room);
+        }
+    }
+
+    fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {
+        let mut table = self.0.lock().unwrap();
+        let (now, Some((id, engines))) = (table.born.elapsed(), table.fleet().clearing(session, needs)) else {
+            return Vec::new();
+        };
+        table.hosts.entry(id).and_modify(|host| host.machine.keep_for(now, session, needs));
+        engines
     }
 }

@@ -1,13 +1,21 @@
 //! Chooses the host for an engine.
 
-use crate::backend::{Key, Placement};
+use super::health::{Health, Trust};
+use crate::backend::Key;
+use crate::protocol::Session;
 use offshoot_fleet::is_among;
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Engines with this tag get a device on a host that hands them out, unless they say how many they want.
+const GPU_TAG: &str = "gpu";
+/// How long a host that was cleared for a large engine is the last choice for that run's others.
+const KEPT_TIME: Duration = Duration::from_secs(600);
 
 /// What a host says that it has.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub name: String,
     pub tags: Vec<String>,
@@ -20,24 +28,51 @@ pub(crate) type Amounts = [u64; 5];
 const CPUS: usize = 1;
 const GPUS: usize = 4;
 
-/// An engine reserves only what it asks for.
-fn amounts(needs: &Needs) -> Amounts {
-    [Some(1), needs.cpus, needs.memory, needs.disk, needs.gpus].map(Option::unwrap_or_default)
-}
-
 fn sum(one: Amounts, other: Amounts) -> Amounts {
     std::array::from_fn(|index| one[index].saturating_add(other[index]))
 }
 
+fn less(one: Amounts, other: Amounts) -> Amounts {
+    std::array::from_fn(|index| one[index].saturating_sub(other[index]))
+}
+
+impl Offer {
+    /// How many of its GPUs such an engine gets.
+    pub fn gpus_for(&self, needs: &Needs) -> u64 {
+        needs.gpus.unwrap_or(u64::from(self.amounts[GPUS] > 0 && needs.tags.iter().any(|tag| tag == GPU_TAG)))
+    }
+
+    /// An engine reserves only what it asks for.
+    fn taken_by(&self, needs: &Needs) -> Amounts {
+        [Some(1), needs.cpus, needs.memory, needs.disk, Some(self.gpus_for(needs))].map(Option::unwrap_or_default)
+    }
+
+    /// Whether the engine would fit if nothing else ran here.
+    pub fn suits(&self, needs: &Needs) -> bool {
+        needs.tags.iter().all(|tag| self.tags.contains(tag))
+            && needs.os.as_ref().is_none_or(|os| *os == self.os)
+            && self.has_room(needs, Amounts::default())
+    }
+
+    fn has_room(&self, needs: &Needs, taken: Amounts) -> bool {
+        let wanted = self.taken_by(needs);
+        (0..wanted.len()).all(|index| wanted[index] == 0 || sum(wanted, taken)[index] <= self.amounts[index])
+    }
+}
+
 pub(super) struct Machine {
     pub offer: Offer,
+    pub health: Health,
     engines: BTreeMap<Key, Needs>,
     used: Amounts,
+    /// The kind of engine that a run had it cleared for, and until when that counts.
+    kept_for: BTreeMap<Session, (Needs, Duration)>,
 }
 
 impl Machine {
     pub fn new(offer: Offer) -> Self {
-        Self { offer, engines: BTreeMap::new(), used: Amounts::default() }
+        let (health, engines, used, kept_for) = Default::default();
+        Self { offer, health, engines, used, kept_for }
     }
 
     pub fn engines(&self) -> impl Iterator<Item = Key> {
@@ -45,86 +80,135 @@ impl Machine {
     }
 
     pub fn add(&mut self, key: Key, needs: Needs) {
-        self.used = sum(self.used, amounts(&needs));
+        self.used = sum(self.used, self.offer.taken_by(&needs));
         self.engines.insert(key, needs);
     }
 
     pub fn remove(&mut self, key: Key) {
-        let freed = self.engines.remove(&key).as_ref().map(amounts).unwrap_or_default();
-        self.used = std::array::from_fn(|index| self.used[index].saturating_sub(freed[index]));
+        let freed = self.engines.remove(&key).map(|needs| self.offer.taken_by(&needs));
+        self.used = less(self.used, freed.unwrap_or_default());
     }
 
-    /// Whether the engine would fit if nothing else ran here.
-    fn suits(&self, needs: &Needs) -> bool {
-        needs.tags.iter().all(|tag| self.offer.tags.contains(tag))
-            && needs.os.as_ref().is_none_or(|os| *os == self.offer.os)
-            && self.has_room(amounts(needs), Amounts::default())
-    }
-
-    fn has_room(&self, wanted: Amounts, taken: Amounts) -> bool {
-        sum(wanted, taken)
-            .iter()
-            .zip(self.offer.amounts)
-            .zip(wanted)
-            .all(|((&total, offered), wanted)| wanted == 0 || total <= offered)
+    pub fn keep_for(&mut self, now: Duration, session: Session, needs: &Needs) {
+        self.kept_for.retain(|_, (_, until)| now < *until);
+        self.kept_for.insert(session, (needs.clone(), now + KEPT_TIME));
     }
 
     /// The least goes first. GPU hosts are kept for GPU work, and engines are spread by the hosts' cores.
-    fn cost(&self, needs: &Needs) -> (bool, u128) {
-        let wasteful = self.offer.amounts[GPUS] > 0 && amounts(needs)[GPUS] == 0;
+    fn cost(&self, now: Duration, session: Session, needs: &Needs) -> impl Ord + use<> {
+        let kept = self.kept_for.get(&session).is_some_and(|(kind, until)| kind != needs && now < *until);
+        let wasteful = self.offer.amounts[GPUS] > 0 && self.offer.gpus_for(needs) == 0;
         let [engines, cpus, ..] = self.used;
-        (wasteful, (u128::from(engines.max(cpus)) + 1) * 1_000_000 / u128::from(self.offer.amounts[CPUS].max(1)))
+        let load = (u128::from(engines.max(cpus)) + 1) * 1_000_000 / u128::from(self.offer.amounts[CPUS].max(1));
+        (self.health.trust(now), kept, wasteful, load)
     }
 }
 
-/// `passed_over` each keep a claim on the host that they are likeliest to get, so that small engines can't starve them.
-pub(super) fn place(hosts: &[(u64, &Machine)], needs: &Needs, passed_over: &[Needs]) -> Result<u64, Box<Placement>> {
-    let refuse = |reason: &str, permanent| Err(Box::new(Placement::Refused { reason: reason.to_owned(), permanent }));
-    if needs.image.is_some() {
-        return refuse("hosts don't run images", true);
+/// The hosts that take engines, each with its number.
+pub(super) struct Fleet<'a> {
+    pub now: Duration,
+    pub hosts: Vec<(u64, &'a Machine)>,
+}
+
+pub(super) enum Choice {
+    Host(u64),
+    /// This many would do, once some of the engines among these have ended.
+    Full(usize, Needs),
+    Unsuited,
+}
+
+impl Fleet<'_> {
+    /// Failing hosts count only if there is no other.
+    fn suiting(&self, needs: &Needs) -> Vec<(u64, &Machine)> {
+        let mut hosts: Vec<_> = self.hosts.iter().copied().filter(|(_, machine)| machine.offer.suits(needs)).collect();
+        let works = |(_, machine): &(u64, &Machine)| machine.health.trust(self.now) < Trust::Failing;
+        if hosts.iter().any(works) {
+            hosts.retain(works);
+        }
+        hosts
     }
-    let suiting = |needs| hosts.iter().filter(move |(_, machine)| machine.suits(needs));
-    let mut claimed = BTreeMap::<u64, Amounts>::new();
-    for needs in passed_over.iter().filter(|needs| !suiting(needs).any(|(_, it)| it.has_room(amounts(needs), it.used)))
-    {
-        if let Some((id, _)) = suiting(needs).min_by_key(|(_, machine)| machine.cost(needs)) {
-            let claim = claimed.entry(*id).or_default();
-            *claim = sum(*claim, amounts(needs));
+
+    /// `passed_over` each keep a claim on the host that they are likeliest to get, so that small engines can't starve
+    /// them.
+    pub fn place(&self, session: Session, needs: &Needs, passed_over: &[Needs]) -> Choice {
+        let mut claimed = BTreeMap::new();
+        for needs in passed_over {
+            let suiting = self.suiting(needs);
+            let is_full = !suiting.iter().any(|(_, machine)| machine.offer.has_room(needs, machine.used));
+            let likeliest = suiting.iter().min_by_key(|(_, machine)| machine.cost(self.now, session, needs));
+            if let Some(&(id, machine)) = likeliest.filter(|_| is_full) {
+                claim(&mut claimed, id, machine, needs);
+            }
+        }
+        if let Some((id, _)) = self.roomiest(session, needs, &claimed, None) {
+            return Choice::Host(id);
+        }
+        match &self.suiting(needs)[..] {
+            [] => Choice::Unsuited,
+            full => Choice::Full(full.len(), rivals(full, needs)),
         }
     }
-    let taken = |id, machine: &Machine| sum(machine.used, claimed.get(id).copied().unwrap_or_default());
-    let roomy = suiting(needs).filter(|(id, machine)| machine.has_room(amounts(needs), taken(id, machine)));
-    if let Some((id, _)) = roomy.min_by_key(|(_, machine)| machine.cost(needs)) {
-        return Ok(*id);
+
+    fn roomiest(
+        &self,
+        session: Session,
+        needs: &Needs,
+        claimed: &BTreeMap<u64, Amounts>,
+        except: Option<u64>,
+    ) -> Option<(u64, &Machine)> {
+        let roomy = self.suiting(needs).into_iter().filter(|&(id, machine)| {
+            let taken = sum(machine.used, claimed.get(&id).copied().unwrap_or_default());
+            Some(id) != except && machine.offer.has_room(needs, taken)
+        });
+        roomy.min_by_key(|(_, machine)| machine.cost(self.now, session, needs))
     }
-    // Hosts come and go, so neither of these is for good.
-    let full: Vec<_> = suiting(needs).map(|(_, machine)| *machine).collect();
-    match (hosts.len(), full.len()) {
-        (0, _) => refuse("no host has joined the orchestrator", false),
-        (count, 0) => refuse(&format!("no host has what it needs, of the {count} that have joined"), false),
-        (_, count) => {
-            let reason = format!("every host that could run it is full ({count} of {})", hosts.len());
-            Err(Box::new(Placement::Full { reason, among: rivals(&full, needs) }))
-        }
+
+    /// The host on which the fewest of the run's engines need to go elsewhere to make room, and those engines.
+    pub fn clearing(&self, session: Session, needs: &Needs) -> Option<(u64, Vec<Key>)> {
+        let clear = |(id, machine): (u64, &Machine)| {
+            let (mut used, mut claimed, mut moved) = (machine.used, BTreeMap::new(), Vec::new());
+            let own = machine.engines.iter().rev().filter(|(key, kind)| key.session == session && *kind != needs);
+            for (&key, kind) in own {
+                if machine.offer.has_room(needs, used) {
+                    break;
+                }
+                let (freed, wanted) = (machine.offer.taken_by(kind), machine.offer.taken_by(needs));
+                let is_short = |index: usize| sum(used, wanted)[index] > machine.offer.amounts[index];
+                let helps = (0..used.len()).any(|index| freed[index] > 0 && wanted[index] > 0 && is_short(index));
+                if let Some((other, host)) = self.roomiest(session, kind, &claimed, Some(id)).filter(|_| helps) {
+                    claim(&mut claimed, other, host, kind);
+                    used = less(used, freed);
+                    moved.push(key);
+                }
+            }
+            machine.offer.has_room(needs, used).then_some((id, moved))
+        };
+        self.suiting(needs).into_iter().filter_map(clear).min_by_key(|(_, moved)| moved.len())
     }
+}
+
+fn claim(claimed: &mut BTreeMap<u64, Amounts>, id: u64, machine: &Machine, needs: &Needs) {
+    let amounts = claimed.entry(id).or_default();
+    *amounts = sum(*amounts, machine.offer.taken_by(needs));
 }
 
 /// The narrowest description that covers the engines in the way.
-fn rivals(full: &[&Machine], needs: &Needs) -> Needs {
-    let mut but_gpus = amounts(needs);
-    but_gpus[GPUS] = 0;
-    if amounts(needs)[GPUS] > 0 && full.iter().all(|machine| machine.has_room(but_gpus, machine.used)) {
-        return Needs { gpus: Some(1), ..Needs::default() };
-    }
+fn rivals(full: &[(u64, &Machine)], needs: &Needs) -> Needs {
+    let but_gpus = Needs { gpus: Some(0), ..needs.clone() };
+    let lacks_only_gpus = full.iter().all(|(_, machine)| machine.offer.has_room(&but_gpus, machine.used));
+    let in_the_way = full.iter().flat_map(|(_, machine)| {
+        machine.engines.values().filter(|other| !lacks_only_gpus || machine.offer.gpus_for(other) > 0)
+    });
+    let in_the_way: Vec<_> = in_the_way.collect();
+    let with_gpus = Needs { gpus: Some(1), ..Needs::default() };
     let alike = Needs { tags: needs.tags.clone(), os: needs.os.clone(), ..Needs::default() };
-    let only_alike = full.iter().flat_map(|machine| machine.engines.values()).all(|other| is_among(other, &alike));
-    if only_alike { alike } else { Needs::default() }
+    let covers = |among: &Needs| is_among(needs, among) && in_the_way.iter().all(|other| is_among(other, among));
+    [with_gpus, alike].into_iter().find(covers).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::Session;
 
     fn machine(tags: &[&str], cpus: u64, gpus: u64, running: &[Needs]) -> Machine {
         let tags = tags.iter().map(|tag| tag.to_string()).collect();
@@ -137,12 +221,15 @@ mod tests {
     }
 
     fn outcome(machines: &[Machine], needs: &Needs, passed_over: &[Needs]) -> String {
-        match place(&(0..).zip(machines).collect::<Vec<_>>(), needs, passed_over).map_err(|placement| *placement) {
-            Ok(id) => format!("host {id}"),
-            Err(Placement::Full { among, .. }) => format!("behind {among}"),
-            Err(Placement::Refused { permanent, .. }) => format!("refused {permanent}"),
-            Err(Placement::Started) => unreachable!(),
+        match fleet(machines).place(Session(0), needs, passed_over) {
+            Choice::Host(id) => format!("host {id}"),
+            Choice::Full(_, among) => format!("behind {among}"),
+            Choice::Unsuited => "unsuited".into(),
         }
+    }
+
+    fn fleet(machines: &[Machine]) -> Fleet<'_> {
+        Fleet { now: Duration::ZERO, hosts: (0..).zip(machines).collect() }
     }
 
     fn cpus(count: u64) -> Needs {
@@ -162,9 +249,40 @@ mod tests {
         for impossible in
             [cpus(5), Needs { disk: Some(101), ..any.clone() }, Needs { os: Some("macos".into()), ..any.clone() }]
         {
-            assert_eq!(outcome(&machines, &impossible, &[]), "refused false");
+            assert_eq!(outcome(&machines, &impossible, &[]), "unsuited");
         }
-        assert_eq!(outcome(&machines, &Needs { image: Some("a".into()), ..any }, &[]), "refused true");
+    }
+
+    #[test]
+    fn the_gpu_tag_takes_a_device_unless_it_says_otherwise() {
+        let tagged = Needs { tags: vec![GPU_TAG.into()], ..Needs::default() };
+        let machines = [machine(&[GPU_TAG], 4, 1, std::slice::from_ref(&tagged))];
+        assert_eq!(outcome(&machines, &tagged, &[]), r#"behind engine(tags: ["gpu"])"#);
+        assert_eq!(outcome(&machines, &Needs { gpus: Some(0), ..tagged.clone() }, &[]), "host 0");
+        assert_eq!(outcome(&[machine(&[GPU_TAG], 4, 0, std::slice::from_ref(&tagged))], &tagged, &[]), "host 0");
+    }
+
+    #[test]
+    fn a_failing_host_gets_engines_only_if_no_other_would_do() {
+        let mut machines = [machine(&["only"], 4, 0, &[]), machine(&[], 4, 0, &[cpus(3)])];
+        let key = Key { session: Session(0), engine: 9 };
+        machines[0].health.launched(key, Duration::ZERO);
+        machines[0].health.ended(Duration::ZERO, key);
+        assert_eq!([cpus(1), cpus(2)].map(|needs| outcome(&machines, &needs, &[])), ["host 1", "behind engine()"]);
+        assert_eq!(outcome(&machines, &Needs { tags: vec!["only".into()], ..cpus(1) }, &[]), "host 0");
+    }
+
+    #[test]
+    fn a_host_is_cleared_only_of_what_is_in_the_way_and_fits_elsewhere() {
+        let mut machines = [machine(&[], 6, 0, &[cpus(1), Needs::default()]), machine(&[], 2, 0, &[])];
+        let small = Key { session: Session(0), engine: 0 };
+        assert_eq!(fleet(&machines).clearing(Session(0), &cpus(6)), Some((0, vec![small])));
+        assert_eq!(fleet(&machines).clearing(Session(1), &cpus(6)), None);
+        assert_eq!(fleet(&machines[..1]).clearing(Session(0), &cpus(6)), None);
+        machines[0].remove(small);
+        assert_eq!(outcome(&machines, &cpus(1), &[]), "host 0");
+        machines[0].keep_for(Duration::ZERO, Session(0), &cpus(6));
+        assert_eq!(outcome(&machines, &cpus(1), &[]), "host 1");
     }
 
     #[test]

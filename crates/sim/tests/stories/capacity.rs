@@ -1,0 +1,92 @@
+//! A run finishes on as many engines as its hand-offs are deep.
+
+use crate::story;
+use offshoot_sim::Hazard;
+
+/// Random pipelines, joins, fans and nests, whose streams are larger than any window.
+struct Writer {
+    rng: fastrand::Rng,
+    names: u32,
+    /// Those of the `each`es around, which tell a command's instances apart.
+    items: Vec<String>,
+}
+
+impl Writer {
+    fn name(&mut self) -> String {
+        self.names += 1;
+        format!("s{}", self.names)
+    }
+
+    fn place(&mut self) -> &'static str {
+        ["engine()", "engine()", "engine(cpus: 2)", r#"engine(tags: ["a"])"#][self.rng.usize(..4)]
+    }
+
+    /// Steps over `input`, with hand-offs at most `depth` deep.
+    fn block(&mut self, input: &str, depth: u32) -> String {
+        let (mut streams, mut text) = (vec![input.to_owned()], String::from("{\n"));
+        for _ in 0..self.rng.usize(1..=3) {
+            let (name, step) = (self.name(), self.step(&streams, depth));
+            text += &format!("let {name} = {step}\n");
+            streams.push(name);
+        }
+        let (last, other) = (&streams[streams.len() - 1], &streams[self.rng.usize(1..streams.len())]);
+        let mut parts = [last.as_str(), other.as_str()];
+        self.rng.shuffle(&mut parts);
+        text + &if self.rng.bool() { format!("{last}\n}}") } else { format!("concat({})\n}}", parts.join(", ")) }
+    }
+
+    fn step(&mut self, streams: &[String], depth: u32) -> String {
+        let input = &streams[self.rng.usize(..streams.len())];
+        if depth == 0 {
+            return match self.rng.u8(..3) {
+                0 => format!("{input} | xor(1)"),
+                1 => {
+                    let items: String = self.items.iter().map(|item| format!("-{{{item}.path}}")).collect();
+                    format!(r#"({input} | exec(["{}{items}"])).stdout"#, self.name())
+                }
+                _ => format!("random_bytes({input} | count())"),
+            };
+        }
+        let (place, item) = (self.place(), self.name());
+        match self.rng.u8(..4) {
+            0 => {
+                let place = if self.rng.bool() { "pool(size: 2)" } else { place };
+                self.items.push(item.clone());
+                let body = self.block(&format!("{item}.data"), depth - 1);
+                self.items.pop();
+                format!("{input} | chunks(2000) | each({item} => {body} on {place}, width: 3)")
+            }
+            _ => format!("{} on {place}", self.block(input, depth - 1)),
+        }
+    }
+}
+
+fn programs() -> impl Iterator<Item = (String, u64)> {
+    let seeds = std::env::var("OFFSHOOT_CAPACITY_SEEDS").unwrap_or("0..25".into());
+    let (first, end) = seeds.split_once("..").expect("a range, as in 0..500");
+    (first.parse().unwrap()..end.parse().unwrap()).map(|seed| {
+        let mut writer = Writer { rng: fastrand::Rng::with_seed(seed), names: 0, items: Vec::new() };
+        let depth = writer.rng.u32(1..=2);
+        let body = writer.block("source", depth);
+        let capacity = u64::from(depth) + writer.rng.u64(..2);
+        println!("program {seed}, at a capacity of {capacity}");
+        (format!("let source = random_bytes(3000)\n{body} | write(\"data\")"), capacity)
+    })
+}
+
+#[test]
+fn random_programs_finish_on_the_least_capacity() {
+    for (program, capacity) in programs() {
+        println!("{program}");
+        story(&program).with(move |it| it.weather.capacity = Some(capacity)).tell(|_| {});
+    }
+}
+
+#[test]
+fn they_do_while_engines_and_roots_die() {
+    for (program, capacity) in programs() {
+        println!("{program}");
+        let story = story(&program).with(move |it| it.weather.capacity = Some(capacity));
+        story.weathers(&[Hazard::Kill, Hazard::RootCrash, Hazard::Partition], 2);
+    }
+}
