@@ -161,7 +161,7 @@ impl Coordinator {
     pub fn on_engine_message(&mut self, from: Peer, message: ToRoot) {
         match message {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
-            ToRoot::Want(want) => self.on_want(want),
+            ToRoot::Want(want) => self.on_want(*want),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
             ToRoot::Started { engine, subgraph, items, path } => {
                 self.broker.working_on(engine, items, path);

@@ -119,7 +119,8 @@ impl Placement {
         self.wants.insert(id, purpose);
         let Subgraph { name: subgraph, items, path, nests, .. } = self.hand_offs[hand_off].subgraph.clone();
         let moves = optional && purpose == Purpose::HandOff(hand_off);
-        self.outbox.tell_root(ToRoot::Want(Want { id, parent, subgraph, items, path, needs, optional, moves, nests }));
+        let want = Want { id, parent, subgraph, items, path, needs, optional, moves, nests };
+        self.outbox.tell_root(ToRoot::Want(Box::new(want)));
         id
     }
 

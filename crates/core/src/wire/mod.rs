@@ -219,7 +219,7 @@ pub(crate) enum ToRoot {
     Hello {
         pid: u32,
     },
-    Want(Want),
+    Want(Box<Want>),
     Unwant {
         want: u64,
     },
