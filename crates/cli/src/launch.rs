@@ -3,11 +3,13 @@
 use crate::error::{Error, Result};
 use crate::progress::Progress;
 use crate::{Treatments, shell_word};
-use offshoot_core::{Outcome, Status};
-use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, Root};
+use offshoot_core::{Outcome, Secrets, Status};
+use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root};
 use offshoot_graph::{Program, Value};
-use offshoot_orchestrator::LocalOptions;
+use offshoot_orchestrator::{Client, LocalOptions};
+use offshoot_run::turn::Turn;
 use offshoot_run::{Briefing, Ending, Options, Record};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 /// How much of a failed step's log is shown again.
@@ -45,29 +47,56 @@ pub struct Prepared {
     pub briefing: Option<Briefing>,
 }
 
+/// The same with all that it needs from this machine.
+pub struct Ready {
+    prepared: Prepared,
+    secrets: Secrets,
+    orchestrator: Orchestrator,
+    events: Option<EventFile>,
+}
+
 impl Prepared {
+    pub fn turn(&self) -> Option<&Turn> {
+        self.briefing.as_ref()?.turn.as_ref()
+    }
+
+    /// Finds whatever would keep the root from starting. The run's local folder must exist.
+    pub fn get_ready(self, state: &Path, resumed: bool) -> Result<Ready> {
+        let Self { record, program, arguments, options, briefing } = &self;
+        let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
+        let secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;
+        let cannot = |action: String| move |error| Error::invalid(format!("cannot {action}: {error}"));
+        TcpListener::bind((options.listen, 0)).map_err(cannot(format!("listen on {}", options.listen)))?;
+        if let Some(scratch) = &options.local.scratch {
+            let usable = offshoot_os::create_private_dir(scratch).and_then(|()| tempfile::tempfile_in(scratch));
+            usable.map_err(cannot(format!("make `{}`", scratch.display())))?;
+        }
+        let copy = options.events.as_deref().filter(|path| !is_same_file(path, &Root::events_path(state)));
+        let open =
+            |path| EventFile::open(path, resumed).map_err(cannot(format!("write events to `{}`", Path::display(path))));
+        let (orchestrator, events) = (orchestrator(options)?, copy.map(open).transpose()?);
+        Ok(Ready { prepared: self, secrets, orchestrator, events })
+    }
+}
+
+impl Ready {
     /// An error means that nothing ran.
-    pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>, resumed: bool) -> Result<Outcome> {
-        let Self { record, mut program, arguments, mut options, briefing } = self;
-        let (is_served, briefing) = (briefing.is_some(), briefing.unwrap_or_default());
-        briefing.cap(&mut options);
+    pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
+        let Self { prepared, secrets, orchestrator, events } = self;
+        let Prepared { record, mut program, arguments, mut options, briefing } = prepared;
+        briefing.iter().for_each(|briefing| briefing.cap(&mut options));
         if options.keep_going {
             program.keep_going();
         }
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
-        let copy = options.events.as_deref().filter(|path| !is_same_file(path, &Root::events_path(state)));
-        let open = |path: &Path| {
-            let wrong = |error| Error::invalid(format!("cannot write events to `{}`: {error}", path.display()));
-            EventFile::open(path, resumed).map_err(wrong)
-        };
-        let (orchestrator, events) = (orchestrator(&options)?, copy.map(open).transpose()?);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
-            secrets: offshoot_run::secrets::read(&program, &arguments, &record.working_directory, &briefing.secrets)?,
+            secrets,
             orchestrator,
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
-            is_served,
+            is_served: briefing.is_some(),
+            scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             name: record.sources.main,
             program,
             arguments,
@@ -78,7 +107,6 @@ impl Prepared {
             log_bytes_max: options.log_limit,
             seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),
             listen: options.listen,
-            scratch: options.local.scratch.map(|scratch| scratch.join(format!("offshoot-{}", record.id))),
         };
         let outcome = root.run(launch).map_err(Error::invalid);
         if let Some(progress) = progress {
@@ -102,6 +130,8 @@ fn orchestrator(options: &Options) -> Result<Orchestrator> {
         say!("the options for local engines don't apply to {}", options.orchestrator);
     }
     let token = crate::token::require(options.token_file.as_deref(), "--orchestrator")?;
+    Client::check(&options.orchestrator, &token)
+        .map_err(|error| Error::invalid(format!("cannot use the orchestrator: {error}")))?;
     Ok(Orchestrator::Remote { url: options.orchestrator.clone(), token })
 }
 
@@ -132,6 +162,7 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     let Outcome { status, message, subgraph, .. } = outcome;
     let mut text = match status {
         Status::Succeeded => return Ok(()),
+        _ if message.starts_with(REPLACED) => return Err(Error::failed(message)),
         Status::Cancelled => format!("offshoot: {message}\n"),
         _ => format!("error: {message}\n"),
     };

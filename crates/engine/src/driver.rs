@@ -123,14 +123,14 @@ impl Driver {
 
     /// Fails the run if this is the root. Any other engine stops, since the root may be the one that it can't talk to.
     pub fn give_up(&self, reason: String) {
-        let mut state = self.0.state.wait().lock();
-        if state.wiring.as_ref().is_some_and(|wiring| wiring.root.is_none()) {
-            state.ending.get_or_insert(Ending::Exit { orphaned: Some(reason) });
-            self.0.alarm.notify_one();
-        } else {
-            drop(state);
-            self.hand_in([Input::Fault(Fault::Failed(reason))]);
-        }
+        let is_child = self.0.state.wait().lock().wiring.as_ref().is_some_and(|wiring| wiring.root.is_none());
+        if is_child { self.abandon(Some(reason)) } else { self.hand_in([Input::Fault(Fault::Failed(reason))]) }
+    }
+
+    /// Stops the core where it stands.
+    pub fn abandon(&self, orphaned: Option<String>) {
+        self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned });
+        self.0.alarm.notify_one();
     }
 
     pub fn has_ended(&self) -> bool {

@@ -16,7 +16,7 @@ pub use child::run_child;
 pub use root::control::{ask_root, is_live};
 pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader};
-pub use root::{Launch, Orchestrator, Root};
+pub use root::{Launch, Orchestrator, REPLACED, Root, Successor};
 
 /// Tells the user. A standard error that has gone away is no reason to stop.
 fn warn(message: impl std::fmt::Display) {

@@ -33,6 +33,11 @@ pub struct Client {
 }
 
 impl Client {
+    /// Whether [`Self::connect`] would take this URL. Nothing is sent.
+    pub fn check(url: &str, token: &str) -> io::Result<()> {
+        Dialer::new(url, token, RUNS_NAME).map(drop)
+    }
+
     /// Returns at once, and fails only if the URL is wrong. `on_notice` is called on the runtime, and may call `order`.
     pub fn connect(
         runtime: &Handle,

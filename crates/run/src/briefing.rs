@@ -1,6 +1,7 @@
 //! What a service tells a root that it starts. It is a private file, since any user can read a command line.
 
 use crate::error::{Error, Result};
+use crate::turn::Turn;
 use crate::{Options, secrets};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -12,6 +13,8 @@ pub struct Briefing {
     /// The parameters of a new run, each as `NAME=VALUE`.
     pub arguments: Vec<String>,
     pub secrets: secrets::Sent,
+    /// If the run's state is in object storage.
+    pub turn: Option<Turn>,
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,

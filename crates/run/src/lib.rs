@@ -9,6 +9,7 @@ mod outcome;
 mod record;
 pub mod secrets;
 mod sources;
+pub mod turn;
 
 pub use briefing::Briefing;
 pub use error::Error;

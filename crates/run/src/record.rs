@@ -15,7 +15,7 @@ const VERSION: u32 = 1;
 const OPTIONS_FILE_STEM: &str = "options";
 
 /// It opens the journal, and never changes.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     /// Random, in hex.
     pub id: String,
@@ -46,6 +46,12 @@ impl Record {
         offshoot_storage::recorded_run(state).map_err(Error::invalid)?.as_deref().map(decode).transpose()
     }
 
+    /// The same where there must be one.
+    pub fn require(state: &Path) -> Result<Self> {
+        let advice = "Give the folder that `offshoot run` used for `--state`";
+        Self::read(state)?.ok_or_else(|| Error::invalid(format!("`{}` holds no run. {advice}", state.display())))
+    }
+
     pub fn bind_arguments(&self, program: &Program) -> Result<Vec<Value>> {
         offshoot_lang::bind_arguments(program, &self.arguments).map_err(Error::invalid)
     }
@@ -60,6 +66,17 @@ impl Record {
 
     pub fn save_options(&self, state: &Path, options: &GivenOptions) -> io::Result<()> {
         offshoot_os::replace_private_file(&self.options_path(state), &encode(options)?)
+    }
+
+    /// The run's folder in a `--scratch`. Two roots of a run in object storage may live at once, but never with one
+    /// local folder.
+    pub fn scratch_name(&self, state: &Path) -> String {
+        let local = crate::folder::local(state);
+        if local == state {
+            return format!("offshoot-{}", self.id);
+        }
+        let place = blake3::hash(offshoot_os::path_bytes(&local.canonicalize().unwrap_or(local)));
+        format!("offshoot-{}-{}", self.id, &place.to_hex()[..4])
     }
 
     fn options_path(&self, state: &Path) -> PathBuf {

@@ -9,11 +9,12 @@
 
 use crate::error::{Context, Result, fail, found};
 use crate::quota::Quota;
-use crate::remote::Mirror;
+use crate::remote::{Mirror, Tenure};
 use offshoot_os::read_at;
 use std::fs::{self, File, TryLockError};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub const JOURNAL: &str = "journal";
 pub const NEXT_JOURNAL: &str = "journal.next";
@@ -53,9 +54,9 @@ impl Folder {
         self.mirror.is_some()
     }
 
-    /// Fails if another root has taken it over, which only a mirrored folder allows.
-    pub fn check_ours(&self) -> Result<()> {
-        self.mirror.as_ref().map_or(Ok(()), Mirror::check_unfenced)
+    /// Only a mirrored folder can be taken over.
+    pub fn tenure(&self, patience: Duration) -> Tenure {
+        self.mirror.as_ref().map_or(Tenure::Ours, |mirror| mirror.tenure(patience))
     }
 
     /// The mirror, if there is one, and its name for a path in the folder.

@@ -6,7 +6,7 @@ use crate::folder::{Folder, JOURNAL};
 use crate::footprint;
 use crate::journal::{self, Entry, Header, Journal};
 use crate::remote::registrar::Line;
-use crate::remote::{self, Mirror};
+use crate::remote::{self, Mirror, Tenure};
 use crate::root::Root;
 use crate::sinks::{Kind, Sinks};
 use crate::sources::Identities;
@@ -17,7 +17,7 @@ use offshoot_treatment::Fault;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// Paths are as the program gave them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,8 +84,17 @@ impl Store {
     /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
+        Self::open_if(dir, observer, &|| Ok(()))
+    }
+
+    /// Takes a run in object storage over only while `may_take_over` agrees, however long this process stands still.
+    pub fn open_if(
+        dir: &Path,
+        observer: Observer,
+        may_take_over: &dyn Fn() -> Result<(), Fault>,
+    ) -> Result<(Arc<Self>, Recovered), Error> {
         let folder = Arc::new(match Location::is_object(path_bytes(dir)) {
-            true => Folder::mirrored(Mirror::take_over(dir)?)?,
+            true => Folder::mirrored(Mirror::take_over(dir, may_take_over)?)?,
             false if dir.join(JOURNAL).exists() => Folder::lock(dir)?,
             false => journal::no_run(dir)?,
         });
@@ -159,9 +168,14 @@ impl Store {
         root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
     }
 
-    /// Fails if another root has taken the run over. Without this, only the next sync would find that out.
-    pub fn check_ours(&self) -> Result<(), Fault> {
-        self.root()?.folder.check_ours()
+    /// Whether another root can take the run over while this one lives.
+    pub fn can_be_taken_over(&self) -> bool {
+        self.root.as_ref().is_some_and(|root| root.folder.is_mirrored())
+    }
+
+    /// Asks whether that has happened, from any thread. Without this, only the next sync would find it out.
+    pub fn tenure(&self, patience: Duration) -> Tenure {
+        self.root.as_ref().map_or(Tenure::Ours, |root| root.folder.tenure(patience))
     }
 
     /// Fails if another run has replaced an output of this one. Like `commit`, it is for one thread.

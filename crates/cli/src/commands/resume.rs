@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::launch::{Prepared, Served, conclude, reject};
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Status};
-use offshoot_engine::{EventFile, Root};
+use offshoot_engine::{EventFile, Successor};
 use offshoot_run::{Ending, GivenOptions, Record};
 use std::path::{Path, PathBuf};
 
@@ -49,9 +49,8 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
 }
 
 fn resume(state: &Path, given: GivenOptions, served: &Served, treatments: Treatments<'_>) -> Result<Outcome> {
-    let (root, record) =
-        Root::open(state).map_err(|ended| Error { status: ended.status, ..Error::invalid(ended.message) })?;
-    let record = Record::decode(&record)?;
+    let briefing = served.briefing()?;
+    let (successor, record) = Successor::new(state).map_err(Error::invalid)?;
     let program = record.sources.compile(&treatments.detached())?;
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
@@ -59,9 +58,13 @@ fn resume(state: &Path, given: GivenOptions, served: &Served, treatments: Treatm
     if options.keep_going != record.options.parse()?.keep_going {
         return Err(Error::invalid("`resume` can't change --keep-going, which decides what a run stores"));
     }
+    let prepared =
+        Prepared { arguments: record.bind_arguments(&program)?, record: record.clone(), program, options, briefing };
+    let turn = prepared.turn().cloned();
+    let ready = prepared.get_ready(state, true)?;
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
-    Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing: served.briefing()? }
-        .run(root, state, treatments, true)
+    let root = successor.take_over(turn.as_ref());
+    ready.run(root.map_err(|ended| Error { status: ended.status, ..Error::invalid(ended.message) })?, state, treatments)
 }

@@ -68,15 +68,14 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let root =
-        Root::create(state, &prepared.record.encode()?, &prepared.record.working_directory).map_err(Error::invalid)?;
+    let root = Root::create(state, &prepared.record, prepared.turn()).map_err(Error::invalid)?;
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));
     _ = ignore_file.as_ref().map(|path| fs::write(path, "*\n"));
     if is_temporary && !prepared.options.quiet {
         say!("this run's state is in {}", state.display());
     }
-    prepared.run(root, state, treatments, false).inspect_err(|_| {
+    prepared.get_ready(state, false).and_then(|ready| ready.run(root, state, treatments)).inspect_err(|_| {
         folder::remove_run(state);
         _ = ignore_file.map(fs::remove_file);
         state.ancestors().take(new_folders).for_each(|folder| _ = fs::remove_dir(folder));

@@ -14,6 +14,7 @@ mod succession;
 mod support;
 mod teams;
 mod transfer;
+mod two_roots;
 mod webhook;
 
 use object_storage::in_own_process;

@@ -57,9 +57,9 @@ fn a_run_that_was_cancelled_or_failed_is_left_alone_though_it_is_still_listed() 
     seaweed::with_bucket(|| {
         let first = Service::new(&STATE);
         let [living, cancelled, failed] = ["living", "cancelled", "failed"].map(|name| submit_movable(&first, name));
-        let roll = format!("{}/services/{}", STATE[1], first.read(".offshoot/service/identity").trim());
+        let roll = format!("{}/services/{}.*", STATE[1], first.read(".offshoot/service/identity").trim());
         let copy = |from: &str, to: &str| {
-            first.write("copy.flow", "treatment main(from: String, to: String) { read(from) | write(to) }");
+            first.write("copy.flow", "treatment main(from: String, to: String) { read_files(from) | take(1) | each(file => file.data) | write(to) }");
             let (from, to) = (format!("from={from}"), format!("to={to}"));
             first.offshoot(&["run", "copy.flow", &from, &to]).output().unwrap().status.success()
         };
@@ -72,11 +72,14 @@ fn a_run_that_was_cancelled_or_failed_is_left_alone_though_it_is_still_listed() 
         first.release("failed");
         first.expect(&failed, "failed");
         // The roll of a service that died before it could write the next.
-        assert!(copy("roll", &format!("{}/services/gone", STATE[1])));
+        assert!(copy("roll", &format!("{}/services/gone.10", STATE[1])));
+        // An earlier one, whose request arrived last.
+        first.write("stale", r#"{"version":1,"runs":[]}"#);
+        assert!(copy("stale", &format!("{}/services/gone.9", STATE[1])));
 
         let standby = Service::new(&[STATE, ["--take-over-after", "10s"]].concat());
         eventually("the roll to be dealt with", || {
-            (!copy(&format!("{}/services/gone", STATE[1]), "left")).then_some(())
+            (!copy(&format!("{}/services/gone*", STATE[1]), "left")).then_some(())
         });
         let states = Vec::from_iter(runs_of(&standby).iter().map(|run| run["state"].clone()));
         assert_eq!(states, [format!("{}/{living}", STATE[1])]);

@@ -4,8 +4,7 @@ use bytes::Bytes;
 use offshoot_core::{Input, JournalOrder};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::Receiver;
 
 /// Commits that share one sync. More would only delay the first of them.
 const GROUP_COMMITS_MAX: usize = 4096;
@@ -20,26 +19,14 @@ struct Group {
 }
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
-/// Once in each `lease`, it makes sure that no other root has taken the run over.
-pub fn write(store: &Store, lease: Duration, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
+pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
-    let mut check_at = Instant::now() + lease;
-    loop {
-        let order = match check_at.checked_duration_since(Instant::now()) {
-            Some(patience) => next.take().map_or_else(|| queue.recv_timeout(patience), Ok),
-            None => Err(RecvTimeoutError::Timeout),
-        };
+    while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
         let mut group = Group::default();
         health = match order {
-            Err(RecvTimeoutError::Disconnected) => return,
-            Err(RecvTimeoutError::Timeout) => {
-                let checked = health.and_then(|()| store.check_ours());
-                check_at = Instant::now() + lease;
-                checked
-            }
-            Ok(JournalOrder::Append { record }) => health.and_then(|()| store.append(&record, false)),
-            Ok(JournalOrder::Compact { record }) => health.and_then(|()| store.compact(&record)),
-            Ok(commit @ JournalOrder::Commit { .. }) => {
+            JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
+            JournalOrder::Compact { record } => health.and_then(|()| store.compact(&record)),
+            commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
                 health.and_then(|()| store.commit(&group.record, &acks))
@@ -84,9 +71,7 @@ mod tests {
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
-        write(store, Duration::from_secs(3600), queue, |inputs| {
-            answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect())
-        });
+        write(store, queue, |inputs| answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect()));
         answers.into_inner()
     }
 

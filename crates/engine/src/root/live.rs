@@ -3,6 +3,7 @@
 use super::control::Control;
 use super::events::EventFile;
 use super::logs::{LogWriter, Printed};
+use super::tenure::{Loss, Watch};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
@@ -15,7 +16,6 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
 use tokio::runtime::Handle;
 
 /// Each incarnation of the root numbers its engines within a range of its own.
@@ -27,6 +27,7 @@ pub struct Live {
     local: Option<Local>,
     control: Control,
     writers: Writers,
+    tenure: Watch,
     is_served: bool,
 }
 
@@ -40,7 +41,7 @@ struct Writers {
 impl Live {
     pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Wiring), String> {
         let Launch { name, program, arguments, registry, base, settings, memory_bytes, seed, listen, .. } = launch;
-        let (runtime, incarnation) = (root.process.runtime(), root.store.incarnation());
+        let (runtime, incarnation) = (&root.process.runtime().clone(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
         let folder = scratch.folder.join(format!("root-{incarnation}"));
         offshoot_filetree::mark_own(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
@@ -61,7 +62,7 @@ impl Live {
         let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
         let forecast =
             if settings.single { Vec::new() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
-        let lease = settings.lease;
+        let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
         let run = Run {
             program,
@@ -75,7 +76,7 @@ impl Live {
 
         // A service keeps the echo in a file, so the limit is for that too.
         let (writers, journal, log) = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served)
-            .and_then(|log_writer| Writers::start(root, &driver, lease, launch.events, log_writer, launch.echo))
+            .and_then(|log_writer| Writers::start(root, &driver, &tenure, launch.events, log_writer, launch.echo))
             .map_err(cannot("write in the state folder"))?;
         let asked = driver.clone();
         let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
@@ -83,13 +84,13 @@ impl Live {
         offshoot_run::Ending::forget(&root.state);
         let ports = Ports::new(client, root.events.clone(), journal, log);
         Ok((
-            Self { driver, local, control, writers, is_served: launch.is_served },
+            Self { driver, local, control, writers, tenure, is_served: launch.is_served },
             Wiring { core, network, runner, root: Some(ports) },
         ))
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers, is_served } = self;
+        let Self { driver, local, control, writers, tenure, is_served } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move |_| {
             if signalled.has_ended() {
@@ -102,28 +103,40 @@ impl Live {
         });
 
         let (ending, Wiring { network, runner, root: ports, .. }) = driver.run(wiring);
-        let (Ending::Finish(mut outcome), Some(ports)) = (ending, ports) else { unreachable!("this is the root") };
+        let own = if let Ending::Finish(outcome) = ending { Some(outcome) } else { None };
+        let loss = tenure.loss(own.as_ref().map(|outcome| outcome.status));
+        let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss stops a root's core");
         if outcome.status != Status::Succeeded {
             offshoot_s3::limits::stop_waiting();
         }
-        let client = ports.into_client();
+        let client = ports.expect("this is the root").into_client();
         let engines = async {
             network.flush(FLUSH_WAIT_MAX).await;
             drop(network);
             if local.is_some() { client.close().await } else { client.leave().await }
         };
-        root.process.runtime().block_on(async { tokio::join!(runner.shutdown(true), engines, control.close()) });
+        root.process
+            .runtime()
+            .block_on(async { tokio::join!(runner.shutdown(loss.is_none()), engines, control.close()) });
         drop(local);
 
-        join(writers.journal);
         let logged = join(writers.log);
-        let finished = root.store.finish(outcome.status == Status::Succeeded);
+        // What is staged may be the next root's by now.
+        let finished = if loss.is_some() {
+            Ok(())
+        } else {
+            join(writers.journal);
+            root.store.finish(outcome.status == Status::Succeeded)
+        };
         if let (Status::Succeeded, Err(fault)) = (outcome.status, finished.and(logged)) {
             let Outcome { status, message, .. } = fault.into();
             outcome = Outcome { status, message, ..outcome };
         }
         scratch.remove();
-        if let Err(error) = offshoot_run::Ending::save(&root.state, outcome.clone(), is_served) {
+        // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
+        if loss != Some(Loss::OutOfTouch)
+            && let Err(error) = offshoot_run::Ending::save(&root.state, outcome.clone(), is_served)
+        {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }
         root.events.close(outcome.clone());
@@ -134,19 +147,31 @@ impl Live {
 
 impl Writers {
     fn start(
-        root: &Root,
+        root: &mut Root,
         driver: &Driver,
-        lease: Duration,
+        tenure: &Watch,
         copy: Option<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
     ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
-        let files = [EventFile::open(&Root::events_path(&root.state), true)?].into_iter().chain(copy).collect();
+        let own = root.own_events.take().map_or_else(|| EventFile::open(&Root::events_path(&root.state), true), Ok)?;
+        let files = [own].into_iter().chain(copy).collect();
         let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
         let (store, events) = (root.store(), root.events.clone());
 
+        if store.can_be_taken_over() {
+            let tenure = tenure.clone();
+            spawn("tenure", driver, move |_| tenure.keep())?;
+        }
+        let tenure = tenure.clone();
         let journal = spawn("journal", driver, move |driver| {
-            journal::write(&store, lease, order_queue, |inputs| driver.hand_in(inputs));
+            journal::write(&store, order_queue, |inputs| {
+                // The core would answer a failure by starting `finally`.
+                let is_sound = |input: &Input| matches!(input, Input::Journalled { result: Ok(()), .. });
+                if inputs.iter().all(is_sound) || tenure.confirm() {
+                    driver.hand_in(inputs);
+                }
+            });
         })?;
         let log = spawn("log", driver, move |driver| {
             let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));

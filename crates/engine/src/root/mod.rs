@@ -7,19 +7,23 @@ mod live;
 pub mod logs;
 mod ports;
 mod scratch;
+mod tenure;
 
 pub use ports::Ports;
+pub use tenure::REPLACED;
 
 use crate::process::Process;
 use events::{EventFile, Events, Line};
 use live::Live;
 use offshoot_core::{Outcome, Secrets, Settings, Status};
-use offshoot_graph::{Program, Value};
+use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
-use offshoot_run::folder;
-use offshoot_storage::{Observer, OutputEvent, Store};
-use offshoot_treatment::Registry;
+use offshoot_run::turn::{self, Turn};
+use offshoot_run::{Record, folder};
+use offshoot_storage::{Observer, OutputEvent, Recovered, Store};
+use offshoot_treatment::{Fault, Registry};
 use scratch::Scratch;
+use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,6 +34,8 @@ pub struct Root {
     state: PathBuf,
     store: Arc<Store>,
     events: Events,
+    /// The state folder's file of them, if it has been opened.
+    own_events: Option<EventFile>,
     /// The journal of earlier incarnations.
     records: Vec<Vec<u8>>,
 }
@@ -70,32 +76,65 @@ pub enum Orchestrator {
     },
 }
 
-impl Root {
-    /// Starts the record of a new run. `record` is given back by [`Self::open`].
-    pub fn create(state: &Path, record: &[u8], base: &Path) -> Result<Self, String> {
-        let (process, events) = (start_process()?, Events::default());
-        let store = Store::create(state, record, base, observer(events.clone())).map_err(|error| error.to_string())?;
-        Ok(Self { process, state: make_local_folder(state)?, store, events, records: Vec::new() })
+/// A process that may become the next root of a run. It has disturbed no live root yet.
+pub struct Successor {
+    process: Process,
+    state: PathBuf,
+    own_events: EventFile,
+}
+
+impl Successor {
+    /// Call it before any thread starts.
+    pub fn new(state: &Path) -> Result<(Self, Record), String> {
+        let process = start_process()?;
+        let record = Record::require(state).map_err(|error| error.to_string())?;
+        make_local_folder(state)?;
+        // Only one root at a time can have this file, wherever the state is.
+        let own_events = EventFile::open(&Root::events_path(state), true).map_err(|error| match error.kind() {
+            ErrorKind::ResourceBusy => {
+                format!("the run in `{}` is still going: another root holds its lock", state.display())
+            }
+            _ => format!("cannot write in the state folder: {error}"),
+        })?;
+        Ok((Self { process, state: state.into(), own_events }, record))
     }
 
-    /// Becomes the next root of a run, or says how the attempt ended.
-    pub fn open(state: &Path) -> Result<(Self, Vec<u8>), Outcome> {
+    /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
+    /// A service's root does so only while the run is in its `turn`.
+    pub fn take_over(self, turn: Option<&Turn>) -> Result<Root, Outcome> {
+        let (Self { process, state, own_events }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
-        let (process, events) = (start_process().map_err(invalid)?, Events::default());
-        let (store, recovered) = Store::open(state, observer(events.clone())).map_err(|error| match error {
+        if let Some(url) = state.to_str().filter(|url| Location::is_object(url.as_bytes()))
+            && !turn::succeed(url.trim_end_matches('/'), turn).map_err(|error| invalid(error.to_string()))?
+        {
+            return Err(invalid(turn::TAKEN_OVER.into()));
+        }
+        let is_our_turn = || match turn.map_or(Ok(false), Turn::has_heir) {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(Fault::Failed(turn::TAKEN_OVER.into())),
+            Err(error) => Err(Fault::Failed(error.to_string())),
+        };
+        let opened = Store::open_if(&state, observer(events.clone()), &is_our_turn);
+        let (store, Recovered { records, .. }) = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),
-            offshoot_storage::Error::Run(fault) => fault.into(),
+            offshoot_storage::Error::Run(fault) => {
+                Scratch::prepare(None, &folder::local(&state)).remove();
+                fault.into()
+            }
         })?;
-        Ok((
-            Self {
-                process,
-                state: make_local_folder(state).map_err(invalid)?,
-                store,
-                events,
-                records: recovered.records,
-            },
-            recovered.run,
-        ))
+        Ok(Root { process, state: folder::local(&state), store, events, own_events: Some(own_events), records })
+    }
+}
+
+impl Root {
+    /// Starts the record of a new run.
+    pub fn create(state: &Path, record: &Record, turn: Option<&Turn>) -> Result<Self, String> {
+        let (process, events) = (start_process()?, Events::default());
+        let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
+        turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
+        let store =
+            Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())?;
+        Ok(Self { process, state: make_local_folder(state)?, store, events, own_events: None, records: Vec::new() })
     }
 
     /// Where the state folder keeps its own copy of the events.

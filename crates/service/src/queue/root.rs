@@ -1,7 +1,7 @@
 //! A run's root process: starting it, finding it again, and waiting for its end.
 
-use super::Queue;
 use super::rows::Row;
+use super::{Queue, succession};
 use crate::changes::{FileListener, FileWatcher, file_change};
 use crate::folder::RunFolder;
 use crate::model::Submission;
@@ -53,7 +53,8 @@ impl Root {
         let mut command = Command::new(&queue.executable);
         let secrets = submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default();
         let ServeOptions { memory_max, spool_max, .. } = queue.options;
-        let mut briefing = Briefing { secrets, memory_max, spool_max, ..Briefing::default() };
+        let mut briefing =
+            Briefing { secrets, turn: succession::turn_of(row), memory_max, spool_max, ..Briefing::default() };
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         match submission {
             Some(submission) if is_first || (!row.has_run && is_saved()?.is_none()) => {

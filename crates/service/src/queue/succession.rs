@@ -2,16 +2,18 @@
 //!
 //! Each service keeps rewriting a *roll* of its running runs there. Another that sees a roll stay the same for long
 //! enough, by its own clock, names itself each run's *heir* with a write that only one can make, and resumes the run.
+//! Each writing has a higher number in its name, since a request that was given up may still arrive after a later one.
 //! A wrong guess costs only time, since the run's state fences the earlier root.
 
 use super::rows::{self, Owner, Row};
 use super::{Queue, Request, check_holds_run};
 use crate::model::{RunStatus, TakeOver};
 use crate::tokens::{ensure_token_file, read_tokens};
-use crate::{Error, Result, blocking, random_hex};
+use crate::{Error, Result, blocking};
+use offshoot_run::turn::{BY_HAND, NO_HEIR, TAKEN_OVER, Turn};
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,41 +24,28 @@ const ROLL_PERIOD: Duration = Duration::from_secs(2);
 const REWRITE_PAUSE: Duration = Duration::from_millis(200);
 /// The request itself goes on being retried after this.
 const BAR_WAIT_MAX: Duration = Duration::from_secs(3);
-pub const TAKEN_OVER: &str = "another service took it over while this one was silent";
 const ROLL_VERSION: u32 = 1;
-const NONCE_BYTES: usize = 8;
-/// Stands in place of an heir's identity, so that there can be none.
-const NO_HEIR: &[u8] = b"none";
 /// In the data folder.
 const IDENTITY_FILE: &str = "identity";
 
 #[derive(Serialize, Deserialize)]
 struct Roll {
     version: u32,
-    /// Makes each writing differ from the last.
-    nonce: String,
-    runs: Vec<Turn>,
+    runs: Vec<Listed>,
 }
 
-/// One stay of a run in one service's care. Resuming it by hand begins another, which has no heir.
 #[derive(Serialize, Deserialize)]
-struct Turn {
-    state: String,
-    name: String,
+struct Listed {
+    #[serde(flatten)]
+    turn: Turn,
     #[serde(default)]
     owner: Owner,
 }
 
-impl Turn {
-    fn of(row: &Row) -> Option<Self> {
-        let (state, name) = (row.run.state.clone(), format!("{}-{}", row.run.id, row.turns));
-        let owner = Owner { name: row.run.owner.clone(), team: row.run.team.clone() };
-        offshoot_graph::Location::is_object(state.as_bytes()).then_some(Self { state, name, owner })
-    }
-
-    fn heir_url(&self) -> String {
-        format!("{}/heirs/{}", self.state, self.name)
-    }
+/// `None` if the run's state is on this machine.
+pub fn turn_of(row: &Row) -> Option<Turn> {
+    let (state, name) = (row.run.state.clone(), format!("{}-{}", row.run.id, row.turns));
+    offshoot_graph::Location::is_object(state.as_bytes()).then_some(Turn { state, name })
 }
 
 #[derive(Clone)]
@@ -67,8 +56,10 @@ struct Succession {
     rolls: String,
 }
 
-/// The rolls of other services, each with the time since which it has been the same.
+/// The newest roll of each other service, by its URL, with the time since which it has been the same.
 type Seen = HashMap<String, (Vec<u8>, Instant)>;
+/// The URLs of one service's rolls, by their numbers.
+type Writings = BTreeMap<u64, String>;
 
 pub fn start(queue: &Arc<Queue>) -> Result {
     let Some(prefix) = &queue.options.state else { return Ok(()) };
@@ -84,14 +75,14 @@ pub fn start(queue: &Arc<Queue>) -> Result {
 
 /// Whether another service has taken the run from this one.
 pub async fn has_heir(row: &Row) -> Result<bool> {
-    let Some(url) = Turn::of(row).map(|turn| turn.heir_url()) else { return Ok(false) };
-    Ok(in_store("look for the run's heir", move || notes::read(&url)).await?.is_some_and(|heir| heir != NO_HEIR))
+    let Some(turn) = turn_of(row) else { return Ok(false) };
+    in_store("look for the run's heir", move || turn.has_heir()).await
 }
 
 /// Keeps others from resuming a run that is cancelled or has failed, though the last roll may still list it.
 pub async fn bar_heirs(row: &Row) -> Result {
-    let Some(url) = Turn::of(row).map(|turn| turn.heir_url()) else { return Ok(()) };
-    match timeout(BAR_WAIT_MAX, propose_heir(url, NO_HEIR.into())).await {
+    let Some(turn) = turn_of(row) else { return Ok(()) };
+    match timeout(BAR_WAIT_MAX, propose_heir(turn, NO_HEIR.into())).await {
         Ok(Ok(Some(heir))) if heir != NO_HEIR => Err(Error::Conflict(TAKEN_OVER.into())),
         Ok(Ok(Some(_))) => Ok(()),
         _ => Err(Error::Busy(format!(
@@ -103,8 +94,9 @@ pub async fn bar_heirs(row: &Row) -> Result {
 
 impl Succession {
     async fn keep_publishing(self) {
+        let mut number = 0;
         loop {
-            if let Err(error) = self.publish().await {
+            if let Err(error) = self.publish(&mut number).await {
                 log!("{error}");
                 sleep(ROLL_PERIOD).await;
             }
@@ -113,13 +105,33 @@ impl Succession {
         }
     }
 
-    async fn publish(&self) -> Result {
+    /// `number` is the last that this process has used.
+    async fn publish(&self, number: &mut u64) -> Result {
         let running =
             self.queue.database.run(|db| rows::list(db, Some(RunStatus::Running), i64::MAX, u32::MAX)).await?;
-        let runs = running.iter().filter(|row| !row.run.cancelling).filter_map(Turn::of).collect();
-        let roll = Roll { version: ROLL_VERSION, nonce: random_hex(NONCE_BYTES)?, runs };
-        let (url, content) = (self.roll_url(&self.identity), serde_json::to_vec(&roll).expect("a roll is plain data"));
-        in_store("list this service's runs for others", move || notes::write(&url, content)).await
+        let listed = |row: &Row| {
+            let owner = Owner { name: row.run.owner.clone(), team: row.run.team.clone() };
+            Some(Listed { turn: turn_of(row)?, owner })
+        };
+        let runs = running.iter().filter(|row| !row.run.cancelling).filter_map(listed).collect();
+        let roll = Roll { version: ROLL_VERSION, runs };
+        let earlier = self.writings().await?.remove(&self.identity).unwrap_or_default();
+        *number = 1 + earlier.keys().fold(*number, |highest, &number| highest.max(number));
+        let url = format!("{}/{}.{number}", self.rolls, self.identity);
+        let content = serde_json::to_vec(&roll).expect("a roll is plain data");
+        in_store("list this service's runs for others", move || notes::write(&url, content)).await?;
+        remove(earlier).await
+    }
+
+    /// Those of every service, by its identity.
+    async fn writings(&self) -> Result<HashMap<String, Writings>> {
+        let (mut writings, rolls) = (HashMap::<_, Writings>::new(), self.rolls.clone());
+        for name in in_store("look for services", move || notes::list(&rolls)).await? {
+            let (service, number) = name.split_once('.').unwrap_or((&name, ""));
+            let url = format!("{}/{name}", self.rolls);
+            writings.entry(service.into()).or_default().insert(number.parse().unwrap_or_default(), url);
+        }
+        Ok(writings)
     }
 
     async fn keep_watching(self, patience: Duration) {
@@ -132,51 +144,55 @@ impl Succession {
     }
 
     async fn watch(&self, mut before: Seen, patience: Duration) -> Result<Seen> {
-        let (mut seen, rolls) = (Seen::new(), self.rolls.clone());
-        let services = in_store("look for other services", move || notes::list(&rolls)).await?;
-        for service in services.into_iter().filter(|service| *service != self.identity) {
-            // Taken before the read, which may have waited out a fault of the store.
-            let (url, asked_at) = (self.roll_url(&service), Instant::now());
-            let Some(roll) = in_store("read a service's runs", move || notes::read(&url)).await? else { continue };
-            let since = before.remove(&service).filter(|(old, _)| *old == roll).map(|(_, since)| since);
+        let mut seen = Seen::new();
+        // Taken before the requests, which may wait out a fault of the store.
+        let asked_at = Instant::now();
+        for (_, writings) in self.writings().await?.into_iter().filter(|(service, _)| *service != self.identity) {
+            let Some(url) = writings.values().next_back().cloned() else { continue };
+            let newest = url.clone();
+            let Some(roll) = in_store("read a service's runs", move || notes::read(&newest)).await? else { continue };
+            let since = before.remove(&url).filter(|(old, _)| *old == roll).map(|(_, since)| since);
             match since {
-                Some(since) if asked_at >= since + patience => self.succeed(&service, &roll).await?,
-                _ => _ = seen.insert(service, (roll, since.unwrap_or_else(Instant::now))),
+                Some(since) if asked_at >= since + patience => {
+                    if self.succeed(&url, &roll).await? {
+                        remove(writings).await?;
+                    }
+                }
+                _ => _ = seen.insert(url, (roll, since.unwrap_or_else(Instant::now))),
             }
         }
         Ok(seen)
     }
 
-    /// May be repeated after a failure at any point.
-    async fn succeed(&self, service: &str, roll: &[u8]) -> Result {
+    /// Says whether the roll has been dealt with. It may be repeated after a failure at any point.
+    async fn succeed(&self, url: &str, roll: &[u8]) -> Result<bool> {
         let roll = serde_json::from_slice::<Roll>(roll).ok().filter(|roll| roll.version == ROLL_VERSION);
         let Some(Roll { runs, .. }) = roll else {
-            log!("`{}` is damaged, or was written by another version of Offshoot", self.roll_url(service));
-            return Ok(());
+            log!("`{url}` is damaged, or was written by another version of Offshoot");
+            return Ok(false);
         };
-        for turn in runs {
+        for listed in runs {
             // All go in the same order, so whoever is first with one run gets the rest.
-            if !self.inherit(turn).await? {
-                return Ok(());
+            if !self.inherit(listed).await? {
+                return Ok(false);
             }
         }
-        let url = self.roll_url(service);
-        in_store("forget a service that is gone", move || notes::remove(&url)).await
+        Ok(true)
     }
 
     /// False if another service was first.
-    async fn inherit(&self, turn: Turn) -> Result<bool> {
+    async fn inherit(&self, Listed { turn, owner }: Listed) -> Result<bool> {
         let state = turn.state.clone();
         if let Err(error) = blocking(move || check_holds_run(&state)).await {
             log!("cannot take over a run whose service is gone: {error}");
             return Ok(true);
         }
-        let heir = propose_heir(turn.heir_url(), self.identity.clone().into_bytes()).await?.unwrap_or_default();
+        let heir = propose_heir(turn.clone(), self.identity.clone().into_bytes()).await?.unwrap_or_default();
         if heir != self.identity.as_bytes() {
-            return Ok(heir == NO_HEIR);
+            return Ok(heir == NO_HEIR || heir == BY_HAND);
         }
         let request = Request::TakeOver(TakeOver { state: turn.state.clone() });
-        match self.queue.accept(request, turn.owner.clone(), Some(turn.heir_url())).await {
+        match self.queue.accept(request, owner, Some(turn.heir_url())).await {
             Ok((run, true)) => log!("run {} takes over `{}`, whose service is gone", run.id, turn.state),
             // An earlier try, or somebody by hand, has already brought it here.
             Ok((_, false)) | Err(Error::Conflict(_)) => {}
@@ -184,15 +200,14 @@ impl Succession {
         }
         Ok(true)
     }
-
-    fn roll_url(&self, service: &str) -> String {
-        format!("{}/{service}", self.rolls)
-    }
 }
 
-/// Names a run's heir unless it has one, and gives whichever was named first.
-async fn propose_heir(url: String, heir: Vec<u8>) -> Result<Option<Vec<u8>>> {
-    in_store("claim a run", move || notes::write_if_new(&url, heir).and_then(|()| notes::read(&url))).await
+async fn propose_heir(turn: Turn, heir: Vec<u8>) -> Result<Option<Vec<u8>>> {
+    in_store("claim a run", move || turn.propose_heir(&heir)).await
+}
+
+async fn remove(writings: Writings) -> Result {
+    in_store("remove a list of runs", move || writings.values().try_for_each(|url| notes::remove(url))).await
 }
 
 async fn in_store<T: Send + 'static>(

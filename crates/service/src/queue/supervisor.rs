@@ -2,13 +2,13 @@
 
 use super::root::Root;
 use super::rows::{self, Row};
-use super::succession::TAKEN_OVER;
 use super::{Queue, persist, succession};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Request, Status};
 use offshoot_run::Ending;
+use offshoot_run::turn::TAKEN_OVER;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OwnedRwLockWriteGuard;
@@ -63,10 +63,6 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
             None if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
             None => this.mourn(&how, time).await,
         }
-        // This machine may have stood still during the pause, and a new root would take the run back.
-        if this.has_heir().await {
-            return this.finish(Status::Failed, TAKEN_OVER.into(), time).await;
-        }
     }
 }
 
@@ -99,8 +95,10 @@ impl Supervisor {
         self.row = persist(|| self.queue.row(&self.row.run.id)).await;
     }
 
-    async fn has_heir(&self) -> bool {
-        persist(|| succession::has_heir(&self.row)).await
+    /// It waits for the store, which the next root will need. That root asks again as it takes the run.
+    async fn has_heir(&mut self) -> bool {
+        let row = self.row.clone();
+        self.unless_cancelled(persist(|| succession::has_heir(&row))).await.unwrap_or(false)
     }
 
     async fn adopt(&mut self, adoption: Adoption) -> Result<String> {
@@ -199,14 +197,9 @@ impl Supervisor {
     async fn finish(self, status: Status, message: String, ending: Option<f64>) {
         // The store may be why it failed, so the ending doesn't wait for it to come back.
         let barred = if status == Status::Succeeded { Ok(()) } else { succession::bar_heirs(&self.row).await };
-        let message = match barred {
-            // A replaced root may fail in any way before it finds that out.
-            Err(Error::Conflict(_)) if message != TAKEN_OVER => format!("{TAKEN_OVER}. Its root here said: {message}"),
-            Err(error @ Error::Busy(_)) => {
-                log!("{error}");
-                message
-            }
-            _ => message,
+        let (status, message) = match barred.inspect_err(|error| log!("run {}: {error}", self.row.run.id)) {
+            Err(Error::Conflict(_)) => (Status::Failed, TAKEN_OVER.into()),
+            _ => (status, message),
         };
         let save = || {
             let (queue, message) = (self.queue.clone(), message.clone());

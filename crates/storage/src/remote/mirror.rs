@@ -12,13 +12,17 @@ use crate::folder::{DATA, LOCK, open_private};
 use crate::journal::{already_a_run, no_run, read_if_begun};
 use crate::prefix::Prefix;
 use bytes::Bytes;
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, write_at};
 use offshoot_s3::Object;
+use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::future::ready;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -32,8 +36,8 @@ const NUMBER_DIGITS: usize = 20;
 const HEADER_BYTES_MAX: u64 = 256;
 /// Against a live root, which takes numbers and removes objects meanwhile.
 const TRIES_MAX: usize = 50;
-/// The end of a run waits for a check that is under way.
-const FENCE_CHECK_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How often a root asks whether it is fenced, before it gives up.
+const FENCE_ASKS_MAX: u32 = 3;
 const DOWNLOADS_MAX: usize = 4;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
@@ -48,16 +52,26 @@ struct Header {
     crc: u64,
 }
 
+/// Whether a run is still this root's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tenure {
+    Ours,
+    Replaced,
+    /// The store gave no answer.
+    Unknown,
+}
+
 pub struct Mirror {
     series: Object,
     writer: u64,
     pub copy: TempDir,
+    /// The first number that this root hasn't taken. It changes under the lock of `state`, which a save holds for long.
+    next: AtomicU64,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    next: u64,
     /// The number and the file of each object that may be removed one day.
     objects: Vec<(u64, String)>,
 }
@@ -89,7 +103,7 @@ impl Mirror {
 
     fn new(series: Object, folder: &Path) -> Result<Self> {
         let copy = tempfile::Builder::new().prefix(COPY_PREFIX).tempdir_in(folder).cant("write in", folder)?;
-        Ok(Self { series, writer: fastrand::u64(..), copy, state: Mutex::default() })
+        Ok(Self { series, writer: fastrand::u64(..), copy, next: 0.into(), state: Mutex::default() })
     }
 
     pub fn create(url: &Path) -> Result<Self> {
@@ -97,30 +111,35 @@ impl Mirror {
         if !wait(mirror.put(0, "", 0, Bytes::new()))? {
             // A root that died before its first record left nothing to resume.
             let begun = Self::peek(url, false)?.map(|copy| read_if_begun(copy.path(), |_| {})).transpose()?.flatten();
-            return if begun.is_some() { already_a_run(url) } else { Self::take_over(url) };
+            return if begun.is_some() { already_a_run(url) } else { Self::take_over(url, &|| Ok(())) };
         }
         // Some servers ignore the condition, and would let two roots overwrite each other's records.
         let stranger = mirror.writer.wrapping_add(1);
-        if wait(mirror.put_as(stranger, 0, "", 0, Bytes::new()))? {
+        if wait(mirror.put_as(stranger, 0, "", 0, Bytes::new()))?.is_none() {
             return fail(format!("`{}` can't hold a run's state: its server ignores `If-None-Match`", url.display()));
         }
-        mirror.state.lock().next = 1;
+        mirror.next.store(1, SeqCst);
         Ok(mirror)
     }
 
-    /// Fences any other root, and then fetches the folder.
-    pub fn take_over(url: &Path) -> Result<Self> {
+    /// Fences any other root, and then fetches the folder. `may_fence` is asked again after each sign of a new root. So
+    /// if a rival makes it fail before putting its own fence, this one never comes after that.
+    pub fn take_over(url: &Path, may_fence: &dyn Fn() -> Result<()>) -> Result<Self> {
         let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), Ok)?;
-        let mirror = Self::for_root(url)?;
+        let (mirror, mut must_ask) = (Self::for_root(url)?, true);
         for _ in 0..TRIES_MAX {
+            if std::mem::replace(&mut must_ask, true) {
+                may_fence()?;
+            }
             newest += 1;
-            if !wait(mirror.put(newest, "", 0, Bytes::new()))? {
+            if let Some(other) = wait(mirror.put_as(mirror.writer, newest, "", 0, Bytes::new()))? {
+                must_ask = header_of(&other).is_none_or(|header| header.name.is_empty());
                 continue;
             }
             // The number may have been free only because its object had been removed.
             let numbers = wait(list(&mirror.series))?;
             if numbers.last() == Some(&newest) && wait(mirror.fetch(&numbers, true))? {
-                mirror.state.lock().next = newest + 1;
+                mirror.next.store(newest + 1, SeqCst);
                 return Ok(mirror);
             }
             newest = numbers.last().copied().unwrap_or(newest);
@@ -145,11 +164,11 @@ impl Mirror {
     /// Keeps the bytes that a file of the folder has from `offset` on.
     pub fn save(&self, name: &str, offset: u64, data: Vec<u8>) -> Result<()> {
         let mut state = self.state.lock();
-        let number = state.next;
+        let number = self.next.load(SeqCst);
         if !wait(self.put(number, name, offset, data.into()))? {
-            return self.taken_over();
+            return fail(format!("another root has taken over the run in `{}`", self.series));
         }
-        state.next += 1;
+        self.next.store(number + 1, SeqCst);
         state.objects.push((number, name.into()));
         drop(state);
         if offset == 0 {
@@ -158,17 +177,27 @@ impl Mirror {
         Ok(())
     }
 
-    /// Fails if another root's fence is there. A store that can't be reached is left for the next save to report.
-    pub fn check_unfenced(&self) -> Result<()> {
-        let next = self.state.lock().next;
-        let place = self.object(next)?;
-        let found = wait(async { Ok(tokio::time::timeout(FENCE_CHECK_WAIT_MAX, place.head()).await) })?;
-        // It is this root's own object if a save has taken that number meanwhile.
-        if matches!(found, Ok(Ok(Some(_)))) && self.state.lock().next == next { self.taken_over() } else { Ok(()) }
-    }
-
-    fn taken_over(&self) -> Result<()> {
-        fail(format!("another root has taken over the run in `{}`", self.series))
+    /// Looks for another root's fence. It asks again while earlier answers may still come, and counts its waits one by
+    /// one, so that a pause of this process doesn't pass for the store's silence.
+    pub fn tenure(&self, patience: Duration) -> Tenure {
+        let ask = async || {
+            let start = self.object(self.next.load(SeqCst))?.read_start(HEADER_BYTES_MAX).await?;
+            let is_ours = start.is_none_or(|start| header_of(&start).is_some_and(|it| it.writer == self.writer));
+            Ok::<_, Fault>(if is_ours { Tenure::Ours } else { Tenure::Replaced })
+        };
+        let answer = wait(async {
+            let (mut asked, next) = (FuturesUnordered::new(), self.next.load(SeqCst));
+            for _ in 0..FENCE_ASKS_MAX {
+                asked.push(ask());
+                let mut answers = asked.by_ref().filter_map(|answer| ready(answer.ok())).chain(stream::pending());
+                if let Ok(Some(tenure)) = tokio::time::timeout(patience / FENCE_ASKS_MAX, answers.next()).await {
+                    return Ok(tenure);
+                }
+            }
+            // A save that succeeded meanwhile says as much.
+            Ok(if self.next.load(SeqCst) > next { Tenure::Ours } else { Tenure::Unknown })
+        });
+        answer.unwrap_or(Tenure::Unknown)
     }
 
     /// Removes a file, or all that is in a folder.
@@ -178,7 +207,7 @@ impl Mirror {
 
     fn remove_where(&self, is_unwanted: impl Fn(u64, &str) -> bool) {
         let mut state = self.state.lock();
-        let newest = state.next - 1;
+        let newest = self.next.load(SeqCst) - 1;
         let unwanted = state.objects.extract_if(.., |(number, file)| *number < newest && is_unwanted(*number, file));
         let unwanted: Vec<_> = unwanted.filter_map(|(number, _)| self.object(number).ok()).collect();
         drop(state);
@@ -191,15 +220,19 @@ impl Mirror {
 
     /// Returns false if another root has the number.
     async fn put(&self, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
-        self.put_as(self.writer, number, name, offset, data).await
+        Ok(self.put_as(self.writer, number, name, offset, data).await?.is_none())
     }
 
-    async fn put_as(&self, writer: u64, number: u64, name: &str, offset: u64, data: Bytes) -> Result<bool> {
+    /// Puts an object, or gives the start of another that has its number.
+    async fn put_as(&self, writer: u64, number: u64, name: &str, offset: u64, data: Bytes) -> Result<Option<Bytes>> {
         let header = Header { version: VERSION, writer, name: name.into(), offset, crc: seal(name, offset, &data) };
         let (object, header) = (self.object(number)?, Bytes::from(encode(&header)));
+        if object.write_if_new([header.clone(), data]).await? {
+            return Ok(None);
+        }
         // What is there may be from this same put, whose first answer was lost.
-        Ok(object.write_if_new([header.clone(), data]).await?
-            || object.read_start(HEADER_BYTES_MAX).await?.is_some_and(|other| other.starts_with(&header)))
+        Ok(Some(object.read_start(HEADER_BYTES_MAX).await?.unwrap_or_default())
+            .filter(|other| !other.starts_with(&header)))
     }
 
     /// Replays objects into the local copy. Returns false if one has been removed meanwhile.
@@ -279,6 +312,10 @@ async fn is_fence(object: &Object) -> Result<bool> {
 
 fn numbered(series: &Object, number: u64) -> Result<Object> {
     Ok(series.below(&format!("{number:0NUMBER_DIGITS$}"))?)
+}
+
+fn header_of(start: &[u8]) -> Option<Header> {
+    postcard::take_from_bytes(start).ok().map(|(header, _)| header)
 }
 
 fn seal(name: &str, offset: u64, data: &[u8]) -> u64 {

@@ -20,7 +20,7 @@ pub mod web;
 pub use batch::Batch;
 pub use completion::Completion;
 pub use leftovers::{Leftovers, sweep};
-pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, local_folder};
+pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, Tenure, local_folder};
 
 use crate::error::Result;
 

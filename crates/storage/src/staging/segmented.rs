@@ -168,7 +168,11 @@ impl Segmented {
         }
         for (index, within) in split(from.len..to.len) {
             let path = self.segments.segment(index);
-            self.segments.folder.mirror(&path, within.clone())?;
+            // The local files of a mirrored folder are only a copy.
+            if self.segments.folder.is_mirrored() {
+                self.segments.folder.mirror(&path, within)?;
+                continue;
+            }
             syncs.content(&path);
             if within.start == 0 {
                 path.ancestors().take(if index == 0 { 3 } else { 1 }).for_each(|made| syncs.name(made));

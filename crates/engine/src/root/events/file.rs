@@ -24,7 +24,7 @@ impl EventFile {
         let file = File::options().read(!is_special).append(true).create(true).open(path)?;
         if file.metadata()?.is_file() {
             file.try_lock().map_err(|error| match error {
-                TryLockError::WouldBlock => io::Error::other("another run is writing to it"),
+                TryLockError::WouldBlock => io::Error::new(io::ErrorKind::ResourceBusy, "another run is writing to it"),
                 TryLockError::Error(error) => error,
             })?;
             let kept = if append { whole_lines_bytes(path)? } else { 0 };

@@ -1,0 +1,227 @@
+//! A run whose state is in a real S3 server gets a second root while the first still lives.
+
+use crate::object_storage::{seaweed, settings};
+use crate::support::{Process, Service, assert_contains, eventually};
+use std::fs::{self, File};
+use std::io;
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::{Arc, RwLock};
+use std::thread;
+
+/// It notes each start and each clean-up beside its gate, and adds to `NAME.ticks` while it waits.
+const CLEANING: &str = r#"
+treatment main(gate: String, out: String) {
+    sh('''
+        echo >> "$GATE.starts"; echo early
+        while [ -e "$GATE.hold" ]; do echo >> "$GATE.ticks"; sleep 0.05; done
+        echo late
+    ''', env: { GATE: gate }) | write(out)
+}
+treatment finally(gate: String, status: String) {
+    sh('''echo "$STATUS" >> "$GATE.cleaned"''', env: { GATE: gate, STATUS: status })
+}"#;
+
+/// Starts a root whose messages go to `said`.
+fn root(place: &Service, words: &[&str]) -> Process {
+    Process(place.offshoot(words).stderr(File::create(place.path("said")).unwrap()).spawn().unwrap())
+}
+
+fn start_held(place: &Service, state: &str, out: &str, options: &[&str]) -> Process {
+    place.write("p.flow", CLEANING);
+    place.write("a.hold", "");
+    let (gate, out) = (format!("gate={}", place.path("a").display()), format!("out={out}"));
+    let first = root(place, &[&["run", "p.flow", &gate, &out, "--state", state], options].concat());
+    place.await_starts("a", 1);
+    first
+}
+
+fn exit_code(root: &mut Process) -> Option<i32> {
+    eventually("a root to end", || root.0.try_wait().unwrap()).code()
+}
+
+fn signal(pid: u32, name: &str) {
+    assert!(Command::new("sh").arg("-c").arg(format!("kill -{name} {pid}")).status().unwrap().success());
+}
+
+/// A way to this test's S3 server. It holds everything back while the flag is set.
+fn reach_store_through_relay(place: &mut Service) -> Arc<RwLock<bool>> {
+    let (name, url) = settings().into_iter().find(|(name, _)| name.contains("ENDPOINT")).unwrap();
+    let (listener, is_cut) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(RwLock::new(false)));
+    place.environment.push((name, format!("http://{}", listener.local_addr().unwrap())));
+    let shared = is_cut.clone();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(url.trim_start_matches("http://")) else { return };
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                let (is_cut, mut buffer) = (shared.clone(), [0; 16 << 10]);
+                thread::spawn(move || {
+                    while let Ok(length @ 1..) = io::Read::read(&mut from, &mut buffer) {
+                        eventually("the relay to heal", || (!*is_cut.read().unwrap()).then_some(()));
+                        _ = io::Write::write_all(&mut to, &buffer[..length]);
+                    }
+                    _ = to.shutdown(std::net::Shutdown::Write);
+                });
+            }
+        }
+    });
+    is_cut
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_replaced_root_leaves_the_clean_up_and_a_shared_scratch_folder_to_its_successor() {
+    seaweed::with_bucket(|| {
+        let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/replaced");
+        let scratch = format!("--scratch={}", old.path("scratch").display());
+        let mut first = start_held(&old, state, "s3://test/replaced.out", &["--lease", "4s", &scratch]);
+        let mut second = root(&new, &["resume", state, &scratch]);
+        assert_eq!(exit_code(&mut first), Some(1));
+        assert_eq!(old.read("said"), "error: another root has taken over the run, and carries it on\n");
+        old.await_starts("a", 2);
+        assert_eq!(fs::read_dir(old.path("scratch")).unwrap().count(), 1);
+        old.release("a");
+        assert_eq!((exit_code(&mut second), &*old.read("a.cleaned")), (Some(0), "succeeded\n"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_wakes_to_find_its_staged_file_published_says_that_it_was_replaced() {
+    seaweed::with_bucket(|| {
+        let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/paused");
+        // With this lease, its own commit comes long before its next look for a fence.
+        let mut first = start_held(&old, state, "out", &["--lease", "1h", "--events", "events"]);
+        eventually("the first line to be staged", || old.read("events").contains("output_progress").then_some(()));
+        signal(first.0.id(), "STOP");
+        old.release("a");
+        assert_eq!(
+            exit_code(&mut root(&new, &["resume", state, "--events", "events"])),
+            Some(0),
+            "{}",
+            new.read("said")
+        );
+        signal(first.0.id(), "CONT");
+        assert_eq!(exit_code(&mut first), Some(1));
+        assert_contains(old.read("said"), "error: another root has taken over");
+        assert_eq!((&*old.read("out"), &*old.read("a.cleaned")), ("early\nlate\n", "succeeded\n"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_resume_that_is_refused_leaves_the_live_root_alone() {
+    seaweed::with_bucket(|| {
+        let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/undisturbed");
+        let mut first = start_held(&old, state, "s3://test/undisturbed.out", &[]);
+        assert_contains(old.command(&["resume", state], 2).1, "still going");
+        new.write("file", "");
+        new.write("token", "the-token-of-no-orchestrator");
+        for wrong in [
+            &["--keep-going"][..],
+            &["--events", "file/events"],
+            &["--scratch", "file/scratch"],
+            &["--orchestrator", "nonsense", "--token-file", "token"],
+            &["--orchestrator", "tcp://127.0.0.1:1", "--token-file", "missing"],
+        ] {
+            new.command(&[&["resume", state], wrong].concat(), 2);
+        }
+        old.release("a");
+        assert_eq!((exit_code(&mut first), old.starts("a")), (Some(0), 1), "{}", old.read("said"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_cannot_reach_its_state_stops_but_one_that_was_only_paused_carries_on() {
+    seaweed::with_bucket(|| {
+        let (mut place, state) = (Service::stopped(), "s3://test/cut-off");
+        let is_cut = reach_store_through_relay(&mut place);
+        let mut first = start_held(&place, state, "s3://test/cut-off.out", &["--lease", "3s"]);
+        signal(first.0.id(), "STOP");
+        thread::sleep(std::time::Duration::from_secs(4));
+        signal(first.0.id(), "CONT");
+        thread::sleep(std::time::Duration::from_secs(1));
+        assert_eq!(first.0.try_wait().unwrap(), None, "{}", place.read("said"));
+
+        *is_cut.write().unwrap() = true;
+        assert_eq!(exit_code(&mut first), Some(1));
+        assert_contains(place.read("said"), "couldn't be reached for a whole --lease");
+        let ticks = place.read("a.ticks");
+        *is_cut.write().unwrap() = false;
+        assert_contains(place.command(&["status", state], 0).0, "interrupted");
+        assert_eq!((place.read("a.ticks"), &*place.read("a.cleaned")), (ticks, ""));
+        place.release("a");
+        place.command(&["resume", state], 0);
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_service_resumes_a_run_after_an_outage_of_its_store_unless_somebody_else_has() {
+    seaweed::with_bucket(|| {
+        let (mut service, other) = (Service::stopped(), Service::stopped());
+        let is_cut = reach_store_through_relay(&mut service);
+        service.start(&["--state", "s3://test/outage"]);
+        let [kept, taken] = ["kept", "taken"].map(|name| {
+            let mut submission = service.submission(name);
+            submission["options"] = serde_json::json!({ "lease": "3s" });
+            service.write(&format!("{name}.hold"), "");
+            let id = service.submit(&submission);
+            service.await_starts(name, 1);
+            id
+        });
+        *is_cut.write().unwrap() = true;
+        service.await_root_end(&kept);
+        service.await_root_end(&taken);
+        let state = format!("s3://test/outage/{taken}");
+        let mut second = root(&other, &["resume", &state, "--orchestrator", "local", "--events", "events"]);
+        service.await_starts("taken", 2);
+        *is_cut.write().unwrap() = false;
+        assert_contains(&service.expect(&taken, "failed")["message"], "took it over");
+        service.release("kept");
+        service.release("taken");
+        service.expect_output(&kept, "kept");
+        assert_eq!((exit_code(&mut second), service.starts("taken")), (Some(0), 2), "{}", other.read("said"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_stands_still_as_it_starts_does_not_take_the_run_back_from_a_standby() {
+    const STATE: [&str; 2] = ["--state", "s3://test/stalled"];
+    seaweed::with_bucket(|| {
+        let mut first = Service::stopped();
+        // Its roots wait here as they start, if this is a pipe.
+        first.write("engines", "the-token-of-the-orchestrator");
+        let mut orchestrator = first.offshoot(&["orchestrator", "--backend", "local", "--listen", "127.0.0.1:0"]);
+        let (_orchestrator, url) = Process::announced(orchestrator.args(["--token-file=engines", "--scratch=fleet"]));
+        let engines = ["--orchestrator", &url, "--orchestrator-token-file", "engines"];
+        first.start(&[&STATE[..], &engines].concat());
+        let id = first.submit_held("a");
+        let standby = Service::new(&[STATE, ["--take-over-after", "10s"]].concat());
+        first.write(
+            "listed.flow",
+            r#"treatment main(from: String) { read_files(from) | each(file => file.data) | stdout() }"#,
+        );
+        eventually("the run to be listed", || {
+            let rolls = first.offshoot(&["run", "listed.flow", "from=s3://test/stalled/services/*"]).output().unwrap();
+            String::from_utf8_lossy(&rolls.stdout).contains(&id).then_some(())
+        });
+        fs::remove_file(first.path("engines")).unwrap();
+        assert!(Command::new("mkfifo").arg(first.path("engines")).status().unwrap().success());
+        offshoot_os::kill_process(first.root_pid(&id)).unwrap();
+        let mut pipe = File::options().write(true).open(first.path("engines")).unwrap();
+
+        first.kill();
+        first.await_starts("a", 2);
+        io::Write::write_all(&mut pipe, b"the-token-of-the-orchestrator").unwrap();
+        drop(pipe);
+        first.await_root_end(&id);
+        assert_contains(fs::read_to_string(first.run_path(&id, "stderr")).unwrap(), "took it over");
+        first.release("a");
+        let run = standby.get("/v1/runs")["runs"][0].clone();
+        assert_eq!(standby.expect(run["id"].as_str().unwrap(), "succeeded")["deaths"], 0);
+        assert_eq!(first.starts("a"), 2);
+    });
+}

@@ -1,0 +1,82 @@
+//! Stops a root whose run may be another's by now. Only a run with its state in object storage can be taken over.
+
+use crate::driver::Driver;
+use offshoot_core::{Outcome, Status};
+use offshoot_storage::{Store, Tenure};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+/// How the message of a root that was replaced begins.
+pub const REPLACED: &str = "another root has taken over the run";
+/// No store could be relied on to answer within less.
+const LEASE_MIN: Duration = Duration::from_secs(1);
+/// How long a root that has failed anyway asks whether it was replaced.
+const LAST_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Loss {
+    Replaced,
+    OutOfTouch,
+}
+
+impl Loss {
+    pub fn outcome(self) -> Outcome {
+        let message = match self {
+            Self::Replaced => format!("{REPLACED}, and carries it on"),
+            Self::OutOfTouch => {
+                "the run's state couldn't be reached for a whole --lease, so this root stopped: another \
+                may have been given the run"
+                    .into()
+            }
+        };
+        Outcome::new(Status::Failed, message)
+    }
+}
+
+#[derive(Clone)]
+pub struct Watch {
+    store: Arc<Store>,
+    driver: Driver,
+    lease: Duration,
+    loss: Arc<OnceLock<Loss>>,
+}
+
+impl Watch {
+    pub fn new(store: Arc<Store>, driver: Driver, lease: Duration) -> Self {
+        Self { store, driver, lease: lease.max(LEASE_MIN), loss: Arc::default() }
+    }
+
+    /// Returns when the core has ended. It asks four times in a lease, and the rest of one is for the answer.
+    pub fn keep(&self) {
+        let mut asked = Instant::now();
+        loop {
+            std::thread::sleep((self.lease / 4).saturating_sub(asked.elapsed()));
+            asked = Instant::now();
+            if self.driver.has_ended() || !self.confirm() {
+                return;
+            }
+        }
+    }
+
+    /// Whether the run is still this root's. If not, its core is stopped where it stands, and starts nothing more.
+    pub fn confirm(&self) -> bool {
+        let loss = match self.store.tenure(self.lease * 3 / 4) {
+            Tenure::Ours => return true,
+            Tenure::Replaced => Loss::Replaced,
+            Tenure::Unknown => Loss::OutOfTouch,
+        };
+        self.loss.get_or_init(|| loss);
+        self.driver.abandon(None);
+        false
+    }
+
+    /// `own` is how the core ended, if it did so by itself. A root that was replaced may fail in any way before it
+    /// finds that out, as when its successor has published a file that it had staged.
+    pub fn loss(&self, own: Option<Status>) -> Option<Loss> {
+        match own {
+            None => self.loss.get().copied(),
+            Some(Status::Succeeded | Status::Cancelled) => None,
+            Some(_) => (self.store.tenure(LAST_PATIENCE) == Tenure::Replaced).then_some(Loss::Replaced),
+        }
+    }
+}
