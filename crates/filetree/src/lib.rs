@@ -19,7 +19,7 @@ pub use confine::{check_link_target, check_relative, real_place};
 pub use folders::{Folders, ModeRule};
 pub use glob::Glob;
 pub use holes::{LongestHoles, locate, write_sparse};
-pub use own::mark_own;
+pub use own::{is_own, mark_own};
 pub use reader::{Body, Entry, TreeReader};
 pub use remove::remove_tree;
 pub use walk::{Found, Walk};

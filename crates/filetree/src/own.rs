@@ -32,13 +32,23 @@ const KINDS: [Kind; 5] = [
     // The local part of a state in object storage, while it runs and afterwards.
     Kind { signs: &["control.json", "commands.log"], start: b"{", entries: RUN },
     Kind { signs: &["outcome.json", "commands.log"], start: b"{", entries: RUN },
-    Kind { signs: &["queue.db", "runs"], start: b"", entries: &["queue.db*", "runs", "*token*", "*lock", "*.pem"] },
+    Kind {
+        signs: &["queue.db", "runs"],
+        start: b"",
+        entries: &["queue.db*", "runs", "uploads", "engines", "*token*", "*lock", "*.pem"],
+    },
 ];
 
 /// Makes a folder for this user only, if it is missing, and marks all of it as Offshoot's own.
 pub fn mark_own(folder: &Path) -> io::Result<()> {
     offshoot_os::create_private_dir(folder)?;
     fs::write(folder.join(MARK), "")
+}
+
+/// Whether a walk that comes upon this path passes it over.
+pub fn is_own(path: &Path) -> bool {
+    let name = offshoot_os::os_str_bytes(path.file_name().unwrap_or_default());
+    is_own_name(name) || kind_of(path).is_some() || path.parent().and_then(kind_of).is_some_and(|kind| kind.has(name))
 }
 
 pub(crate) fn is_own_name(name: &[u8]) -> bool {

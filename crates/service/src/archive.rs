@@ -52,7 +52,7 @@ impl Packing {
         for entry in file.is_dir().then(|| source.read_dir()).transpose().map_err(about(source))?.into_iter().flatten()
         {
             let entry = entry.map_err(about(source))?;
-            if !is_own(&entry.path()) {
+            if !offshoot_filetree::is_own(&entry.path()) {
                 self.add(&entry.path(), name.join(entry.file_name()))?;
             }
         }
@@ -79,10 +79,6 @@ impl Packing {
         }
         archive.into_inner()?.flush()
     }
-}
-
-fn is_own(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(".offshoot"))
 }
 
 struct Parts {

@@ -54,6 +54,11 @@ impl Folder {
         self.mirror.is_some()
     }
 
+    /// Whether a root that this one has replaced may still be on its way out, and hold local files.
+    pub fn may_be_shared(&self) -> bool {
+        self.mirror.as_ref().is_some_and(Mirror::is_newly_taken)
+    }
+
     /// Only a mirrored folder can be taken over.
     pub fn tenure(&self, patience: Duration) -> Tenure {
         self.mirror.as_ref().map_or(Tenure::Ours, |mirror| mirror.tenure(patience))

@@ -15,7 +15,7 @@ treatment main(gate: String, out: String) {
     sh('''
         echo >> "$GATE.starts"; echo early
         while [ -e "$GATE.hold" ]; do echo >> "$GATE.ticks"; sleep 0.05; done
-        echo late
+        echo late; [ ! -e "$GATE.fail" ]
     ''', env: { GATE: gate }) | write(out)
 }
 treatment finally(gate: String, status: String) {
@@ -70,11 +70,11 @@ fn reach_store_through_relay(place: &mut Service) -> Arc<RwLock<bool>> {
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
-fn a_replaced_root_leaves_the_clean_up_and_a_shared_scratch_folder_to_its_successor() {
+fn a_replaced_root_leaves_the_clean_up_the_scratch_folder_and_a_local_output_to_its_successor() {
     seaweed::with_bucket(|| {
         let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/replaced");
         let scratch = format!("--scratch={}", old.path("scratch").display());
-        let mut first = start_held(&old, state, "s3://test/replaced.out", &["--lease", "4s", &scratch]);
+        let mut first = start_held(&old, state, "out", &["--lease", "8s", &scratch]);
         let mut second = root(&new, &["resume", state, &scratch]);
         assert_eq!(exit_code(&mut first), Some(1));
         assert_eq!(old.read("said"), "error: another root has taken over the run, and carries it on\n");
@@ -82,29 +82,24 @@ fn a_replaced_root_leaves_the_clean_up_and_a_shared_scratch_folder_to_its_succes
         assert_eq!(fs::read_dir(old.path("scratch")).unwrap().count(), 1);
         old.release("a");
         assert_eq!((exit_code(&mut second), &*old.read("a.cleaned")), (Some(0), "succeeded\n"));
+        assert_eq!(old.read("out"), "early\nlate\n");
     });
 }
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
-fn a_root_that_wakes_to_find_its_staged_file_published_says_that_it_was_replaced() {
+fn a_replaced_root_that_fails_before_it_knows_says_that_it_was_replaced() {
     seaweed::with_bucket(|| {
-        let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/paused");
-        // With this lease, its own commit comes long before its next look for a fence.
-        let mut first = start_held(&old, state, "out", &["--lease", "1h", "--events", "events"]);
-        eventually("the first line to be staged", || old.read("events").contains("output_progress").then_some(()));
-        signal(first.0.id(), "STOP");
+        let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/unaware");
+        // With this lease, its command ends long before its next look for a fence.
+        let mut first = start_held(&old, state, "s3://test/unaware.out", &["--lease", "1h"]);
+        let mut second = root(&new, &["resume", state]);
+        old.await_starts("a", 2);
+        second.0.kill().unwrap();
+        old.write("a.fail", "");
         old.release("a");
-        assert_eq!(
-            exit_code(&mut root(&new, &["resume", state, "--events", "events"])),
-            Some(0),
-            "{}",
-            new.read("said")
-        );
-        signal(first.0.id(), "CONT");
         assert_eq!(exit_code(&mut first), Some(1));
         assert_contains(old.read("said"), "error: another root has taken over");
-        assert_eq!((&*old.read("out"), &*old.read("a.cleaned")), ("early\nlate\n", "succeeded\n"));
     });
 }
 
@@ -214,14 +209,18 @@ fn a_root_that_stands_still_as_it_starts_does_not_take_the_run_back_from_a_stand
         let mut pipe = File::options().write(true).open(first.path("engines")).unwrap();
 
         first.kill();
-        first.await_starts("a", 2);
+        let run = eventually("the take-over", || standby.get("/v1/runs")["runs"][0]["id"].as_str().map(String::from));
+        eventually("the standby's root to start the step", || {
+            let now = standby.get(&format!("/v1/runs/{run}"));
+            assert_eq!(now["finished_at"], serde_json::Value::Null, "{now}");
+            (first.starts("a") == 2).then_some(())
+        });
         io::Write::write_all(&mut pipe, b"the-token-of-the-orchestrator").unwrap();
         drop(pipe);
         first.await_root_end(&id);
         assert_contains(fs::read_to_string(first.run_path(&id, "stderr")).unwrap(), "took it over");
         first.release("a");
-        let run = standby.get("/v1/runs")["runs"][0].clone();
-        assert_eq!(standby.expect(run["id"].as_str().unwrap(), "succeeded")["deaths"], 0);
+        assert_eq!(standby.expect(&run, "succeeded")["deaths"], 0);
         assert_eq!(first.starts("a"), 2);
     });
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 const VERSION: u8 = 1;
@@ -38,6 +38,8 @@ const HEADER_BYTES_MAX: u64 = 256;
 const TRIES_MAX: usize = 50;
 /// How often a root asks whether it is fenced, before it gives up.
 const FENCE_ASKS_MAX: u32 = 3;
+/// A replaced root that is running finds that out in a quarter of its lease.
+const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(30);
 const DOWNLOADS_MAX: usize = 4;
 
 /// The bytes that follow it replace a file's from `offset` to its end.
@@ -65,6 +67,8 @@ pub struct Mirror {
     series: Object,
     writer: u64,
     pub copy: TempDir,
+    /// When it fenced an earlier root.
+    taken_at: Option<Instant>,
     /// The first number that this root hasn't taken. It changes under the lock of `state`, which a save holds for long.
     next: AtomicU64,
     state: Mutex<State>,
@@ -103,7 +107,7 @@ impl Mirror {
 
     fn new(series: Object, folder: &Path) -> Result<Self> {
         let copy = tempfile::Builder::new().prefix(COPY_PREFIX).tempdir_in(folder).cant("write in", folder)?;
-        Ok(Self { series, writer: fastrand::u64(..), copy, next: 0.into(), state: Mutex::default() })
+        Ok(Self { series, writer: fastrand::u64(..), copy, taken_at: None, next: 0.into(), state: Mutex::default() })
     }
 
     pub fn create(url: &Path) -> Result<Self> {
@@ -140,7 +144,7 @@ impl Mirror {
             let numbers = wait(list(&mirror.series))?;
             if numbers.last() == Some(&newest) && wait(mirror.fetch(&numbers, true))? {
                 mirror.next.store(newest + 1, SeqCst);
-                return Ok(mirror);
+                return Ok(Self { taken_at: Some(Instant::now()), ..mirror });
             }
             newest = numbers.last().copied().unwrap_or(newest);
         }
@@ -175,6 +179,10 @@ impl Mirror {
             self.remove_where(|other, file| other < number && file == name);
         }
         Ok(())
+    }
+
+    pub fn is_newly_taken(&self) -> bool {
+        self.taken_at.is_some_and(|time| time.elapsed() < HAND_OVER_TIME_MAX)
     }
 
     /// Looks for another root's fence. It asks again while earlier answers may still come, and counts its waits one by

@@ -74,7 +74,7 @@ impl GrowingFile {
 
     /// The destination and its length. It starts with what has been published.
     fn open(&mut self, root: &Root, published: &SinkState) -> Result<(LockedFile, u64)> {
-        if let Some(file) = LockedFile::open(&self.path, false)? {
+        if let Some(file) = LockedFile::open(root, &self.path, false)? {
             if Label::is_of_another_run(root.run_id, &self.path) {
                 return replaced("another run", &self.path);
             }

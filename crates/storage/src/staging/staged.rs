@@ -12,26 +12,41 @@ use offshoot_os::{FileIdentity, file_identity, read_at, start_writeback, write_a
 use std::fs::{self, File, TryLockError};
 use std::io::Seek;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// Each time that a file has grown by this much, the disk is asked to catch up.
 const WRITEBACK_BYTES: u64 = 8 << 20;
+const LOCK_PAUSE: Duration = Duration::from_millis(50);
+
+struct Contended;
 
 pub struct LockedFile(pub File);
 
 impl LockedFile {
     /// `None` if the file is missing, and isn't to be made.
-    pub fn open(path: &Path, create: bool) -> Result<Option<Self>> {
+    pub fn open(root: &Root, path: &Path, create: bool) -> Result<Option<Self>> {
+        loop {
+            match Self::try_open(path, create)? {
+                Ok(file) => return Ok(file),
+                Err(Contended) if root.folder.may_be_shared() => std::thread::sleep(LOCK_PAUSE),
+                Err(Contended) => {
+                    return fail(format!(
+                        "another root, with a copy of the state folder, is writing `{}`",
+                        path.display()
+                    ));
+                }
+            }
+        }
+    }
+
+    fn try_open(path: &Path, create: bool) -> Result<Result<Option<Self>, Contended>> {
         let opened = File::options().read(true).write(true).create(create).truncate(false).open(path);
         let opened = if create { opened.map(Some) } else { found(opened) };
-        let Some(file) = opened.cant("write", path)? else { return Ok(None) };
+        let Some(file) = opened.cant("write", path)? else { return Ok(Ok(None)) };
         // Some network file systems have no locks, and must still be written to.
         let is_contended = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
         let file = Self(file);
-        if is_contended || !file.is_at(path)? {
-            return fail(format!("another root, with a copy of the state folder, is writing `{}`", path.display()));
-        }
-        Ok(Some(file))
+        Ok(if is_contended || !file.is_at(path)? { Err(Contended) } else { Ok(Some(file)) })
     }
 
     fn is_at(&self, path: &Path) -> Result<bool> {
@@ -77,7 +92,7 @@ impl Staged {
             return Ok(true);
         }
         self.close();
-        self.file = LockedFile::open(&self.path, create)?;
+        self.file = LockedFile::open(root, &self.path, create)?;
         let Some(file) = &self.file else { return Ok(false) };
         if self.left != Some(self.look()?) {
             (self.known, self.protected) = (Checkpoints::default(), 0);
