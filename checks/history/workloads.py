@@ -280,7 +280,7 @@ def matrix(_: Random) -> Workload:
 
 
 def secret(random: Random) -> Workload:
-    key = b"\n".join(random.randbytes(16).hex().encode() for _ in range(3))
+    key = _unlines(random.randbytes(16).hex().encode() for _ in range(3))
 
     def files(stamps: dict[str, str]) -> dict[str, bytes]:
         return {"out/artifact": emitted("build", stamps["build"], 8, 1) + sha256([key]) + b"\n"}
