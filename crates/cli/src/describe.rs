@@ -29,6 +29,7 @@ pub fn wait(wait: &Wait) -> String {
         Wait::Engine(reason) if reason.is_empty() => "waits for an engine".into(),
         Wait::Engine(reason) => format!("waits for an engine: {reason}"),
         Wait::Delegate(engine) => format!("runs on engine {engine}"),
+        Wait::Command(name) => format!("waits for `{name}` to end. If that is meant to keep running, make it `live`"),
         Wait::Input => "waits for an input".into(),
         Wait::Reader => "waits for a reader".into(),
         Wait::Credit => "waits for credit".into(),

@@ -279,8 +279,8 @@ impl Engine {
             (execution::Event::Refused(peer, why), _) => self.refuse(peer, why),
             (_, None) => unreachable!("only the root has the others"),
             _ if self.life != Life::Running => {}
-            (execution::Event::Commit { origin, id, cut }, Some(coordinator)) => {
-                coordinator.on_commit(&mut self.execution, origin, id, cut);
+            (execution::Event::Commit(commit), Some(coordinator)) => {
+                coordinator.on_commit(&mut self.execution, commit);
             }
             (execution::Event::Contradicted { sink }, Some(coordinator)) => {
                 coordinator.on_acknowledged_contradicted(&sink);

@@ -3,6 +3,7 @@
 //! A checkpoint states a fact: having read this much of each input, the step had this state and had written this much.
 //! It names the data by digest, so an out-of-date checkpoint can cost time but can't give a wrong answer.
 
+pub(crate) mod cuts;
 mod position;
 mod store;
 mod uncaught;
@@ -67,6 +68,15 @@ impl Checkpoint {
     /// Orders the checkpoints of one attempt at one step. Never 0.
     pub fn progress(&self) -> u64 {
         if self.done { u64::MAX } else { 1 + self.ins.iter().chain(&self.outs).map(|pos| pos.rank()).sum::<u64>() }
+    }
+
+    pub fn holds_sink(&self) -> bool {
+        self.sink.is_some() || self.inner.iter().any(|(_, inner)| inner.sink.is_some())
+    }
+
+    /// Whether `resume` would run its step, or one inside it, again.
+    pub fn holds_unfinished(&self) -> bool {
+        self.uncaught.unfinished || self.inner.iter().any(|(_, inner)| inner.uncaught.unfinished)
     }
 
     pub fn ending(&self, port: usize) -> Ending {

@@ -50,6 +50,19 @@ impl End {
     pub fn is_final(self) -> bool {
         self == Self::Full || self.is_failure()
     }
+
+    /// For an end that can be settled, as a replay is told it.
+    pub fn to_number(self) -> i64 {
+        match self {
+            Self::Caught(level) => level.into(),
+            Self::Refused => -1,
+            _ => -2,
+        }
+    }
+
+    pub fn from_number(number: i64) -> Self {
+        u16::try_from(number).map_or(if number == -1 { Self::Refused } else { Self::Full }, Self::Caught)
+    }
 }
 
 /// Equal positions have the same data before them.

@@ -1,7 +1,7 @@
 //! Whether checkpoints fit the steps that they claim to be of. They come from other engines, and from the journal.
 
 use super::{Checkpoint, Cut, End, OFFSET_MAX, Pos, STATE_BYTES_MAX, Update, without_keys};
-use crate::plan::{Plan, PlanId, Step, reads};
+use crate::plan::{Duty, Plan, PlanId, Step, reads};
 use crate::validation::{Validity, require};
 use offshoot_graph::{Op, Piece, Shape, Type, WireId};
 use std::collections::BTreeMap;
@@ -52,6 +52,10 @@ impl<'a> Territory<'a> {
                 checkpoints.iter().try_for_each(|checkpoint| self.validate_checkpoint(plan, step, checkpoint))
             }
             Update::Committed { checkpoint, .. } => self.validate_checkpoint(plan, step, checkpoint),
+            Update::Settled { end, .. } => {
+                let is_possible = end.is_none_or(|end| end.is_possible() && end.end.is_final());
+                require(matches!(step.duty, Duty::Replay(_)) && is_possible, "a connection that can't be settled")
+            }
             Update::ForgetItems { .. } => require(matches!(step.node.op, Op::Each { .. }), "items of a plain step"),
         }
     }

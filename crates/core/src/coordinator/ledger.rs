@@ -1,10 +1,11 @@
 //! Acknowledges output, and keeps the journal from which a run resumes.
 
 use super::{Coordinator, Directive};
-use crate::checkpoints::{Checkpoint, CheckpointStore, Cut, End, Staging, Update, digest_of};
+use crate::checkpoints::{Checkpoint, CheckpointStore, End, Staging, Update, digest_of};
 use crate::execution::Execution;
-use crate::wire::FromRoot;
+use crate::plan::bodies;
 use crate::wire::journal::{Entry, decode, encode};
+use crate::wire::{Commit, FromRoot};
 use crate::{Action, JournalOrder, Outcome, Peer, Status};
 use std::collections::BTreeMap;
 
@@ -28,8 +29,9 @@ impl Coordinator {
         let mut digests: BTreeMap<_, u64> = self.plans.keys().map(|&id| (id, 0)).collect();
         for _ in 0..8 {
             let digest = |plan: &crate::plan::Plan| {
-                let labels: Vec<&str> = plan.steps.iter().map(|step| step.node.label.as_str()).collect();
-                let bodies: Vec<u64> = plan.bodies().map(|body| digests[&body]).collect();
+                let labels: Vec<&str> = plan.own_steps().map(|step| step.node.label.as_str()).collect();
+                let bodies: Vec<u64> =
+                    plan.own_steps().flat_map(|step| bodies(&step.node.op)).map(|body| digests[&body]).collect();
                 digest_of(&(labels, bodies))
             };
             digests = self.plans.iter().map(|(&id, plan)| (id, digest(plan))).collect();
@@ -104,27 +106,24 @@ impl Coordinator {
         self.journal(JournalOrder::Commit { id, record: encode(entries), acks });
     }
 
-    pub fn on_commit(&mut self, execution: &mut Execution, origin: Peer, id: u64, cut: Cut) {
+    pub fn on_commit(&mut self, execution: &mut Execution, commit: Commit) {
+        let (origin, id) = (commit.origin, commit.id);
         if !self.members.contains_key(&origin.id) {
             return;
         }
         let committed = |path| execution.checkpoints().committed(path).map_or(0, |committed| committed.progress());
-        let is_progress = cut.iter().any(|(path, checkpoint)| committed(path) < checkpoint.progress());
-        let Some(cut) = execution.accept_cut(cut) else {
+        let is_progress = commit.cut.iter().any(|(path, checkpoint)| committed(path) < checkpoint.progress());
+        let Some(commit) = execution.accept_commit(commit) else {
             return self.tell(origin, FromRoot::Committed { id, accepted: false });
         };
         self.append(execution.take_unjournalled());
         if is_progress {
             self.ledger.restarts = 0;
         }
-        cut.iter().for_each(|(path, _)| self.on_stored(path));
-        let acks = cut
-            .iter()
-            .filter(|(_, checkpoint)| checkpoint.sink.is_some())
-            .map(|(_, checkpoint)| checkpoint.state.clone())
-            .collect();
-        let entries =
-            cut.into_iter().map(|(path, checkpoint)| Entry::Update(Update::Committed { path, checkpoint })).collect();
+        commit.cut.iter().for_each(|(path, _)| self.on_stored(path));
+        let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());
+        let acks = sinks.map(|(_, checkpoint)| checkpoint.state.clone()).collect();
+        let entries = commit.updates().map(Entry::Update).collect();
         self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });
     }
 

@@ -174,7 +174,10 @@ impl Execution {
             None => {
                 let state = is_sink.then(|| treatment.save()).flatten();
                 let end = self.nodes[id].inputs().first().map(|&reader| self.streams.pos(reader).end);
-                let end = end.filter(|end| is_sink && end.is_failure()).unwrap_or(End::Full);
+                let frame = &self.frames[self.nodes[id].frame];
+                let replayed =
+                    (frame.plan.is_copier && !is_sink).then(|| End::from_number(frame.variables[1].as_int()));
+                let end = end.filter(|end| is_sink && end.is_failure()).or(replayed).unwrap_or(End::Full);
                 self.finish(id, end, state.unwrap_or_default().into(), Cut::new());
             }
             Some(Failing::Caught { level }) => self.skip(id, End::Caught(level)),
@@ -190,6 +193,7 @@ impl Execution {
     /// A live sink may have shown some of a caught stream already. It shows all of it, so that timing doesn't matter.
     fn is_cut_short(&mut self, id: NodeId, reader: ReaderId) -> bool {
         match self.streams.pos(reader).end {
+            End::Caught(_) | End::Refused if self.nodes[id].plan.is_copier => false,
             End::Caught(_) => self.builtin(id).role != Role::Sink { live: true },
             end => end.is_failure(),
         }
@@ -254,6 +258,7 @@ impl Execution {
             self.streams.advance(reader, pos);
         }
         self.streams.produce(self.nodes[id].outs[0], pieces);
+        self.settle_outputs(id);
         self.has_worked = true;
         let (now, every) = (self.now, self.limits.checkpoint_every_bytes);
         // Steps that share an engine with thousands are all slow, and would checkpoint at every turn.

@@ -8,7 +8,7 @@ use crate::execution::Execution;
 use crate::plan::Contents;
 use crate::streams::Next;
 use crate::wire::ToRoot;
-use crate::{Action, CommandOrder, Outcome, Status};
+use crate::{Action, CommandOrder, Outcome, Status, Time};
 use bytes::Bytes;
 use offshoot_graph::{
     Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, Piece,
@@ -43,6 +43,7 @@ pub(crate) struct CommandRun {
     logging: bool,
     /// The end of the current step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
+    spawned_at: Time,
 }
 
 fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
@@ -84,6 +85,7 @@ impl Execution {
             unclaimed: Some(spec),
             logging: false,
             last_logged: Vec::new(),
+            spawned_at: self.now,
         };
         self.commands.insert(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
@@ -126,6 +128,7 @@ impl Execution {
         self.seek_inputs(id);
         let spec = self.command(id).unclaimed.take().expect("it hasn't started");
         self.begin_log(id);
+        self.command(id).spawned_at = self.now;
         self.order(id, CommandOrder::Spawn(spec));
         self.wake(id);
     }
@@ -290,6 +293,7 @@ impl Execution {
     }
 
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
+        self.nodes[id].worked = self.now - self.command(id).spawned_at;
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
                 let (run, last) = (self.command(id), Value::Int(code));

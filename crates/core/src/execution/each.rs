@@ -85,7 +85,7 @@ impl Execution {
         each
     }
 
-    fn items_reader(&self, id: NodeId) -> ReaderId {
+    pub(super) fn items_reader(&self, id: NodeId) -> ReaderId {
         self.nodes[id].inputs()[0]
     }
 
@@ -210,6 +210,23 @@ impl Execution {
         }
     }
 
+    /// Passes on to the items that more of what they rest on is settled.
+    pub(super) fn follow_settled_items(&mut self, id: NodeId) {
+        self.checkpoint_each(id);
+        let read = self.streams.pos(self.items_reader(id));
+        let items = &self.each(id).items;
+        let ends = items.iter().skip(1).map(|item| item.start).chain([read]);
+        let items: Vec<_> = items.iter().zip(ends).map(|(item, end)| (item.frame, item.body, end)).collect();
+        for (frame, body, end) in items {
+            if let Some(body) = body.filter(|_| self.streams.is_settled_at(self.items_reader(id), end)) {
+                self.streams.settle_so_far(body);
+            }
+            if self.frames[frame].plan.rests_on_premises() {
+                self.follow_premises(frame);
+            }
+        }
+    }
+
     /// The stream that an `each` is copying a file's body to.
     pub(super) fn body_being_filled(&self, id: NodeId) -> Option<&StreamId> {
         let State::Each(each) = &self.nodes[id].state else { return None };
@@ -237,11 +254,10 @@ impl Execution {
     pub(super) fn checkpoint_each(&mut self, id: NodeId) {
         let node = &self.nodes[id];
         let State::Each(each) = &node.state else { return };
-        let outer_nondeterministic =
-            node.inputs()[1..].iter().any(|&reader| self.streams.is_nondeterministic(self.streams.stream_of(reader)));
+        let is_outer_settled = node.inputs()[1..].iter().all(|&witness| self.streams.is_settled(witness));
         if each.checkpointed == each.head
             || each.stopping
-            || outer_nondeterministic
+            || !is_outer_settled
             || !each.sinks.is_empty()
             || each.has_failed()
         {
@@ -253,6 +269,7 @@ impl Execution {
             node.blocks_ended,
         );
         checkpoint.ins[items] = self.head_start(id);
+        checkpoint.ins[items + 1..].fill(Pos::START);
         let progress = checkpoint
             .progress()
             .saturating_sub(self.nodes[id].checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()));

@@ -1,17 +1,20 @@
 //! Starts, finishes and drops running plans.
 
 use super::agenda::Task;
+use super::copies::Copy;
 use super::groups::GroupState;
 use super::{Event, FrameId, NodeId};
-use crate::checkpoints::{Checkpoint, Path};
+use crate::Time;
+use crate::checkpoints::{Checkpoint, Path, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::placement::GuestId;
 use crate::plan::{Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
-use crate::wire::Place;
-use offshoot_graph::{Value, eval};
+use crate::wire::{Place, Premises};
+use offshoot_graph::{Value, WireId, eval};
 use offshoot_treatment::Fault;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How deep frames nest on one engine. It bounds the stack that naming or dropping a frame takes.
@@ -25,8 +28,8 @@ pub(super) enum Parent {
     Run(Path),
     /// The scope or `if` that runs it here.
     Scope { node: NodeId, branch: Option<u64> },
-    /// `key` stands for the item's value, if that is nondeterministic.
-    Item { node: NodeId, number: u64, key: Option<u64> },
+    /// `key` stands for the item's value, if that is nondeterministic, and `read` is where the value ends.
+    Item { node: NodeId, number: u64, key: Option<u64>, read: Pos },
     /// It was handed to this engine.
     Guest(Box<Guest>),
 }
@@ -36,6 +39,7 @@ pub(super) struct Guest {
     pub id: GuestId,
     pub place: Place,
     pub pooled: bool,
+    pub premises: Premises,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,
     /// One for each output.
@@ -58,6 +62,9 @@ pub(super) struct Frame {
     /// How many of `nodes` aren't done.
     pub unfinished: usize,
     pub(super) groups: Vec<GroupState>,
+    pub copies: BTreeMap<WireId, Copy>,
+    /// When it was last due to be looked at for spare copies.
+    pub copies_due: Option<Time>,
     pub done: bool,
     queued: bool,
 }
@@ -91,8 +98,10 @@ impl Execution {
             in_item,
             variables,
             streams: Vec::with_capacity(plan.wires.len()),
-            nodes: Vec::with_capacity(plan.steps.len()),
-            unfinished: plan.steps.len(),
+            nodes: Vec::with_capacity(plan.standing),
+            unfinished: plan.standing,
+            copies: BTreeMap::new(),
+            copies_due: None,
             done: false,
             queued: false,
         });
@@ -111,13 +120,15 @@ impl Execution {
         let path = (!self.checkpoints.is_empty())
             .then(|| self.frame_path(id))
             .filter(|path| self.checkpoints.has_any_under(path));
-        for step in 0..plan.steps.len() {
+        for step in 0..plan.standing {
             let checkpoints =
                 path.as_ref().map(|path| self.checkpoints.checkpoints(&[&path[..], &[step as u64]].concat()));
-            self.add_node(id, step, checkpoints.unwrap_or_default());
+            let node = self.add_node(id, step, checkpoints.unwrap_or_default());
+            self.frames[id].nodes.push(node);
         }
-        self.item_nodes += if in_item { plan.steps.len() as u64 } else { 0 };
-        if plan.steps.is_empty() {
+        self.start_copies(id, path.is_some());
+        self.item_nodes += if in_item { plan.standing as u64 } else { 0 };
+        if plan.standing == 0 {
             self.review(id);
         }
         id
@@ -137,6 +148,7 @@ impl Execution {
 
     /// Stops everything in the frame. Its output streams go back to `producer`.
     pub(super) fn drop_frame(&mut self, id: FrameId, producer: Producer) {
+        self.drop_copies(id);
         for at in (0..self.frames[id].nodes.len()).rev() {
             self.remove_node(self.frames[id].nodes[at]);
         }
@@ -160,6 +172,11 @@ impl Execution {
         }
     }
 
+    /// How long the frame's commands have run, in all, without being settled.
+    pub(super) fn worked_in(&self, id: FrameId) -> Time {
+        self.frames[id].nodes.iter().map(|&node| &self.nodes[node]).filter(|it| !it.frozen).map(|it| it.worked).sum()
+    }
+
     pub(super) fn review_frame(&mut self, id: FrameId) {
         let Some(frame) = self.frames.get_mut(id) else { return };
         frame.queued = false;
@@ -181,8 +198,15 @@ impl Execution {
     pub(super) fn pass_aligned(&mut self, id: FrameId, checkpoint: Checkpoint) {
         match self.frames[id].parent {
             Parent::Run(_) => self.events.push_back(Event::Ended(checkpoint.uncaught.outcome())),
-            Parent::Scope { node, .. } => self.checkpoint_scope(node, checkpoint),
-            Parent::Item { node, number, .. } if checkpoint.done => self.set_item_done(node, number, Some(checkpoint)),
+            Parent::Scope { node, .. } => {
+                self.nodes[node].worked = self.worked_in(id);
+                self.checkpoint_scope(node, checkpoint);
+            }
+            Parent::Item { node, number, .. } if checkpoint.done => {
+                let worked = self.worked_in(id);
+                self.nodes[node].worked += worked;
+                self.set_item_done(node, number, Some(checkpoint));
+            }
             Parent::Item { .. } => {}
             Parent::Guest(_) => self.checkpoint_guest(id, checkpoint),
         }

@@ -1,34 +1,31 @@
-//! Finds the consistent cuts of a frame's groups, and has them acknowledged.
-//!
-//! A cut takes one aligned checkpoint from each member, such that both ends of every nondeterministic connection are at
-//! the same position. Starting from it, nothing that came before is needed again, so what its sinks hold can no longer
-//! be contradicted. Promises 1 and 2 rest on this one check.
+//! Has the cuts of a frame's groups committed, or passes them on to the graph around it.
 
 use super::recovery::Going;
-use super::{Event, FrameId, NodeId, Parent};
-use crate::checkpoints::{Checkpoint, Cut, Pos, Uncaught, Update};
-use crate::execution::Execution;
-use crate::plan::{Group, Terminal};
-use crate::wire::ToOwner;
-use crate::{Peer, Time};
+use super::{Event, Execution, FrameId, NodeId, Parent};
+use crate::Time;
+use crate::checkpoints::cuts::{Choice, Facts, Keeping, Search, Use, position};
+use crate::checkpoints::{Checkpoint, Cut, Pos, Uncaught};
+use crate::plan::{Group, Plan, Terminal};
+use crate::wire::{Commit, ToOwner};
+use offshoot_graph::WireId;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Each commit syncs a disk, so unless a sink is watched or the group has finished they are this far apart.
+/// Each commit syncs a disk, so unless something waits for one or the group has finished they are this far apart.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checkpoints' worth a live sink may stage while a commit is under way. What is acknowledged is what holds it
 /// back for its reader, so without this a slow sync would let a whole stream onto the disk.
 const UNCOMMITTED_CHECKPOINTS_MAX: u64 = 4;
 
-/// One checkpoint for each member, or `None` for its start.
-type Choice = Vec<Option<Arc<Checkpoint>>>;
-
 #[derive(Debug)]
 pub(super) struct GroupState {
-    /// Whether a member has an aligned checkpoint that is new since the last search.
+    /// Whether a later cut may be found than at the last search.
     dirty: bool,
-    /// The last cut that was passed on.
-    last: Choice,
+    /// Whether the next cut is worth committing although it has nothing new for a sink.
+    eager: bool,
+    /// The last cut that was passed to the graph around the frame, and the last that was sent to be committed.
+    reported: Choice,
+    committed: Choice,
     pub committing: Option<u64>,
     not_before: Time,
     /// Whether its final cut is acknowledged, or never will be because a member failed.
@@ -38,22 +35,62 @@ pub(super) struct GroupState {
 impl GroupState {
     pub fn new(group: &Group, now: Time) -> Self {
         let not_before = if group.live { now } else { now + COMMIT_INTERVAL };
-        Self { dirty: false, last: Vec::new(), committing: None, not_before, acknowledged: false }
+        let (reported, committed) = Default::default();
+        Self { dirty: false, eager: false, reported, committed, committing: None, not_before, acknowledged: false }
     }
 }
 
-fn position(checkpoint: Option<&Arc<Checkpoint>>, end: Terminal) -> Pos {
-    checkpoint
-        .map_or(Pos::START, |checkpoint| if end.output { &checkpoint.outs } else { &checkpoint.ins }[end.port as usize])
+/// A commit that the root has yet to answer.
+#[derive(Debug)]
+pub(super) struct Committing {
+    frame: FrameId,
+    group: usize,
+    is_final: bool,
+    /// The connections that it settles, and the steps that it has frozen.
+    kept: Vec<(WireId, Pos)>,
+    frozen: Vec<u32>,
 }
 
-fn is_final(choice: &Choice) -> bool {
-    choice.iter().all(|checkpoint| checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.done))
+/// A running frame, as the search for a cut sees it.
+struct Running<'a>(&'a Execution, FrameId);
+
+impl Facts for Running<'_> {
+    fn plan(&self) -> &Plan {
+        &self.0.frames[self.1].plan
+    }
+
+    fn checkpoints(&self, step: u32) -> &[Arc<Checkpoint>] {
+        let Self(execution, frame) = *self;
+        let node = execution.node_at(frame, step).map(|node| &execution.nodes[node]);
+        node.filter(|node| node.done || !self.is_spare(step)).map_or(&[], |node| &node.checkpoints)
+    }
+
+    fn settled_rank(&self, wire: WireId) -> u64 {
+        self.0.streams.settled_rank(self.0.frames[self.1].streams[wire as usize])
+    }
+
+    fn has_read_settled(&self, reader: Terminal, checkpoint: &Checkpoint) -> bool {
+        let node = self.0.node_at(self.1, reader.step).expect("it has a checkpoint");
+        self.0.has_read_settled(node, reader.port as usize, checkpoint)
+    }
+
+    fn keeping(&self, wire: WireId) -> Keeping {
+        self.0.keeping(self.1, wire)
+    }
+
+    fn is_spare(&self, step: u32) -> bool {
+        self.0.is_spare_copy(self.1, step)
+    }
 }
 
-fn is_same(a: &Choice, b: &Choice) -> bool {
-    let address = |checkpoint: &Option<Arc<Checkpoint>>| checkpoint.as_ref().map(Arc::as_ptr);
-    a.iter().map(address).eq(b.iter().map(address))
+fn is_same(a: &Option<Arc<Checkpoint>>, b: &Option<Arc<Checkpoint>>) -> bool {
+    a.as_ref().map(Arc::as_ptr) == b.as_ref().map(Arc::as_ptr)
+}
+
+/// The checkpoints of `choice` that `before` doesn't have.
+fn news<'a>(choice: &'a Choice, before: &'a Choice) -> impl Iterator<Item = &'a Arc<Checkpoint>> {
+    let is_new = |&(at, chosen): &(usize, &_)| before.get(at).is_none_or(|old| !is_same(chosen, old));
+    choice.iter().enumerate().filter(is_new).filter_map(|(_, chosen)| chosen.as_ref())
 }
 
 impl Execution {
@@ -68,12 +105,23 @@ impl Execution {
         }
     }
 
+    /// Has the next cut of the node's group committed, whatever it holds.
+    pub(super) fn commit_soon(&mut self, id: NodeId) {
+        self.group_of(id).into_iter().for_each(|(frame, group)| self.frames[frame].groups[group].eager = true);
+        self.note_aligned(id);
+    }
+
+    /// Whether the node has no group, or one that has ended.
+    pub(super) fn is_group_closed(&self, id: NodeId) -> bool {
+        self.group_of(id).is_none_or(|(frame, group)| self.frames[frame].groups[group].acknowledged)
+    }
+
     /// A member that was done no longer is.
     pub(super) fn reopen_group(&mut self, id: NodeId) {
         if let Some((frame, group)) = self.group_of(id) {
             let state = &mut self.frames[frame].groups[group];
-            (state.acknowledged, state.last) = (false, Vec::new());
-            state.committing.take().into_iter().for_each(|commit| _ = self.commits.remove(&commit));
+            (state.acknowledged, state.reported, state.committed) = Default::default();
+            state.committing.and_then(|id| self.commits.get_mut(&id)).into_iter().for_each(|it| it.is_final = false);
         }
     }
 
@@ -90,38 +138,17 @@ impl Execution {
         let node = &self.nodes[id];
         let Some((frame, group)) = self.group_of(id).filter(|_| !node.step().nondeterministic) else { return false };
         let state = &self.frames[frame].groups[group];
-        let ([Some(committed)], Some(_)) = (&state.last[..], state.committing) else { return false };
+        let ([Some(committed)], Some(_)) = (&state.committed[..], state.committing) else { return false };
         let ahead = self.streams.pos(node.inputs()[0]).offset.saturating_sub(committed.ins[0].offset);
         node.plan.groups[group].live && ahead >= UNCOMMITTED_CHECKPOINTS_MAX * self.limits.checkpoint_every_bytes
     }
 
-    /// The latest consistent cut: wherever two ends disagree, the one that is ahead steps back.
-    fn find_cut(&self, frame: FrameId, group: &Group) -> Choice {
-        let checkpoints = |&step: &u32| &self.nodes[self.frames[frame].nodes[step as usize]].checkpoints[..];
-        let mut lists: Vec<&[Arc<Checkpoint>]> = group.members.iter().map(checkpoints).collect();
-        let aligned =
-            |list: &'_ [Arc<Checkpoint>]| list.iter().rposition(|checkpoint| checkpoint.aligned).map_or(0, |at| at + 1);
-        lists.iter_mut().for_each(|list| *list = &list[..aligned(list)]);
-        let mut settled = false;
-        while !std::mem::replace(&mut settled, true) {
-            for edge in &group.edges {
-                let members = edge.map(|end| group.members.binary_search(&end.step).expect("it is a member"));
-                let [a, b] = [0, 1].map(|side| position(lists[members[side]].last(), edge[side]));
-                if a != b {
-                    let list = &mut lists[members[usize::from(a.rank() <= b.rank())]];
-                    *list = &list[..aligned(&list[..list.len() - 1])];
-                    settled = false;
-                }
-            }
-        }
-        lists.into_iter().map(|list| list.last().cloned()).collect()
-    }
-
-    /// The checkpoints that a cut consists of, at any depth.
+    /// The checkpoints that a cut consists of, at any depth, less those that are committed for good.
     fn flatten(&self, frame: FrameId, group: &Group, choice: &Choice, sinks_only: bool) -> Cut {
         let mut cut = Cut::new();
         for (&step, checkpoint) in group.members.iter().zip(choice) {
-            let (node, Some(checkpoint)) = (self.frames[frame].nodes[step as usize], checkpoint) else { continue };
+            let node = self.node_at(frame, step).filter(|&node| !self.nodes[node].frozen);
+            let (Some(node), Some(checkpoint)) = (node, checkpoint) else { continue };
             if checkpoint.sink.is_some() || (!sinks_only && (checkpoint.done || !self.nodes[node].is_scope())) {
                 cut.push((self.node_path(node), checkpoint.clone()));
             }
@@ -133,63 +160,134 @@ impl Execution {
     pub(super) fn review_groups(&mut self, frame: FrameId) {
         let plan = self.frames[frame].plan.clone();
         for (number, group) in plan.groups.iter().enumerate() {
-            let state = &self.frames[frame].groups[number];
-            let unused = group.open && matches!(self.frames[frame].parent, Parent::Item { .. });
-            if !state.dirty || state.committing.is_some() || state.acknowledged || unused {
+            let state = &mut self.frames[frame].groups[number];
+            if state.committing.is_some() || state.acknowledged || !std::mem::take(&mut state.dirty) {
                 continue;
             }
-            let choice = self.find_cut(frame, group);
-            let (last, state) = (is_final(&choice), &mut self.frames[frame].groups[number]);
-            if !group.open && !last && self.now < state.not_before {
-                self.review_later(frame);
+            if !group.open || self.may_commit_alone(frame, number) {
+                self.commit_cut(frame, number);
+            }
+            // What a commit under way has frozen can't be reported until it is accepted.
+            if self.frames[frame].groups[number].committing.is_some() {
                 continue;
             }
-            state.dirty = false;
-            if is_same(&choice, &state.last) || choice.iter().all(Option::is_none) || (group.open && last) {
-                continue;
-            }
-            state.last = choice.clone();
-            let cut = self.flatten(frame, group, &choice, false);
-            if group.open {
-                let checkpoint =
-                    self.frame_checkpoint(frame, |step| choice[group.members.binary_search(&step).ok()?].as_ref());
-                self.pass_aligned(frame, Checkpoint { inner: cut, ..checkpoint });
-            } else if cut.iter().any(|(_, checkpoint)| checkpoint.uncaught.unfinished) {
-                // `resume` runs a failed member again, which may take all of the group back.
-                if last {
-                    self.settle_group(frame, number);
-                }
-            } else if last || cut.iter().any(|(_, checkpoint)| checkpoint.sink.is_some()) {
-                let id = self.outbox.new_id();
-                let state = &mut self.frames[frame].groups[number];
-                state.committing = Some(id);
-                state.not_before = if group.live { self.now } else { self.now + COMMIT_INTERVAL };
-                self.commits.insert(id, (frame, number));
-                self.pass_commit(frame, self.outbox.me, id, cut);
+            if !group.open {
+                self.close_if_failed(frame, number);
+            } else if !matches!(self.frames[frame].parent, Parent::Item { .. }) {
+                self.report_cut(frame, number);
             }
         }
+    }
+
+    /// Whether part of an open group might be committed without the graph around it.
+    fn may_commit_alone(&self, id: FrameId, number: usize) -> bool {
+        let frame = &self.frames[id];
+        let has_cause = frame.plan.groups[number].has_sink || frame.groups[number].eager || !frame.copies.is_empty();
+        has_cause && self.premises(id).settled
+    }
+
+    fn commit_cut(&mut self, frame: FrameId, number: usize) {
+        let (running, plan) = (Running(self, frame), self.frames[frame].plan.clone());
+        let (group, state) = (&plan.groups[number], &self.frames[frame].groups[number]);
+        let search = Search::run(&running, group, Use::Commit);
+        let (choice, kept, is_final) = (search.choice(), search.kept(), search.is_final());
+        let acknowledges = news(&choice, &state.committed).any(|it| it.holds_sink());
+        let is_due =
+            !kept.is_empty() || (is_final && !group.open) || (state.eager && choice.iter().any(Option::is_some));
+        if !is_due && !acknowledges {
+            return;
+        }
+        if !is_due && !is_final && self.now < state.not_before {
+            self.frames[frame].groups[number].dirty = true;
+            return self.review_later(frame);
+        }
+        self.send_commit(frame, number, choice, kept, is_final && !group.open);
+    }
+
+    /// Commits again what an earlier attempt at the frame sent to be committed, so that its copies can be relied on.
+    pub(super) fn confirm_settled(&mut self, frame: FrameId, number: usize) {
+        let plan = self.frames[frame].plan.clone();
+        let committed = |&step: &u32| {
+            let node = self.node_at(frame, step)?;
+            let is_restored = matches!(self.nodes[node].state, super::State::Finished { .. });
+            self.checkpoints.committed(&self.node_path(node)).filter(|it| it.done && is_restored).cloned()
+        };
+        let choice: Choice = plan.groups[number].members.iter().map(committed).collect();
+        let mut kept = Search::found(&Running(self, frame), &plan.groups[number], &choice).kept();
+        kept.retain(|&(wire, end)| self.checkpoints.settled(&self.replay_path(frame, wire)) == Some(end));
+        self.send_commit(frame, number, choice, kept, false);
+    }
+
+    fn send_commit(&mut self, frame: FrameId, number: usize, choice: Choice, kept: Vec<(WireId, Pos)>, is_final: bool) {
+        let (id, plan) = (self.outbox.new_id(), self.frames[frame].plan.clone());
+        let group = &plan.groups[number];
+        let settled = kept.iter().map(|&(wire, end)| (self.replay_path(frame, wire), end)).collect();
+        let cut = self.flatten(frame, group, &choice, false);
+        let mut frozen = Vec::new();
+        if !kept.is_empty() || group.open {
+            frozen = Search::found(&Running(self, frame), group, &choice).frozen();
+            frozen.retain(|&step| self.node_at(frame, step).is_some_and(|id| !self.nodes[id].frozen));
+        }
+        for &step in &frozen {
+            let last = choice[group.members.binary_search(&step).expect("it is a member")].clone();
+            self.freeze(self.node_at(frame, step).expect("it has finished"), last.expect("it has finished"));
+        }
+        kept.iter().for_each(|&(wire, _)| self.add_replay(frame, wire));
+        for &step in &frozen {
+            self.drop_spare_copies(self.node_at(frame, step).expect("it has finished"));
+        }
+        let state = &mut self.frames[frame].groups[number];
+        (state.committing, state.committed, state.eager) = (Some(id), choice, false);
+        state.not_before = if group.live { self.now } else { self.now + COMMIT_INTERVAL };
+        self.commits.insert(id, Committing { frame, group: number, is_final, kept, frozen });
+        self.pass_commit(frame, Commit { origin: self.outbox.me, id, cut, settled });
+    }
+
+    /// `resume` runs a failed member again, which may take all of the group back. So its end is never committed.
+    fn close_if_failed(&mut self, frame: FrameId, number: usize) {
+        let group = &self.frames[frame].plan.groups[number];
+        let last = |&step: &u32| self.nodes[self.node_at(frame, step)?].checkpoints.last();
+        if group.members.iter().filter_map(last).any(|last| last.holds_unfinished())
+            && !self.frames[frame].groups[number].dirty
+            && Search::run(&Running(self, frame), group, Use::Report).is_final()
+        {
+            self.close_group(frame, number);
+        }
+    }
+
+    fn report_cut(&mut self, frame: FrameId, number: usize) {
+        let (running, plan) = (Running(self, frame), self.frames[frame].plan.clone());
+        let group = &plan.groups[number];
+        let search = Search::run(&running, group, Use::Report);
+        let choice = search.choice();
+        if search.is_final() || news(&choice, &self.frames[frame].groups[number].reported).next().is_none() {
+            return;
+        }
+        let member = |step| group.members.binary_search(&step).ok().and_then(|_| search.chosen(step));
+        let mut checkpoint = self.frame_checkpoint(frame, member);
+        (0..plan.inputs).filter(|&it| search.is_free_of(it)).for_each(|it| checkpoint.ins[it as usize] = Pos::START);
+        checkpoint.inner = self.flatten(frame, group, &choice, false);
+        self.frames[frame].groups[number].reported = choice;
+        self.pass_aligned(frame, checkpoint);
     }
 
     /// An aligned checkpoint of the whole frame, given one for each step at its edge.
     fn frame_checkpoint<'a>(&self, frame: FrameId, of: impl Fn(u32) -> Option<&'a Arc<Checkpoint>>) -> Checkpoint {
         let plan = &self.frames[frame].plan;
         let at = |ends: &[Terminal]| ends.iter().map(|&end| position(of(end.step), end)).collect();
-        Checkpoint {
-            ins: at(&plan.input_readers),
-            outs: at(&plan.output_producers),
-            aligned: true,
-            ..Checkpoint::default()
-        }
+        let (ins, outs) = (at(&plan.input_readers), at(&plan.output_producers));
+        Checkpoint { ins, outs, aligned: true, ..Checkpoint::default() }
     }
 
     /// The last checkpoint of a frame whose nodes are done, once its closed groups are acknowledged and its open one
     /// agrees.
     pub(super) fn final_checkpoint(&self, id: FrameId) -> Option<Checkpoint> {
-        let frame = &self.frames[id];
+        let (frame, running) = (&self.frames[id], Running(self, id));
         let mut inner = Cut::new();
         for (group, state) in frame.plan.groups.iter().zip(&frame.groups) {
-            if group.open {
-                inner = self.flatten(id, group, &Some(self.find_cut(id, group)).filter(is_final)?, true);
+            if group.open && state.committing.is_none() {
+                let search = Some(Search::run(&running, group, Use::Report)).filter(Search::is_final)?;
+                inner = self.flatten(id, group, &search.choice(), true);
             } else if !state.acknowledged {
                 return None;
             }
@@ -197,46 +295,50 @@ impl Execution {
         let saved = frame.plan.outputs.iter().map(|&wire| self.streams.whole(frame.streams[wire as usize])).collect();
         let checkpoint = self.frame_checkpoint(id, |step| self.nodes[frame.nodes[step as usize]].checkpoints.last());
         let mut uncaught = Uncaught::default();
-        frame
-            .nodes
-            .iter()
-            .filter_map(|&node| self.nodes[node].checkpoints.last())
-            .for_each(|last| uncaught.add(&last.uncaught));
+        let lasts = frame.nodes.iter().filter_map(|&node| self.nodes[node].checkpoints.last());
+        lasts.for_each(|last| uncaught.add(&last.uncaught));
         Some(Checkpoint { done: true, saved, inner, uncaught, ..checkpoint })
     }
 
-    /// Sends a commit on towards the root. Each engine on the way keeps its checkpoints, so that none restarts below
-    /// them.
-    pub(super) fn pass_commit(&mut self, frame: FrameId, origin: Peer, id: u64, cut: Cut) {
+    /// Sends a commit on towards the root. Each engine on the way keeps it, so that none restarts below it.
+    pub(super) fn pass_commit(&mut self, frame: FrameId, commit: Commit) {
         let top = self.frames[frame].top;
+        if !commit.settled.is_empty() {
+            // An earlier word that one of them isn't settled must not arrive after this.
+            self.pass_updates(top, false);
+        }
         if matches!(self.frames[top].parent, Parent::Run(_)) {
-            return self.events.push_back(Event::Commit { origin, id, cut });
+            return self.events.push_back(Event::Commit(commit));
         }
         if !self.outbox.is_root() {
-            cut.iter()
-                .cloned()
-                .for_each(|(path, checkpoint)| self.checkpoints.apply(Update::Committed { path, checkpoint }));
+            commit.updates().for_each(|update| self.checkpoints.apply(update));
         }
-        self.tell_owner(top, ToOwner::Commit { origin, id, cut });
+        self.tell_owner(top, ToOwner::Commit(commit));
     }
 
     pub(super) fn on_committed(&mut self, id: u64, accepted: bool) {
-        let Some((frame, number)) = self.commits.remove(&id) else { return };
-        let state = &mut self.frames[frame].groups[number];
-        state.committing = None;
-        let last = is_final(&state.last);
+        let Some(Committing { frame, group, is_final, kept, frozen }) = self.commits.remove(&id) else { return };
+        let state = &mut self.frames[frame].groups[group];
+        (state.committing, state.dirty) = (None, true);
         self.review(frame);
-        let (plan, nodes) = (self.frames[frame].plan.clone(), self.frames[frame].nodes.clone());
-        if last && accepted {
-            self.settle_group(frame, number);
-        } else if last {
-            plan.groups[number].members.iter().for_each(|&step| self.restage(nodes[step as usize]));
-        } else if let [sink] = plan.groups[number].members[..] {
-            self.wake(nodes[sink as usize]);
+        let plan = self.frames[frame].plan.clone();
+        let members = plan.groups[group].members.iter().filter_map(|&step| self.node_at(frame, step));
+        let members: Vec<NodeId> = members.collect();
+        if accepted {
+            kept.iter().for_each(|&(wire, end)| self.settle(frame, wire, end));
+        } else {
+            self.thaw(frame, &frozen, &kept);
+        }
+        if is_final && accepted {
+            self.close_group(frame, group);
+        } else if !accepted && (is_final || !frozen.is_empty()) {
+            members.into_iter().for_each(|member| self.restage(member));
+        } else if let [sink] = members[..] {
+            self.wake(sink);
         }
     }
 
-    fn settle_group(&mut self, frame: FrameId, number: usize) {
+    fn close_group(&mut self, frame: FrameId, number: usize) {
         self.frames[frame].groups[number].acknowledged = true;
         let (plan, nodes) = (self.frames[frame].plan.clone(), self.frames[frame].nodes.clone());
         plan.steps.iter().zip(nodes).filter(|(step, _)| step.after.is_some()).for_each(|(_, node)| self.wake(node));
@@ -244,11 +346,8 @@ impl Execution {
 
     /// The root doesn't know that a member's sinks hold what its checkpoint says, so they must start again and check.
     fn restage(&mut self, id: NodeId) {
-        if self.nodes[id]
-            .checkpoints
-            .last()
-            .is_none_or(|checkpoint| checkpoint.sink.is_none() && checkpoint.inner.is_empty())
-        {
+        let Some(node) = self.nodes.get(id).filter(|node| !node.frozen) else { return };
+        if node.checkpoints.last().is_none_or(|checkpoint| !checkpoint.holds_sink()) {
             return;
         }
         self.flush_checkpoints();

@@ -29,6 +29,10 @@ impl Execution {
                 let sender = self.guest(id).senders[port as usize];
                 self.streams.on_need(sender);
             }
+            (ToDelegate::Premises(premises), Some(id)) => {
+                self.guest(id).premises = premises;
+                self.follow_premises(id);
+            }
             (ToDelegate::Abort, Some(id)) => self.drop_guest(id),
             (_, None) => {}
         }
@@ -38,8 +42,10 @@ impl Execution {
         let guest_id = self.placement.admit_guest(owner, attempt);
         // The root's own committed checkpoints are the true ones.
         let is_root = self.outbox.is_root();
-        let checkpoints =
-            start.checkpoints.into_iter().filter(|update| !(is_root && matches!(update, Update::Committed { .. })));
+        let checkpoints = start
+            .checkpoints
+            .into_iter()
+            .filter(|update| !(is_root && matches!(update, Update::Committed { .. } | Update::Settled { .. })));
         checkpoints.for_each(|update| self.checkpoints.apply(update));
         let plan = self.plans[&start.plan].clone();
         let mut stream = |wire: u32| self.add_stream(Producer::Node(NodeId::default()), &plan.wires[wire as usize]);
@@ -50,6 +56,7 @@ impl Execution {
             id: guest_id,
             place: start.place,
             pooled: start.pooled,
+            premises: start.premises,
             suspects: start.suspects,
             senders: senders.clone(),
         };
@@ -75,7 +82,7 @@ impl Execution {
             // those that this attempt found void, which would mislead every later attempt in the same way.
             self.flush_checkpoints();
         }
-        self.tell_owner(id, ToOwner::Aligned(Arc::new(checkpoint)));
+        self.tell_owner(id, ToOwner::Aligned { checkpoint: Arc::new(checkpoint), worked: self.worked_in(id) });
         if done {
             self.drop_guest(id);
         }
@@ -93,7 +100,7 @@ impl Execution {
         senders.into_iter().for_each(|sender| self.remove_reader(sender));
         streams.into_iter().for_each(|stream| self.remove_stream(stream));
         if !self.outbox.is_root() && !self.checkpoints.is_empty() {
-            self.checkpoints.remove(&path, |_, _| true);
+            self.checkpoints.clear(&path);
         }
     }
 

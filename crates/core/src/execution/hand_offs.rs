@@ -83,7 +83,9 @@ impl Execution {
         let mut checkpoints = self.checkpoints.export(&place.path);
         checkpoints.retain(|update| update.path().len() > place.path.len());
         let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
-        let mut start = Start { plans, plan, place, args, digest: 0, inputs, suspects, checkpoints, pooled };
+        let premises = self.inner_premises(id);
+        self.scope(id).premises = premises;
+        let mut start = Start { premises, plans, plan, place, args, digest: 0, inputs, suspects, checkpoints, pooled };
         start.digest = start.compute_digest(attempt);
         self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
     }
@@ -151,12 +153,13 @@ impl Execution {
             ToOwner::Output { port, source } => self.streams.set_source(node.outs[port as usize], source),
             ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
-            ToOwner::Aligned(checkpoint) if checkpoint.done => {
+            ToOwner::Aligned { checkpoint, worked } if checkpoint.done => {
+                self.nodes[id].worked = worked;
                 self.placement.note_finished(hand_off);
                 self.on_attempt_finished(id, Arc::unwrap_or_clone(checkpoint));
             }
-            ToOwner::Aligned(checkpoint) => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
-            ToOwner::Commit { origin, id, cut } => self.pass_commit(node.frame, origin, id, cut),
+            ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
+            ToOwner::Commit(commit) => self.pass_commit(node.frame, commit),
             ToOwner::Displaced => self.placement.replace_delegate(hand_off),
         }
     }
@@ -165,7 +168,7 @@ impl Execution {
         let checkpoint = self.with_blocks(id, checkpoint);
         self.halt(id);
         for (port, &out) in self.nodes[id].outs.iter().enumerate() {
-            self.streams.set_source(out, Source::Ended(checkpoint.ending(port)));
+            self.streams.set_source(out, Source::Ended { ending: checkpoint.ending(port), settled: false });
         }
         self.stand_in(id, &checkpoint);
     }

@@ -10,6 +10,7 @@
 mod agenda;
 mod builtin;
 mod command;
+mod copies;
 mod each;
 mod evaluator;
 mod failing;
@@ -23,16 +24,18 @@ mod node;
 mod recovery;
 mod routing;
 mod scope;
+mod settled;
 mod staging;
 mod stalls;
 mod status;
 mod validation;
 
-use crate::checkpoints::{CheckpointStore, Cut, Path, Update};
+use crate::checkpoints::{CheckpointStore, Path, Update};
 use crate::outbox::Outbox;
 use crate::placement::{GuestId, HandOffId, Placement};
 use crate::plan::{Plan, PlanId, Wire};
 use crate::streams::{ReaderId, StreamId, Streams};
+use crate::wire::Commit;
 use crate::{Limits, Outcome, Peer, Setup, Time};
 use agenda::Agenda;
 use flush::Flush;
@@ -59,11 +62,7 @@ pub(crate) enum Event {
     Ended(Outcome),
     Refused(Peer, &'static str),
     /// Root only: a cut to acknowledge.
-    Commit {
-        origin: Peer,
-        id: u64,
-        cut: Cut,
-    },
+    Commit(Commit),
     /// Root only: a rollback has reached below what this sink has acknowledged.
     Contradicted {
         sink: String,
@@ -116,8 +115,11 @@ pub(crate) struct Execution {
     commands: BTreeMap<u64, NodeId>,
     /// The commands of a run that has ended, with the names that they log under.
     stopped_commands: BTreeMap<u64, String>,
-    /// The frame and group that each commit under way belongs to.
-    commits: BTreeMap<u64, (FrameId, usize)>,
+    commits: BTreeMap<u64, groups::Committing>,
+    /// Frames in which a command has finished, and when to see whether it is worth settling.
+    lingering: VecDeque<(Time, FrameId)>,
+    /// Gates whose sinks have staged everything, and when to say what holds them up.
+    held_gates: VecDeque<(Time, NodeId)>,
     flush: Flush,
     /// Whether it has got on since it last told its parent.
     has_worked: bool,
@@ -156,6 +158,8 @@ impl Execution {
             commands: BTreeMap::new(),
             stopped_commands: BTreeMap::new(),
             commits: BTreeMap::new(),
+            lingering: VecDeque::new(),
+            held_gates: VecDeque::new(),
             flush: Flush::default(),
             has_worked: false,
             main: FrameId::default(),

@@ -47,7 +47,7 @@ impl Execution {
             Parent::Run(path) => (path.clone(), [None, None]),
             Parent::Guest(guest) => (guest.place.path.clone(), [None, None]),
             Parent::Scope { node, branch } => (self.body_path(*node), [*branch, None]),
-            Parent::Item { node, number, key } => (self.body_path(*node), [Some(*number), *key]),
+            Parent::Item { node, number, key, .. } => (self.body_path(*node), [Some(*number), *key]),
         };
         path.extend(more.into_iter().flatten());
         path

@@ -7,12 +7,12 @@ use super::each::Each;
 use super::evaluator::Evaluator;
 use super::scope::Scope;
 use super::{Consumer, FrameId, NodeId, Parent};
-use crate::Outcome;
 use crate::checkpoints::{self, Checkpoint, Cut, End, Pos, Staging, Uncaught};
 use crate::execution::Execution;
 use crate::execution::Producer;
-use crate::plan::{self, Plan, Step};
+use crate::plan::{self, Contents, Duty, Plan, Step};
 use crate::streams::{Next, ReaderId, StreamId};
+use crate::{Outcome, Time};
 use bytes::Bytes;
 use offshoot_graph::{Op, Piece, Value, item};
 use offshoot_treatment::Fault;
@@ -53,6 +53,11 @@ pub(super) struct Node {
     /// Once it has finished, what failed in it.
     pub uncaught: Uncaught,
     pub done: bool,
+    pub done_at: Time,
+    /// How long the commands in it have run.
+    pub worked: Time,
+    /// Whether its end is committed, or about to be, and nothing can ever need it to run again.
+    pub frozen: bool,
     queued: bool,
 }
 
@@ -85,7 +90,7 @@ pub(super) fn outcome(name: &str, fault: Fault) -> Outcome {
 }
 
 impl Execution {
-    pub(super) fn add_node(&mut self, frame: FrameId, index: usize, checkpoints: Vec<Arc<Checkpoint>>) {
+    pub(super) fn add_node(&mut self, frame: FrameId, index: usize, checkpoints: Vec<Arc<Checkpoint>>) -> NodeId {
         let plan = self.frames[frame].plan.clone();
         let step = &plan.steps[index].node;
         let outs: Vec<StreamId> = step.outputs.iter().map(|&wire| self.frames[frame].streams[wire as usize]).collect();
@@ -104,9 +109,11 @@ impl Execution {
             failures: 0,
             uncaught: Uncaught::default(),
             done: false,
+            done_at: self.now,
+            worked: Time::ZERO,
+            frozen: false,
             queued: false,
         });
-        self.frames[frame].nodes.push(id);
         self.nodes[id].outs.iter().for_each(|&out| self.producers[out] = Producer::Node(id));
         let readers = plan::reads(step)
             .map(|wire| self.add_reader(self.frames[frame].streams[wire as usize], Consumer::Node(id)));
@@ -114,6 +121,7 @@ impl Execution {
         self.nodes[id].readers = readers;
         self.restore(id);
         self.wake(id);
+        id
     }
 
     pub(super) fn remove_node(&mut self, id: NodeId) {
@@ -153,6 +161,9 @@ impl Execution {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let Some(node) = self.nodes.get_mut(id) else { return };
         node.queued = false;
+        if node.frozen {
+            return self.run_frozen(id);
+        }
         self.follow_rollbacks(id);
         let result = self.advance_node(id);
         self.check(id, result);
@@ -178,7 +189,7 @@ impl Execution {
     }
 
     fn begin(&mut self, id: NodeId) -> Result<(), Fault> {
-        if !self.is_past_gate(id) || !self.read_blocks(id) || self.drop_foreign_checkpoints(id) {
+        if !self.is_past_gate(id) || !self.read_blocks(id) || self.holds_gate(id) || self.drop_foreign_checkpoints(id) {
             return Ok(());
         }
         let node = &self.nodes[id];
@@ -198,7 +209,18 @@ impl Execution {
         let values = Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize };
         let plan = node.plan.clone();
         let step = &plan.steps[node.index].node;
-        let args = values.all(&step.args)?;
+        let args = match plan.steps[node.index].duty {
+            Duty::Own | Duty::Gate => values.all(&step.args)?,
+            Duty::Copy(wire) | Duty::Replay(wire) => match self.copy_arguments(node.frame, wire) {
+                Some(args) => args,
+                None => return Ok(()),
+            },
+        };
+        for (&wire, &out) in step.outputs.iter().zip(&node.outs) {
+            if plan.wires[wire as usize].costly {
+                self.streams.begin_work(out);
+            }
+        }
         match &step.op {
             Op::Value => self.give_value(id, args),
             Op::Builtin { name, .. } => self.begin_builtin(id, name, args)?,
@@ -312,9 +334,10 @@ impl Execution {
 
     pub(super) fn add_checkpoint(&mut self, id: NodeId, mut checkpoint: Checkpoint) {
         let steps = self.nodes.len();
+        let has_firm_blocks = !self.nodes[id].step().nondeterministic_blocks || self.has_settled_blocks(id);
         let node = &mut self.nodes[id];
         // To start from the middle it would need its blocks again, and a nondeterministic one might then differ.
-        checkpoint.aligned &= checkpoint.done || !node.step().nondeterministic_blocks;
+        checkpoint.aligned &= checkpoint.done || has_firm_blocks;
         let aligned = checkpoint.aligned;
         checkpoints::push(&mut node.checkpoints, Arc::new(checkpoint));
         let before = node.checkpoints.len().checked_sub(2).map_or(0, |at| node.checkpoints[at].progress());
@@ -331,24 +354,48 @@ impl Execution {
         if std::mem::replace(&mut node.done, done) == done {
             return;
         }
-        let frame_id = node.frame;
-        let frame = &mut self.frames[frame_id];
+        assert!(done || !node.frozen, "a frozen step never runs again");
+        // A copy or a replay holds nothing up but its group's commit.
+        let (frame_id, is_standing) = (node.frame, node.index < node.plan.standing);
         if done {
-            frame.unfinished -= 1;
-            if frame.unfinished == 0 {
-                self.review(frame_id);
+            node.done_at = self.now;
+            if is_standing {
+                self.on_done(id);
             }
             return;
         }
-        frame.unfinished += 1;
         node.checkpoints.pop_if(|checkpoint| checkpoint.done);
         self.reopen_group(id);
+        if !is_standing {
+            return;
+        }
+        self.drop_spare_copies(id);
         let frame = &mut self.frames[frame_id];
+        frame.unfinished += 1;
         match frame.parent {
             _ if !std::mem::take(&mut frame.done) => {}
             Parent::Scope { node, .. } => self.set_done(node, false),
             Parent::Item { node, number, .. } => self.set_item_done(node, number, None),
             Parent::Run(_) | Parent::Guest(_) => {}
+        }
+    }
+
+    fn on_done(&mut self, id: NodeId) {
+        let (frame, step) = (self.nodes[id].frame, self.nodes[id].step());
+        let is_costly = |&wire: &u32| self.nodes[id].plan.wires[wire as usize].costly;
+        let may_settle =
+            step.nondeterministic && (step.contents.has(Contents::COMMAND) || step.node.outputs.iter().any(is_costly));
+        self.frames[frame].unfinished -= 1;
+        if self.frames[frame].unfinished == 0 {
+            self.review(frame);
+        }
+        if may_settle {
+            self.consider_copies_later(frame);
+        }
+        self.settle_outputs(id);
+        let has_failed = self.nodes[id].checkpoints.last().is_some_and(|last| last.holds_unfinished());
+        if has_failed && self.frames[frame].plan.has_gates {
+            self.follow_premises(frame);
         }
     }
 }

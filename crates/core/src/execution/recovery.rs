@@ -40,10 +40,7 @@ impl Execution {
                 .for_each(|checkpoint| checkpoints::push(checkpoints, reopened(checkpoint)));
         }
         if let Some(checkpoint) = self.nodes[id].checkpoints.pop_if(|checkpoint| checkpoint.done) {
-            for port in 0..checkpoint.outs.len() {
-                self.streams.make_local(self.nodes[id].outs[port]);
-                self.streams.adopt_ending(self.nodes[id].outs[port], checkpoint.ending(port));
-            }
+            self.adopt_endings(id, &checkpoint);
             return self.stand_in(id, &checkpoint);
         }
         self.await_blocks(id);
@@ -60,6 +57,14 @@ impl Execution {
             }
             let aligned = self.nodes[id].checkpoints.iter().filter(|checkpoint| checkpoint.aligned);
             aligned.for_each(|checkpoint| self.streams.restore_barrier(out, checkpoint.outs[port]));
+        }
+    }
+
+    /// Makes the node's outputs end as its last checkpoint says.
+    pub(super) fn adopt_endings(&mut self, id: NodeId, last: &Checkpoint) {
+        for (port, &out) in self.nodes[id].outs.iter().enumerate() {
+            self.streams.make_local(out);
+            self.streams.adopt_ending(out, last.ending(port));
         }
     }
 

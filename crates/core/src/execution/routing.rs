@@ -17,10 +17,13 @@ impl Execution {
     pub fn tick(&mut self) {
         self.review_stalls();
         self.flush_on_time();
+        self.consider_due_copies();
+        self.explain_held_gates();
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.streams.poll_timeout().into_iter().chain(self.flush.poll_timeout()).min()
+        let (lingering, gate) = (self.lingering.front().map(|it| it.0), self.held_gates.front().map(|it| it.0));
+        [self.streams.poll_timeout(), self.flush.poll_timeout(), lingering, gate].into_iter().flatten().min()
     }
 
     pub fn has_work(&self) -> bool {
@@ -87,16 +90,24 @@ impl Execution {
             Due(stream) => self.agenda.push(Task::Stream(stream)),
             Unannounced(stream) => self.agenda.defer(Errand::Announce(stream)),
             Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),
-            Readable(reader) | RolledBack(reader) | Delivering(reader) => match (event, self.consumers.get(reader)) {
-                (Readable(_), Some(&Consumer::Node(node))) => self.wake(node),
-                (RolledBack(_), Some(&Consumer::Node(node))) if self.streams.rollback(reader).is_some() => {
-                    self.set_done(node, false);
-                    self.wake(node);
+            Readable(reader) | Checked(reader) | RolledBack(reader) | Delivering(reader) => {
+                match (event, self.consumers.get(reader)) {
+                    (Readable(_), Some(&Consumer::Node(node))) => self.wake(node),
+                    (Checked(_), Some(&Consumer::Node(node))) => self.follow_settled(node),
+                    (RolledBack(_), Some(&Consumer::Node(node))) if self.streams.rollback(reader).is_some() => {
+                        self.set_done(node, self.nodes[node].frozen);
+                        self.wake(node);
+                    }
+                    (Delivering(_), Some(&Consumer::Output(frame, _))) => self.review(frame),
+                    _ => {}
                 }
-                (Delivering(_), Some(&Consumer::Output(frame, _))) => self.review(frame),
-                _ => {}
-            },
-            Writable(stream) | Missing(stream, _) | SourceNeeded(stream) | Diverged(stream) | Overflowed(stream)
+            }
+            Settled(stream)
+            | Writable(stream)
+            | Missing(stream, _)
+            | SourceNeeded(stream)
+            | Diverged(stream)
+            | Overflowed(stream)
                 if !self.streams.contains(stream) => {}
             Writable(stream) => {
                 if let Producer::Node(node) | Producer::Item(node, _) = self.producers[stream] {
@@ -108,6 +119,7 @@ impl Execution {
                 Producer::Item(node, number) => self.reread_item(node, number),
                 Producer::Port(..) => unreachable!("a port is inbound"),
             },
+            Settled(stream) => self.on_settled(stream),
             SourceNeeded(stream) => self.revive_source(stream),
             Diverged(stream) => {
                 let message = "it is meant to be repeatable, but gave different data when it ran again";

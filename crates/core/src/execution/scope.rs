@@ -6,6 +6,7 @@ use crate::checkpoints::Checkpoint;
 use crate::placement::{HandOffId, Home};
 use crate::plan::{PlanId, is_remote_path};
 use crate::streams::StreamId;
+use crate::wire::Premises;
 use offshoot_graph::{Place, Value};
 use offshoot_treatment::Fault;
 
@@ -25,11 +26,13 @@ pub(super) struct Scope {
     pub site: Site,
     /// If it runs elsewhere, or is to.
     pub hand_off: Option<HandOffId>,
+    /// As its delegate was last told them.
+    pub premises: Premises,
 }
 
 impl Scope {
     pub fn new(body: PlanId, args: Vec<Value>) -> Self {
-        Self { body, args, site: Site::Nowhere, hand_off: None }
+        Self { body, args, site: Site::Nowhere, hand_off: None, premises: Premises::default() }
     }
 }
 

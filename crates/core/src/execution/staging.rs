@@ -1,8 +1,8 @@
 //! What the root's own sinks have staged, against which every cut is checked before it is acknowledged.
 
 use super::{Execution, NodeId, Parent};
-use crate::checkpoints::{Checkpoint, Cut, Path, Staging, Update, without_keys};
-use crate::wire::ToOwner;
+use crate::checkpoints::{Checkpoint, Path, Staging, without_keys};
+use crate::wire::{Commit, ToOwner};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,7 +16,8 @@ pub(super) enum Staged {
 impl Execution {
     /// Makes a cut's checkpoints the committed checkpoints of their steps, and gives them, if its sinks hold what it
     /// says.
-    pub fn accept_cut(&mut self, mut cut: Cut) -> Option<Cut> {
+    pub fn accept_commit(&mut self, mut commit: Commit) -> Option<Commit> {
+        let cut = &mut commit.cut;
         if !cut
             .iter()
             .all(|(path, checkpoint)| checkpoint.sink != Some(Staging::OnRoot) || self.is_staged(path, checkpoint))
@@ -31,17 +32,17 @@ impl Execution {
         }
         // Earlier updates must not undo these committed checkpoints when the journal is replayed.
         self.pass_updates(self.main, false);
-        for (path, checkpoint) in cut.iter().cloned() {
-            let place = without_keys(&path);
+        for (path, checkpoint) in cut.iter() {
+            let place = without_keys(path);
             if checkpoint.sink.is_some()
                 && checkpoint.done
                 && matches!(self.staged.get(&place), Some(Staged::Complete(_)))
             {
                 self.staged.remove(&place);
             }
-            self.checkpoints.apply(Update::Committed { path, checkpoint });
         }
-        Some(cut)
+        commit.updates().for_each(|update| self.checkpoints.apply(update));
+        Some(commit)
     }
 
     /// Whether a sink's staged data is what `checkpoint` says, and no less than what is acknowledged.

@@ -1,13 +1,18 @@
 //! What each running step is waiting for.
 
 use super::scope::Site;
-use super::{NodeId, State};
+use super::{NodeId, Parent, State};
 use crate::execution::Execution;
+use crate::plan::{Contents, Duty, reads};
 use crate::streams::Waiting;
-use crate::{Part, Wait};
+use crate::wire::ToRoot;
+use crate::{Part, Time, Wait};
 
 /// Keeps a report small however many items are running.
 const PARTS_MAX: usize = 1000;
+
+/// How long a sink that has staged everything waits before the log says why.
+const HELD_GATE_PATIENCE: Time = Time::from_secs(5);
 
 impl Execution {
     /// Whether a command is running that waits for neither input nor a reader.
@@ -30,6 +35,48 @@ impl Execution {
         parts
     }
 
+    /// For a gate whose sink has staged everything, the command that keeps that from being acknowledged.
+    fn holder_of_gate(&self, id: NodeId) -> Option<String> {
+        let mut at = Some(id).filter(|&id| self.nodes[id].blocks_ended > 0)?;
+        loop {
+            let frame = &self.frames[self.nodes[at].frame];
+            let is_unsettled = |wire| !self.streams.is_wholly_settled(frame.streams[wire as usize]);
+            let cone = frame.plan.cone(reads(&self.nodes[at].step().node), is_unsettled);
+            let is_running = |id: NodeId| !self.nodes[id].done && self.nodes[id].step().contents.has(Contents::COMMAND);
+            if let Some((&holder, _)) = frame.nodes.iter().zip(cone).find(|&(&id, inside)| inside && is_running(id)) {
+                return Some(self.node_name(holder));
+            }
+            at = match &frame.parent {
+                &Parent::Scope { node, .. } | &Parent::Item { node, .. } => node,
+                Parent::Guest(guest) => return guest.suspects.iter().flatten().next().cloned(),
+                Parent::Run(_) => return None,
+            };
+        }
+    }
+
+    /// Only the first gate to be held in a while is explained, since the items of an `each` all have one cause.
+    pub(super) fn note_held_gate(&mut self, id: NodeId) {
+        self.held_gates.retain(|&(_, gate)| self.nodes.get(gate).is_some_and(|gate| !gate.done));
+        if self.held_gates.is_empty() {
+            self.held_gates.push_back((self.now + HELD_GATE_PATIENCE, id));
+        }
+    }
+
+    pub(super) fn explain_held_gates(&mut self) {
+        while let Some((_, id)) = self.held_gates.pop_front_if(|(due, _)| *due <= self.now) {
+            let is_held = self.nodes.get(id).is_some_and(|node| matches!(node.state, State::Waiting));
+            let Some(holder) = is_held.then(|| self.holder_of_gate(id)).flatten() else { continue };
+            let name = self.node_name(id);
+            let text = format!(
+                "its output is staged, but it can't appear or give its result until `{holder}` has ended. If that is \
+                 meant to keep running, give it `live: true`\n"
+            );
+            self.outbox.tell_root(ToRoot::CommandStarted { name: name.clone() });
+            let id = self.outbox.new_id();
+            self.outbox.tell_root(ToRoot::Log { id, name, text: text.into() });
+        }
+    }
+
     /// `None` for a scope whose own steps speak for it.
     fn wait_of(&self, id: NodeId) -> Option<Wait> {
         let node = &self.nodes[id];
@@ -42,6 +89,7 @@ impl Execution {
                     delegate.map_or(Wait::Engine(String::new()), Wait::Delegate)
                 }
             },
+            State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,
             State::Builtin(_) if self.is_ahead_of_commit(id) => Wait::Disk,
             _ => match node.outs.iter().find_map(|&out| self.streams.held_by(out)) {

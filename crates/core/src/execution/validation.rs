@@ -19,7 +19,7 @@ fn validate_source(from: Peer, shape: &Shape, source: &Source) -> Validity {
             let is_passed_on = token.len() > 2 || (token.len() == 2 && engine.id == from.id);
             require(is_passed_on && token[0] == *sender, "an address that nobody gave")
         }
-        Source::Ended(ending) => validate_ending(shape, ending.pos, ending.pieces.as_deref()),
+        Source::Ended { ending, .. } => validate_ending(shape, ending.pos, ending.pieces.as_deref()),
     }
 }
 
@@ -39,7 +39,7 @@ impl Execution {
             (ToDelegate::NeedOutput { port }, Some(frame)) => {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
-            (ToDelegate::Abort, _) | (_, None) => Ok(()),
+            (ToDelegate::Premises(_) | ToDelegate::Abort, _) | (_, None) => Ok(()),
         }
     }
 
@@ -78,11 +78,14 @@ impl Execution {
                 updates.iter().try_for_each(|update| territory.validate_update(update))
             }
             // Each item of a pool ends with one, and few hold paths.
-            ToOwner::Aligned(checkpoint) if checkpoint.inner.is_empty() => {
+            ToOwner::Aligned { checkpoint, .. } if checkpoint.inner.is_empty() => {
                 Territory::new(&self.plans, scope.body, &[]).validate_frame_checkpoint(checkpoint)
             }
-            ToOwner::Aligned(checkpoint) => territory().validate_frame_checkpoint(checkpoint),
-            ToOwner::Commit { cut, .. } => territory().validate_cut(cut),
+            ToOwner::Aligned { checkpoint, .. } => territory().validate_frame_checkpoint(checkpoint),
+            ToOwner::Commit(commit) => {
+                let territory = territory();
+                commit.updates().try_for_each(|update| territory.validate_update(&update))
+            }
             ToOwner::Displaced => Ok(()),
         }
     }

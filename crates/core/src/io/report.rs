@@ -148,6 +148,8 @@ pub enum Wait {
     /// It runs on this other engine.
     Delegate(EngineId),
     Input,
+    /// It is a sink whose result is read, and that rests on this command, which is still running.
+    Command(String),
     /// A reader on this engine.
     Reader,
     /// A reader on another engine.

@@ -7,6 +7,7 @@
 mod contents;
 mod groups;
 mod rewrite;
+mod settling;
 mod specialise;
 
 pub(crate) use contents::Contents;
@@ -14,7 +15,7 @@ pub(crate) use rewrite::is_remote_path;
 pub(crate) use specialise::plan;
 
 use crate::checkpoints::digest_of;
-use offshoot_graph::{Expr, Node, Op, Shape, WireId};
+use offshoot_graph::{Expr, Node, Op, Place, Shape, WireId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -29,6 +30,14 @@ pub(crate) struct Plan {
     pub inputs: u32,
     pub outputs: Vec<WireId>,
     pub steps: Vec<Step>,
+    /// How many of the steps start with the frame. The rest are copies and replays.
+    pub standing: usize,
+    /// Whether its arguments, or the decision to run it, are nondeterministic.
+    pub blanket: bool,
+    /// Whether a sink's result waits for a commit, in it or at any depth below.
+    pub has_gates: bool,
+    /// Whether it is the body of a copy or a replay.
+    pub is_copier: bool,
     pub groups: Vec<Group>,
     /// One reader of each input.
     pub input_readers: Vec<Terminal>,
@@ -54,12 +63,44 @@ pub(crate) struct Wire {
     pub retained: bool,
     /// Whether it may go round this engine when both of its ends are elsewhere.
     pub direct: bool,
+    /// If it is nondeterministic, and produced in this plan.
+    pub copying: Option<Copying>,
+}
+
+/// The steps that produce a wire, copy it to the run's state, and replay it from there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Copying {
+    pub producer: u32,
+    pub copy: u32,
+    pub replay: u32,
+    pub need: Need,
+}
+
+/// Whether a gate waits for a wire to be kept, and how it is then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Need {
+    None,
+    /// It always fits in its producer's last checkpoint.
+    Inline,
+    Copy,
+}
+
+/// Why a step is in a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Duty {
+    /// It is part of the graph. These come first.
+    Own,
+    /// It passes a sink's result on once that is settled, which is when the output is acknowledged.
+    Gate,
+    Copy(WireId),
+    Replay(WireId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Step {
     /// An `Op::Value` with no arguments gives its own path, and one with no output only stops its input.
     pub node: Node,
+    pub duty: Duty,
     /// Of the step and everything inside it.
     pub contents: Contents,
     /// Whether it holds a sink, or a command whose outputs the root stores.
@@ -75,11 +116,23 @@ pub(crate) struct Step {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Group {
     pub members: Vec<u32>,
-    /// Pairs that must be at the same position for a set of checkpoints to be consistent.
-    pub edges: Vec<[Terminal; 2]>,
+    pub connections: Vec<Connection>,
+    /// Whether a member holds a sink.
+    pub has_sink: bool,
     pub open: bool,
     /// Whether somebody watches one of its sinks grow.
     pub live: bool,
+}
+
+/// A nondeterministic wire, with its ends in the plan.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Connection {
+    pub wire: WireId,
+    /// `None` for one of the plan's inputs.
+    pub producer: Option<Terminal>,
+    pub readers: Vec<Terminal>,
+    /// Whether it is one of the plan's outputs.
+    pub leaves: bool,
 }
 
 /// One end of a connection.
@@ -95,12 +148,32 @@ impl Step {
     pub fn is_sink(&self) -> bool {
         matches!(self.node.op, Op::Builtin { .. }) && self.contents.has(Contents::SINK)
     }
+
+    /// Whether it is the scope in which the planner has wrapped a sink.
+    pub fn is_root_sink(&self) -> bool {
+        matches!(self.node.op, Op::Scope { place: Place::Root, .. }) && self.contents.has(Contents::SINK)
+    }
 }
 
 impl Plan {
     pub fn compute_digest(&self, id: PlanId) -> u64 {
-        let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, digest: _ } = self;
-        digest_of(&(id, values, wires, inputs, outputs, steps, groups, input_readers, output_producers))
+        let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, .. } = self;
+        let traits = (self.standing, self.blanket, self.has_gates, self.is_copier);
+        digest_of(&(id, values, wires, inputs, outputs, steps, traits, groups, input_readers, output_producers))
+    }
+
+    /// The steps of its graph, without those that planning has put after them.
+    pub fn own_steps(&self) -> impl Iterator<Item = &Step> {
+        self.steps.iter().take_while(|step| step.duty == Duty::Own)
+    }
+
+    pub fn copyings(&self) -> impl Iterator<Item = (WireId, Copying)> {
+        (0..).zip(&self.wires).filter_map(|(number, wire)| Some((number, wire.copying?)))
+    }
+
+    /// Whether it must hear when what is around it is settled, or never will be.
+    pub fn rests_on_premises(&self) -> bool {
+        self.blanket || self.has_gates
     }
 
     /// The plans that its steps run.
@@ -109,7 +182,7 @@ impl Plan {
     }
 }
 
-fn bodies(op: &Op) -> impl Iterator<Item = u32> + use<> {
+pub(crate) fn bodies(op: &Op) -> impl Iterator<Item = u32> + use<> {
     match *op {
         Op::Scope { body, .. } | Op::Each { body, .. } => [Some(body), None],
         Op::If { then, otherwise, .. } => [Some(then), Some(otherwise)],

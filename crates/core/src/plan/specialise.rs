@@ -2,7 +2,7 @@
 
 use super::contents::Inventory;
 use super::rewrite::Draft;
-use super::{Contents, Plan, PlanId, Step, Wire, groups, reads};
+use super::{Contents, Duty, Plan, PlanId, Step, Wire, groups, reads, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Registry, Role};
 use std::collections::BTreeMap;
@@ -19,6 +19,7 @@ struct Context {
     itemised_inputs: Vec<bool>,
     /// `None` for an output that nobody reads.
     outputs: Vec<Option<Use>>,
+    is_copier: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +28,7 @@ struct Use {
     feeds_once: bool,
     /// Whether its reader may be lost and ask for it again.
     at_risk: bool,
+    heeded: bool,
 }
 
 /// What is known of a wire before its producer is planned.
@@ -38,6 +40,8 @@ struct Demand {
     /// Whether a command on another engine reads it.
     remote_command: bool,
     nondeterministic_outside: bool,
+    /// Whether a command or a sink depends on it, and not only a `try` that watches it for a failure.
+    heeded: bool,
 }
 
 struct Planner<'a> {
@@ -48,24 +52,26 @@ struct Planner<'a> {
     inventory: Inventory<'a>,
     ids: BTreeMap<(GraphId, Context), PlanId>,
     wanted: Vec<(GraphId, Context)>,
+    /// By their shape, and whether they replay.
+    copiers: BTreeMap<(Shape, bool), GraphId>,
 }
 
 /// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
 pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
     let (first_wrapper, file_form) = (program.graphs.len(), program.file_form);
-    let mut planner =
-        Planner { graphs: program.graphs, first_wrapper, file_form, inventory, ids: BTreeMap::new(), wanted: vec![] };
+    let (ids, wanted, copiers) = Default::default();
+    let mut planner = Planner { graphs: program.graphs, first_wrapper, file_form, inventory, ids, wanted, copiers };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
         planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
     }
     let mut plans = Vec::new();
     while let Some((graph, context)) = planner.wanted.get(plans.len()).cloned() {
-        let plan = planner.specialise(graph, &context);
-        plans.push(Arc::new(Plan { digest: plan.compute_digest(plans.len() as PlanId), ..plan }));
+        plans.push(planner.specialise(graph, &context));
     }
-    plans
+    settling::find_needs(&mut plans);
+    (0..).zip(plans).map(|(id, plan)| Arc::new(Plan { digest: plan.compute_digest(id), ..plan })).collect()
 }
 
 impl Planner<'_> {
@@ -93,6 +99,7 @@ impl Planner<'_> {
                 itemised: false,
                 costly: false,
                 retained: false,
+                copying: None,
             }
         };
         let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
@@ -104,11 +111,62 @@ impl Planner<'_> {
         let mut steps: Vec<Step> =
             nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context.blanket)).collect();
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
-        let (groups, input_readers, output_producers) = (vec![], vec![], vec![]);
-        let mut plan =
-            Plan { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, digest: 0 };
-        groups::find(&mut plan, context.blanket);
+        let variables = context.args + values.len() as u32;
+        let mut plan = Plan {
+            values,
+            wires,
+            inputs,
+            outputs,
+            standing: steps.len(),
+            steps,
+            blanket: context.blanket,
+            has_gates: false,
+            is_copier: context.is_copier,
+            groups: vec![],
+            input_readers: vec![],
+            output_producers: vec![],
+            digest: 0,
+        };
+        if (id as usize) < self.first_wrapper {
+            self.add_settling(&mut plan, &demands, variables);
+        }
+        groups::find(&mut plan);
         plan
+    }
+
+    fn add_settling(&mut self, plan: &mut Plan, demands: &[Demand], variables: u32) {
+        // A run that began with no gates has no copies of what it has acknowledged so far, so it can't wait for them.
+        for at in (0..plan.steps.len()).filter(|_| self.file_form != offshoot_graph::FileForm::First) {
+            let step = &plan.steps[at];
+            let is_provisional = plan.blanket || reads(&step.node).any(|it| plan.wires[it as usize].nondeterministic);
+            let is_heeded = step.node.outputs.first().is_some_and(|&result| demands[result as usize].heeded);
+            if step.is_root_sink() && is_provisional && is_heeded {
+                settling::add_gate(plan, at, variables);
+            }
+        }
+        settling::add_copies(plan, |shape, duty| self.copier(shape, duty));
+    }
+
+    fn copier(&mut self, shape: &Shape, duty: Duty) -> PlanId {
+        let replays = matches!(duty, Duty::Replay(_));
+        let graph = *self.copiers.entry((shape.clone(), replays)).or_insert_with(|| {
+            let graph = settling::copier(shape, duty);
+            self.inventory.add_wrapper(&graph.nodes[0].op);
+            self.graphs.push(graph);
+            self.graphs.len() as GraphId - 1
+        });
+        let mut context = Context { args: 2, is_copier: true, ..Context::default() };
+        if replays {
+            context.outputs.push(Some(Use {
+                nondeterministic: true,
+                feeds_once: false,
+                at_risk: false,
+                heeded: false,
+            }));
+        } else {
+            (context.nondeterministic_inputs, context.itemised_inputs) = (vec![true], vec![false]);
+        }
+        self.id(graph, context)
     }
 
     /// Adds the steps that the context calls for.
@@ -154,6 +212,7 @@ impl Planner<'_> {
             let demand = &mut demands[wire as usize];
             (demand.feeds_once, demand.at_risk, demand.nondeterministic_outside) =
                 (used.feeds_once, used.at_risk, used.nondeterministic);
+            demand.heeded = used.heeded;
         }
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
@@ -161,6 +220,12 @@ impl Planner<'_> {
             let stored =
                 contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING) || feeds_once(node, &demands);
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
+            let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
+            if has_effects || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {
+                let inputs = node.inputs.iter().enumerate().filter(|&(at, _)| !settling::is_watched(node, at));
+                let heeded = node.blocks.iter().chain(inputs.map(|(_, wire)| wire));
+                heeded.for_each(|&wire| demands[wire as usize].heeded = true);
+            }
             // `each` keeps what its items may need again.
             if !matches!(node.op, Op::Each { .. }) {
                 for &wire in &node.inputs {
@@ -199,6 +264,7 @@ impl Planner<'_> {
                 nondeterministic: wire.nondeterministic,
                 feeds_once: stored,
                 at_risk,
+                heeded: demand.heeded,
             }));
         }
         let nondeterministic = if composite { nondeterministic_in } else { varies }
@@ -215,13 +281,23 @@ impl Planner<'_> {
                 nondeterministic_inputs,
                 itemised_inputs,
                 outputs: uses,
+                is_copier: false,
             };
             self.plan_bodies(&mut node, context, wires);
         }
         let stored = stored || contents.has(Contents::KEEPS_GOING);
         let stores = contents.has(Contents::ONCE) || (stored && contents.has(Contents::UNREPEATABLE));
         let acknowledges = stores || contents.has(Contents::SINK);
-        Step { node, contents, acknowledges, nondeterministic, nondeterministic_blocks, group: None, after: None }
+        Step {
+            node,
+            duty: Duty::Own,
+            contents,
+            acknowledges,
+            nondeterministic,
+            nondeterministic_blocks,
+            group: None,
+            after: None,
+        }
     }
 
     fn plan_bodies(&mut self, node: &mut Node, mut context: Context, wires: &[Wire]) {

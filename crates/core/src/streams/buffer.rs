@@ -152,6 +152,13 @@ impl Buffer {
         pieces.collect::<Option<Vec<Piece>>>().filter(|_| reached == end)
     }
 
+    /// Whether it has everything from the start up to `end`, in memory or on disk.
+    pub fn is_unbroken(&self, end: u64) -> bool {
+        let pages = self.pages.iter().map(|page| (page.start.offset, page.end.offset));
+        let mut spans = pages.chain(self.cells.iter().map(|cell| (cell.start.offset, cell.end.offset)));
+        spans.try_fold(0, |reached, (start, end)| (start == reached).then_some(end)) == Some(end)
+    }
+
     /// Drops what lies wholly before `offset`, and adds its pages to `dropped`.
     pub fn trim(&mut self, offset: u64, dropped: &mut Vec<u64>) {
         while self.pages.front().is_some_and(|page| page.end.offset <= offset) {

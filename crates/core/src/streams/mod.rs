@@ -14,6 +14,7 @@ mod receiving;
 mod repair;
 mod routing;
 mod sending;
+mod settled;
 mod spool;
 mod stalls;
 mod stream;
@@ -21,6 +22,7 @@ mod validation;
 mod windows;
 
 pub(crate) use reading::Next;
+pub(crate) use settled::COPY_BYTES_A_WORKED_SECOND;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 
@@ -47,6 +49,10 @@ pub(crate) enum Event {
     /// [`Streams::serve`] has something to look at.
     Due(StreamId),
     Readable(ReaderId),
+    /// The reader's position has been found in a stream that has settled data.
+    Checked(ReaderId),
+    /// More of the stream is settled.
+    Settled(StreamId),
     /// The producer may have more room, or fewer readers.
     Writable(StreamId),
     /// The reader's step must go back, as far as [`Streams::rollback`] says.
@@ -230,7 +236,7 @@ impl Streams {
     /// The lowest offset that the stream keeps although it has been read.
     fn retained_from(&self, stream: &Stream) -> Option<u64> {
         let rereads = stream.readers.iter().filter_map(|&reader| self.readers[reader].rereads_from);
-        if stream.retained {
+        if stream.retained || stream.may_be_copied(self.now) {
             Some(0)
         } else if stream.nondeterministic {
             rereads.min()
@@ -284,7 +290,7 @@ impl Streams {
     /// All of the stream, if it is complete and small.
     pub fn whole(&self, id: StreamId) -> Option<Vec<Piece>> {
         let stream = &self.streams[id];
-        let small = stream.head.end.is_final() && stream.head.offset <= self.limits.whole_bytes_max;
+        let small = stream.head.end.is_final() && stream.is_small(self.limits.whole_bytes_max);
         small.then(|| stream.buffer.whole(stream.head.offset))?
     }
 
@@ -339,7 +345,7 @@ impl Streams {
         let has_news = match (reader.waiting, reader.mode) {
             (Waiting::No, _) => false,
             (Waiting::Disk, _) => true,
-            (Waiting::Data, Mode::Stopped) => stream.head.ended(),
+            (Waiting::Data, Mode::Stopped) => stream.last().ended(),
             (Waiting::Data, _) => reader.pos != stream.head || stream.head.ended() || stream.has_barrier_for(reader),
         };
         if has_news {

@@ -90,6 +90,10 @@ impl Streams {
         self.readers[id].mode == Mode::Idle
     }
 
+    pub fn is_active(&self, id: ReaderId) -> bool {
+        self.readers[id].mode == Mode::Active
+    }
+
     /// The reader wants no more data. One that is rolled back stays so, since its step is about to go back.
     pub fn stop(&mut self, id: ReaderId) {
         if matches!(self.readers[id].mode, Mode::Active | Mode::Idle) {
@@ -255,8 +259,8 @@ impl Streams {
         if !stream.nondeterministic {
             return true;
         }
-        if reader.mode == Mode::Stopped && reader.check == Check::Good && stream.head.ended() && !stream.presumed {
-            (reader.pos, reader.waiting) = (stream.head, Waiting::No);
+        if reader.mode == Mode::Stopped && reader.check == Check::Good && stream.last().ended() && !stream.presumed {
+            (reader.pos, reader.waiting) = (stream.last(), Waiting::No);
             return true;
         }
         self.wait(id, true);

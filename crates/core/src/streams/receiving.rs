@@ -151,10 +151,12 @@ impl Streams {
                 {
                     channel.next_batch += 1;
                     channel.owes_confirmation |= batch.confirm;
-                    let producer = channel.producer;
+                    let (producer, settled) = (channel.producer, batch.settled);
                     if let Err(why) = self.take_batch(id, batch) {
                         self.lose_source(id);
                         self.events.push_back(Event::Refused(producer, why));
+                    } else {
+                        self.settle_up_to(id, settled);
                     }
                 }
             }

@@ -36,6 +36,9 @@ impl Streams {
                 Verdict::Agrees => {
                     self.readers[id].check = Check::Good;
                     self.events.push_back(Event::Readable(id));
+                    if self.is_nondeterministic(stream) && self.settled_rank(stream) > 0 {
+                        self.events.push_back(Event::Checked(id));
+                    }
                 }
                 Verdict::Stale(offset) => self.roll_back_reader(id, offset),
                 Verdict::Differs if self.streams[stream].nondeterministic => {
@@ -59,7 +62,7 @@ impl Streams {
         if let Some(offset) = stream.fresh_from.filter(|&offset| has_times && pos.is_past(offset)) {
             return Verdict::Stale(offset);
         }
-        if pos == head {
+        if pos == head || Some(pos) == stream.fixed {
             return Verdict::Agrees;
         }
         if stopped && !stream.nondeterministic {
@@ -156,10 +159,10 @@ impl Streams {
         let stream = &mut self.streams[id];
         stream.buffer.truncate(keep, &mut self.spool.dropped);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}
-        (stream.head, stream.presumed) = (head, false);
+        (stream.head, stream.presumed, stream.settled) = (head, false, stream.settled.min(keep.offset * 2));
         for &reader in &stream.readers {
             let reader = &mut self.readers[reader];
-            if reader.check == Check::Good && reader.pos.is_past(keep.offset) {
+            if reader.check == Check::Good && reader.pos.is_past(keep.offset) && stream.fixed.is_none() {
                 reader.check = Check::Again;
             }
         }

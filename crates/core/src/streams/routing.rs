@@ -11,8 +11,9 @@ impl Streams {
     /// Says where the stream's data now comes from.
     pub fn set_source(&mut self, id: StreamId, source: Source) {
         self.close_channel(id);
-        if let Source::Ended(ending) = &source {
+        if let Source::Ended { ending, settled } = &source {
             self.adopt_ending(id, ending.clone());
+            self.settle_up_to(id, if *settled { u64::MAX } else { 0 });
         }
         self.streams[id].inbound = Some(Box::new(Inbound { source, channel: None }));
     }
@@ -66,11 +67,14 @@ impl Streams {
         if sender.announced == here {
             return here;
         }
-        if matches!(&sender.announced, Source::Ended(Ending { pos, pieces: Some(_) }) if *pos == stream.head) {
-            return sender.announced.clone();
+        let settled = stream.nondeterministic && self.is_wholly_settled(reader.stream);
+        if let Source::Ended { ending: ending @ Ending { pos, pieces: Some(_) }, .. } = &sender.announced
+            && *pos == stream.head
+        {
+            return Source::Ended { ending: ending.clone(), settled };
         }
         if let Some(pieces) = self.whole(reader.stream) {
-            return Source::Ended(Ending { pos: stream.head, pieces: Some(pieces) });
+            return Source::Ended { ending: Ending { pos: stream.head, pieces: Some(pieces) }, settled };
         }
         // A block is likely to fit in a message once it exists, and a scope that hasn't started may be bypassed.
         if unplaced || (stream.is_block() && !stream.head.ended()) { Source::Unknown } else { here }
@@ -126,7 +130,9 @@ impl Streams {
 
     /// If the stream's producer has finished and is gone, has it started again by whoever owns it.
     pub(super) fn revive_source(&mut self, id: StreamId) {
-        let Some(Inbound { source: Source::Ended(ending), .. }) = self.streams[id].inbound.as_deref() else { return };
+        let Some(Inbound { source: Source::Ended { ending, .. }, .. }) = self.streams[id].inbound.as_deref() else {
+            return;
+        };
         if ending.pieces.is_some() {
             return self.adopt_ending(id, ending.clone());
         }

@@ -22,6 +22,8 @@ pub(super) struct Channel {
     pub credit: Credit,
     /// The offset up to which confirmation has been asked for.
     confirming: u64,
+    /// The rank up to which the consumer has been told that its data is settled.
+    settled: u64,
 }
 
 impl Streams {
@@ -49,8 +51,14 @@ impl Streams {
         let credit = match message {
             Upstream::Seek { token, channel, pos, credit, .. } if token >= sender.token => {
                 sender.token = token;
-                sender.channel =
-                    Some(Channel { consumer: from, id: channel, batches: 0, credit, confirming: pos.offset });
+                sender.channel = Some(Channel {
+                    consumer: from,
+                    id: channel,
+                    batches: 0,
+                    credit,
+                    confirming: pos.offset,
+                    settled: 0,
+                });
                 self.seek(id, pos);
                 credit
             }
@@ -79,13 +87,25 @@ impl Streams {
 
     /// Sends all that the credit allows.
     pub(super) fn send_batches(&mut self, id: ReaderId) {
-        while let Some(batch) = self.next_batch(id) {
+        while let Some(told) = self.channel(id).map(|channel| channel.settled) {
+            let (batch, settled) = (self.next_batch(id), self.settled_part(id));
+            let Some(batch) = batch.or_else(|| (settled > told).then(Batch::default)) else { return };
             let channel = self.channel(id).expect("a batch has a channel");
-            let news = Downstream::Batch(Batch { number: channel.batches, echo: channel.credit.sent, ..batch });
+            channel.settled = settled;
+            let news =
+                Downstream::Batch(Batch { number: channel.batches, echo: channel.credit.sent, settled, ..batch });
             channel.batches += 1;
             let (to, channel) = (channel.consumer, channel.id);
             self.outbox.send(to, Body::Downstream { channel, news });
         }
+    }
+
+    /// The rank up to which what a sender has sent is settled, if that is news to anyone.
+    fn settled_part(&self, id: ReaderId) -> u64 {
+        let reader = &self.readers[id];
+        let stream = &self.streams[reader.stream];
+        let counts = stream.nondeterministic && reader.check == Check::Good;
+        if counts { stream.settled_rank().min(reader.pos.rank()) } else { 0 }
     }
 
     fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
@@ -145,11 +165,11 @@ impl Streams {
         let reader = &self.readers[id];
         let stream = &self.streams[reader.stream];
         match &reader.sender.as_ref().expect("it is a sender").channel {
-            None => matches!(self.offer(id, false), Source::Ended(_)),
+            None => matches!(self.offer(id, false), Source::Ended { .. }),
             Some(channel) if channel.credit.stopped && !stream.nondeterministic => true,
             Some(channel) => {
-                stream.head.ended()
-                    && channel.credit.received == stream.head
+                stream.last().ended()
+                    && channel.credit.received == stream.last()
                     && reader.check == Check::Good
                     && !stream.presumed
             }

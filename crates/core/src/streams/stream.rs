@@ -13,6 +13,9 @@ use offshoot_graph::{FileForm, Shape, Type};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+/// No number is longer than this.
+const TINY_BLOCK_BYTES: u64 = 16;
+
 /// What it takes to make a stream's data again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Remaking {
@@ -37,6 +40,12 @@ pub(super) struct Stream {
     /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
     pub barriers: VecDeque<Pos>,
     pub nondeterministic: bool,
+    /// The rank up to which its data is settled.
+    pub settled: u64,
+    /// Its end, if all of it is settled on this engine's word. Its producer then only replays it.
+    pub fixed: Option<Pos>,
+    /// When the commands that it comes from began, if it might be worth a copy.
+    pub worked_since: Option<Time>,
     pub remaking: Remaking,
     pub retained: bool,
     pub direct: bool,
@@ -136,6 +145,9 @@ impl Stream {
             buffer: Buffer::default(),
             barriers: VecDeque::new(),
             nondeterministic: false,
+            settled: 0,
+            fixed: None,
+            worked_since: None,
             remaking: Remaking::Cheap,
             retained: matches!(*wire.shape, Shape::Block(_)),
             direct: true,
@@ -168,6 +180,16 @@ impl Stream {
 
     pub fn is_block(&self) -> bool {
         matches!(*self.shape, Shape::Block(_))
+    }
+
+    /// Whether it stays in memory, and travels whole in messages and checkpoints once it has ended.
+    pub fn is_small(&self, whole_bytes_max: u64) -> bool {
+        self.head.offset <= if self.is_block() { whole_bytes_max.max(TINY_BLOCK_BYTES) } else { whole_bytes_max }
+    }
+
+    /// Where a reader that skips the rest will be, once that has ended.
+    pub fn last(&self) -> Pos {
+        self.fixed.unwrap_or(self.head)
     }
 
     /// Whether its data can be cut anywhere.

@@ -8,8 +8,8 @@ use crate::validation::{Validity, require};
 use crate::wire::{Batch, Downstream, Upstream};
 use offshoot_graph::Shape;
 
-/// At one offset a producer sends at most a barrier, an end, a request to confirm, and the data that starts there.
-const BATCHES_AN_OFFSET_MAX: u64 = 4;
+/// At one offset a producer sends at most a barrier, an end, word that it is settled, a request to confirm, and the data that starts there.
+const BATCHES_AN_OFFSET_MAX: u64 = 6;
 
 /// Where a batch's pieces start, if it has any and that is possible.
 fn start_of(batch: &Batch) -> Option<u64> {

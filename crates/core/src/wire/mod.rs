@@ -101,6 +101,8 @@ pub(crate) struct Batch {
     /// An item of `each` ends after the pieces.
     pub barrier: bool,
     pub end: Option<Pos>,
+    /// The rank up to which the connection is settled, counting this batch.
+    pub settled: u64,
     /// The producer wants a credit in answer.
     pub confirm: bool,
     /// It used up the credit.
@@ -119,7 +121,7 @@ pub(crate) enum Source {
     /// replaces.
     At { engine: Peer, sender: u64, token: Vec<u64> },
     /// Its producer has finished and is gone.
-    Ended(Ending),
+    Ended { ending: Ending, settled: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,6 +135,7 @@ pub(crate) enum ToDelegate {
     NeedOutput {
         port: u32,
     },
+    Premises(Premises),
     Abort,
 }
 
@@ -153,6 +156,7 @@ pub(crate) struct Start {
     pub checkpoints: Vec<Update>,
     /// Whether the delegate may be given more items afterwards.
     pub pooled: bool,
+    pub premises: Premises,
 }
 
 impl Start {
@@ -184,15 +188,45 @@ pub(crate) enum ToOwner {
         urgent: bool,
     },
     /// A cut of its open group. If it is done, the delegate has dropped it.
-    Aligned(Arc<Checkpoint>),
-    /// For the root, by way of every engine between.
-    Commit {
-        origin: Peer,
-        id: u64,
-        cut: Cut,
+    Aligned {
+        checkpoint: Arc<Checkpoint>,
+        /// How long its commands ran, in all.
+        worked: Time,
     },
+    /// For the root, by way of every engine between.
+    Commit(Commit),
     /// A later attempt at the same sink took its place.
     Displaced,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    /// The engine to answer, and its number for this.
+    pub origin: Peer,
+    pub id: u64,
+    pub cut: Cut,
+    /// The replay of each connection that it settles, and where that ends.
+    pub settled: Vec<(Path, Pos)>,
+}
+
+impl Commit {
+    pub fn updates(&self) -> impl Iterator<Item = Update> {
+        let cut = self.cut.iter().cloned().map(|(path, checkpoint)| Update::Committed { path, checkpoint });
+        cut.chain(self.settled.iter().cloned().map(|(path, end)| Update::Settled { path, end: Some(end) }))
+    }
+}
+
+/// What a graph rests on, besides its inputs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Premises {
+    /// Whether its arguments, and the decision to run it, are settled.
+    pub settled: bool,
+    /// Whether those or its inputs rest on a failed command, so that they won't be settled in this incarnation.
+    pub doomed: bool,
+}
+
+impl Premises {
+    pub const SETTLED: Self = Self { settled: true, doomed: false };
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

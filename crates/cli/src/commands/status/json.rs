@@ -63,6 +63,10 @@ fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
             Value::Null
         }
         Wait::Input => "input".into(),
+        Wait::Command(command) => {
+            part["command"] = json!(command);
+            "command".into()
+        }
         Wait::Reader => "reader".into(),
         Wait::Credit => "credit".into(),
         Wait::Disk => "disk".into(),

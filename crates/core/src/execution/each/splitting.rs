@@ -21,7 +21,13 @@ impl Execution {
     pub(super) fn split_items(&mut self, id: NodeId) {
         for _ in 0..STARTS_IN_A_ROW {
             let progress = match self.each(id).filling {
-                Some(body) => self.fill_body(id, body),
+                Some(body) => {
+                    let progress = self.fill_body(id, body);
+                    if self.streams.is_settled(self.items_reader(id)) {
+                        self.streams.settle_so_far(body);
+                    }
+                    progress
+                }
                 None => self.next_item(id),
             };
             if !progress {
@@ -107,7 +113,8 @@ impl Execution {
             Join { reader, barriers: Vec::new() }
         };
         let joins = outputs.iter().map(join).collect();
-        let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key }, args, &inputs, &outputs);
+        let read = self.streams.pos(self.items_reader(id));
+        let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key, read }, args, &inputs, &outputs);
         let each = self.each(id);
         each.items.push_back(Item { start, frame, body, joins, done: None });
         each.running += 1;

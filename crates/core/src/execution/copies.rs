@@ -1,0 +1,298 @@
+//! Settles a finished step's output by copying it to the run's state, and replays it from there.
+//!
+//! A copy is one more reader, so the others get their bytes at once. A *needed* copy starts with its frame, because a
+//! sink's result waits for it. A *spare* one is made once its producer has been finished for a while, if the bytes are
+//! few for the work that made them. A commit that has both a producer's end and its copy *freezes* that step and what
+//! only it read: they never run again, and the replay takes the producer's place.
+
+use super::{Execution, FrameId, NodeId, Producer, State};
+use crate::Time;
+use crate::checkpoints::cuts::Keeping;
+use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Update};
+use crate::plan::{Contents, Copying, Duty, Need, Plan, reads};
+use crate::streams::{COPY_BYTES_A_WORKED_SECOND, Next};
+use bytes::Bytes;
+use offshoot_graph::{Value, WireId};
+use std::sync::Arc;
+
+/// Most groups end sooner than this after their commands, and are committed whole with no copy.
+const SPARE_COPY_PATIENCE: Time = Time::from_secs(1);
+/// Steps that finish close together are looked at together.
+const SPARE_COPY_SLACK: Time = Time::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Copy {
+    /// `None` if the data is small enough to be in its producer's last checkpoint.
+    pub store: Option<NodeId>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Copying,
+    Committing { replay: NodeId },
+    Settled { replay: NodeId, end: Pos },
+}
+
+impl Copy {
+    fn replay(self) -> Option<NodeId> {
+        match self.stage {
+            Stage::Copying => None,
+            Stage::Committing { replay } | Stage::Settled { replay, .. } => Some(replay),
+        }
+    }
+}
+
+fn copying(plan: &Plan, wire: WireId) -> Copying {
+    plan.wires[wire as usize].copying.expect("it is nondeterministic, and made here")
+}
+
+impl Execution {
+    /// The node of a step, unless it is a copy that hasn't been asked for.
+    pub(super) fn node_at(&self, id: FrameId, step: u32) -> Option<NodeId> {
+        let frame = &self.frames[id];
+        match frame.plan.steps[step as usize].duty {
+            Duty::Copy(wire) => frame.copies.get(&wire)?.store,
+            Duty::Replay(wire) => frame.copies.get(&wire)?.replay(),
+            Duty::Own | Duty::Gate => Some(frame.nodes[step as usize]),
+        }
+    }
+
+    pub(super) fn keeping(&self, id: FrameId, wire: WireId) -> Keeping {
+        let frame = &self.frames[id];
+        match frame.copies.get(&wire) {
+            Some(Copy { stage: Stage::Copying, store: None }) => Keeping::Inline,
+            Some(Copy { stage: Stage::Copying, .. }) => Keeping::Copy(copying(&frame.plan, wire).copy),
+            Some(_) => Keeping::Done,
+            None => Keeping::No,
+        }
+    }
+
+    pub(super) fn is_spare_copy(&self, id: FrameId, step: u32) -> bool {
+        let plan = &self.frames[id].plan;
+        matches!(plan.steps[step as usize].duty, Duty::Copy(wire) if copying(plan, wire).need != Need::Copy)
+    }
+
+    /// Where the record that a connection is settled is kept.
+    pub(super) fn replay_path(&self, frame: FrameId, wire: WireId) -> Path {
+        let mut path = self.frame_path(frame);
+        path.push(copying(&self.frames[frame].plan, wire).replay.into());
+        path
+    }
+
+    /// The arguments of a copy or a replay, or `None` if a replay must wait for its commit.
+    pub(super) fn copy_arguments(&self, frame: FrameId, wire: WireId) -> Option<Vec<Value>> {
+        let end = match self.frames[frame].copies[&wire].stage {
+            Stage::Copying => Pos::START,
+            Stage::Committing { .. } => return None,
+            Stage::Settled { end, .. } => end,
+        };
+        let key: Vec<String> = self.replay_path(frame, wire).iter().map(u64::to_string).collect();
+        Some(vec![Value::string(key.join(".")), Value::Int(end.end.to_number())])
+    }
+
+    /// Starts a new frame's needed copies, and takes up those that an earlier attempt has had committed.
+    pub(super) fn start_copies(&mut self, frame: FrameId, has_history: bool) {
+        let plan = self.frames[frame].plan.clone();
+        if !plan.has_gates && !has_history {
+            return;
+        }
+        let mut recorded = vec![false; plan.groups.len()];
+        for (wire, Copying { producer, need, .. }) in plan.copyings() {
+            let node = &self.nodes[self.frames[frame].nodes[producer as usize]];
+            let (stream, group) = (self.frames[frame].streams[wire as usize], node.step().group);
+            let end = has_history.then(|| self.checkpoints.settled(&self.replay_path(frame, wire))).flatten();
+            let end =
+                end.filter(|&end| matches!(node.state, State::Finished { .. }) && self.streams.head(stream) == end);
+            if need != Need::None || end.is_some() {
+                let is_inline = need == Need::Inline || (need == Need::None && self.streams.whole(stream).is_some());
+                self.add_copy(frame, wire, is_inline, has_history);
+            }
+            recorded[group.expect("it is nondeterministic") as usize] |= end.is_some();
+        }
+        (0..recorded.len()).filter(|&group| recorded[group]).for_each(|group| self.confirm_settled(frame, group));
+    }
+
+    fn add_copy(&mut self, frame: FrameId, wire: WireId, is_inline: bool, has_history: bool) {
+        let step = copying(&self.frames[frame].plan, wire).copy;
+        let path = has_history.then(|| [self.frame_path(frame), vec![step.into()]].concat());
+        let checkpoints = path.map(|path| self.checkpoints.checkpoints(&path)).unwrap_or_default();
+        let store = (!is_inline).then(|| self.add_node(frame, step as usize, checkpoints));
+        self.frames[frame].copies.insert(wire, Copy { store, stage: Stage::Copying });
+    }
+
+    fn remove_copy(&mut self, frame: FrameId, wire: WireId) {
+        let copy = self.frames[frame].copies.remove(&wire).expect("the copy exists");
+        copy.replay().into_iter().chain(copy.store).for_each(|node| self.remove_node(node));
+        self.streams.unfix(self.frames[frame].streams[wire as usize]);
+    }
+
+    pub(super) fn drop_copies(&mut self, frame: FrameId) {
+        while let Some((&wire, _)) = self.frames[frame].copies.first_key_value() {
+            self.remove_copy(frame, wire);
+        }
+    }
+
+    /// The node runs again or is frozen, so spare copies of what it gave that are under way are of no use.
+    pub(super) fn drop_spare_copies(&mut self, id: NodeId) {
+        let (frame, plan) = (self.nodes[id].frame, self.nodes[id].plan.clone());
+        for &wire in &plan.steps[self.nodes[id].index].node.outputs {
+            let is_copying = matches!(self.frames[frame].copies.get(&wire), Some(Copy { stage: Stage::Copying, .. }));
+            if is_copying && copying(&plan, wire).need == Need::None {
+                self.remove_copy(frame, wire);
+            }
+        }
+    }
+
+    /// Has the frame looked at for spare copies, once what has just finished in it has waited long enough.
+    pub(super) fn consider_copies_later(&mut self, frame: FrameId) {
+        if self.frames[frame].copies_due.is_none_or(|due| due < self.now + SPARE_COPY_PATIENCE) {
+            let due = self.now + SPARE_COPY_PATIENCE + SPARE_COPY_SLACK;
+            self.frames[frame].copies_due = Some(due);
+            self.lingering.push_back((due, frame));
+        }
+    }
+
+    pub(super) fn consider_due_copies(&mut self) {
+        let is_gone = |(_, frame): &mut (Time, FrameId)| !self.frames.contains_key(*frame);
+        while self.lingering.pop_front_if(is_gone).is_some() {}
+        while let Some((_, frame)) = self.lingering.pop_front_if(|(due, _)| *due <= self.now) {
+            if self.frames.contains_key(frame) && self.premises(frame).settled {
+                self.consider_copies(frame);
+            }
+        }
+    }
+
+    /// Tries all that has finished together, which needs the fewest copies, and then each step with what it read.
+    fn consider_copies(&mut self, frame: FrameId) {
+        let plan = self.frames[frame].plan.clone();
+        let is_unsettled = |wire| !self.streams.is_wholly_settled(self.frames[frame].streams[wire as usize]);
+        let mut sets = Vec::new();
+        for (step, &id) in self.frames[frame].nodes.iter().enumerate().filter(|&(_, &id)| self.is_ripe(id)) {
+            let mut cone = plan.cone(reads(&self.nodes[id].step().node), is_unsettled);
+            cone[step] = true;
+            let mut members = self.members(frame, &cone);
+            let has_unsettled_input = |id: NodeId| {
+                let mut inputs = reads(&self.nodes[id].step().node).zip(&self.nodes[id].readers);
+                inputs.any(|(wire, &reader)| wire < plan.inputs && !self.streams.is_settled(reader))
+            };
+            if members.all(|id| self.is_ripe(id) && !has_unsettled_input(id)) {
+                drop(members);
+                sets.push(cone);
+            }
+        }
+        let all = (0..plan.standing).map(|step| sets.iter().any(|set| set[step])).collect();
+        if !self.try_copies(frame, &plan, all) {
+            sets.into_iter().rev().for_each(|set| _ = self.try_copies(frame, &plan, set));
+        }
+    }
+
+    fn members<'a>(&'a self, frame: FrameId, set: &'a [bool]) -> impl Iterator<Item = NodeId> + 'a {
+        self.frames[frame].nodes.iter().zip(set).filter(|(_, inside)| **inside).map(|(&id, _)| id)
+    }
+
+    /// Whether the node has been finished, and uncommitted, for long enough.
+    fn is_ripe(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let has_finished = node.done && node.checkpoints.last().is_some_and(|last| !last.holds_unfinished());
+        has_finished && !node.frozen && !self.is_group_closed(id) && self.now >= node.done_at + SPARE_COPY_PATIENCE
+    }
+
+    /// Starts the copies that committing a set of steps takes, if they are worth it. Says whether they are.
+    fn try_copies(&mut self, frame: FrameId, plan: &Plan, set: Vec<bool>) -> bool {
+        let members: Vec<NodeId> = self.members(frame, &set).collect();
+        let stream = |wire: WireId| self.frames[frame].streams[wire as usize];
+        let mut wires = plan.wires_leaving(&set);
+        wires.retain(|&wire| !self.streams.is_wholly_settled(stream(wire)));
+        wires.retain(|wire| !self.frames[frame].copies.contains_key(wire));
+        let bulky = || wires.iter().copied().filter(|&wire| self.streams.whole(stream(wire)).is_none());
+        let feeds_only_sinks = |wire| {
+            let mut readers = plan.steps[..plan.standing].iter().filter(|it| reads(&it.node).any(|it| it == wire));
+            !plan.outputs.contains(&wire) && readers.all(|step| step.is_root_sink())
+        };
+        let bytes: u64 = bulky().map(|wire| self.streams.head(stream(wire)).offset).sum();
+        let worked: Time = members.iter().map(|&id| self.nodes[id].worked).sum();
+        let is_worth_it = members.iter().any(|&id| self.nodes[id].step().contents.has(Contents::COMMAND))
+            && bytes as f64 <= worked.as_secs_f64() * COPY_BYTES_A_WORKED_SECOND
+            && bulky().all(|wire| self.streams.holds_all(stream(wire)) && !feeds_only_sinks(wire));
+        if is_worth_it {
+            for wire in wires {
+                let is_inline = self.streams.whole(self.frames[frame].streams[wire as usize]).is_some();
+                self.add_copy(frame, wire, is_inline, false);
+            }
+            members.into_iter().for_each(|id| self.commit_soon(id));
+        }
+        is_worth_it
+    }
+
+    /// Makes the node stand for its last checkpoint from now on.
+    pub(super) fn freeze(&mut self, id: NodeId, last: Arc<Checkpoint>) {
+        self.halt(id);
+        self.adopt_endings(id, &last);
+        self.stand_in(id, &last);
+        let node = &mut self.nodes[id];
+        node.frozen = true;
+        node.checkpoints.pop_if(|checkpoint| checkpoint.done);
+        node.checkpoints.push(last);
+        self.set_done(id, true);
+    }
+
+    /// Puts a replay in the place of a frozen producer. It starts once a reader needs data that is no longer held.
+    pub(super) fn add_replay(&mut self, frame: FrameId, wire: WireId) {
+        let replay = self.add_node(frame, copying(&self.frames[frame].plan, wire).replay as usize, Vec::new());
+        let node = &mut self.nodes[replay];
+        (node.state, node.done) = (State::Finished { state: Bytes::new(), sinks: Cut::new() }, true);
+        self.frames[frame].copies.get_mut(&wire).expect("it is kept").stage = Stage::Committing { replay };
+    }
+
+    /// The root has committed a connection's copy.
+    pub(super) fn settle(&mut self, frame: FrameId, wire: WireId, end: Pos) {
+        let copy = self.frames[frame].copies.get_mut(&wire).expect("it is kept");
+        let replay = copy.replay().expect("it is being committed");
+        copy.stage = Stage::Settled { replay, end };
+        self.streams.fix(self.frames[frame].streams[wire as usize], end);
+        self.wake(replay);
+    }
+
+    /// What a frozen step read can't change, but an engine that starts from old checkpoints may say so for a moment.
+    /// The step then reads it all again and drops it, so that its producer gets to the true end.
+    pub(super) fn run_frozen(&mut self, id: NodeId) {
+        for reader in self.nodes[id].readers.clone() {
+            if self.streams.rollback(reader).is_some() {
+                self.streams.seek(reader, Pos::START);
+            }
+            while self.streams.is_active(reader) {
+                match self.streams.peek(reader, u64::MAX) {
+                    Next::Pieces(pieces) => self.streams.advance(reader, pieces[pieces.len() - 1].1),
+                    Next::End => self.streams.stop(reader),
+                    Next::Barrier => {}
+                    Next::Wait => break,
+                }
+            }
+        }
+    }
+
+    /// The root has refused the commit that froze these steps.
+    pub(super) fn thaw(&mut self, frame: FrameId, frozen: &[u32], kept: &[(WireId, Pos)]) {
+        let plan = self.frames[frame].plan.clone();
+        for &(wire, _) in kept {
+            let copy = self.frames[frame].copies.get_mut(&wire).expect("it is kept");
+            let replay = copy.replay().expect("it is being committed");
+            copy.stage = Stage::Copying;
+            self.remove_node(replay);
+            let producer = self.frames[frame].nodes[copying(&plan, wire).producer as usize];
+            self.producers[self.frames[frame].streams[wire as usize]] = Producer::Node(producer);
+            self.take_updates(frame, [Update::Settled { path: self.replay_path(frame, wire), end: None }], true);
+        }
+        for &step in frozen {
+            let Some(id) = self.node_at(frame, step) else { continue };
+            let last = self.nodes[id].checkpoints.last().cloned().expect("it has finished");
+            self.nodes[id].frozen = false;
+            self.set_done(id, false);
+            self.adopt_endings(id, &last);
+            self.stand_in(id, &last);
+            // It counts as finished again once its inputs agree, and until then this is what is to be staged again.
+            self.nodes[id].checkpoints.push(last);
+        }
+    }
+}

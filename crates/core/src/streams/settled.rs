@@ -1,0 +1,89 @@
+//! How much of a nondeterministic stream is *settled*: the same in every later attempt, and always to be had again.
+
+use super::{Check, Event, Mode, ReaderId, Stream, StreamId, Streams};
+use crate::Time;
+use crate::checkpoints::{End, Pos};
+
+/// A copy to the run's state is worth making if it is no larger than this for each second that its commands worked.
+pub(crate) const COPY_BYTES_A_WORKED_SECOND: f64 = 5e6;
+
+impl Stream {
+    pub(super) fn settled_rank(&self) -> u64 {
+        if self.fixed.is_some() || !self.nondeterministic { u64::MAX } else { self.settled }
+    }
+
+    /// Whether it has come slowly enough so far that a copy may be worth making, and none of it has been dropped.
+    pub(super) fn may_be_copied(&self, now: Time) -> bool {
+        let allowed = |since: Time| now.saturating_sub(since).as_secs_f64() * COPY_BYTES_A_WORKED_SECOND;
+        self.worked_since.is_some_and(|since| self.head.offset as f64 <= allowed(since))
+            && self.buffer.base().is_none_or(|base| base == 0)
+    }
+}
+
+impl Streams {
+    pub fn settled_rank(&self, id: StreamId) -> u64 {
+        self.streams[id].settled_rank()
+    }
+
+    pub fn is_wholly_settled(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        stream.settled_rank() == u64::MAX || (stream.head.ended() && stream.head.rank() <= stream.settled)
+    }
+
+    /// Whether the reader has got as far as `pos`, and by settled data.
+    pub fn is_settled_at(&self, id: ReaderId, pos: Pos) -> bool {
+        let reader = &self.readers[id];
+        let stream = &self.streams[reader.stream];
+        let is_checked = matches!(reader.mode, Mode::Active | Mode::Stopped) && reader.check == Check::Good;
+        !stream.nondeterministic || (is_checked && pos.rank() <= reader.pos.rank().min(stream.settled_rank()))
+    }
+
+    /// Whether all that the reader has taken is settled.
+    pub fn is_settled(&self, id: ReaderId) -> bool {
+        self.is_settled_at(id, self.readers[id].pos)
+    }
+
+    /// Says that all that has been produced is settled. Where it was stopped short depends on timing.
+    pub fn settle_so_far(&mut self, id: StreamId) {
+        let head = self.streams[id].head;
+        self.settle_up_to(id, if head.end == End::Short { head.with_end(End::NotYet) } else { head }.rank());
+    }
+
+    pub(super) fn settle_up_to(&mut self, id: StreamId, rank: u64) {
+        let stream = &mut self.streams[id];
+        let rank = if stream.presumed { 0 } else { rank.min(stream.head.rank()) };
+        if rank > stream.settled_rank() {
+            stream.settled = rank;
+            self.events.push_back(Event::Settled(id));
+            self.touch(id);
+        }
+    }
+
+    /// Says that the whole stream is settled and ends here, whatever becomes of its producer.
+    pub fn fix(&mut self, id: StreamId, end: Pos) {
+        let stream = &mut self.streams[id];
+        (stream.fixed, stream.worked_since) = (Some(end), None);
+        self.events.push_back(Event::Settled(id));
+        self.touch(id);
+    }
+
+    pub fn unfix(&mut self, id: StreamId) {
+        self.streams[id].fixed = None;
+    }
+
+    /// A command begins the work that this stream comes from. It is kept for as long as a copy may be worth making.
+    pub fn begin_work(&mut self, id: StreamId) {
+        let stream = &mut self.streams[id];
+        stream.worked_since = (stream.nondeterministic && stream.fixed.is_none()).then_some(self.now);
+    }
+
+    /// Whether a new reader could have all of it from here.
+    pub fn holds_all(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        stream.head.end.is_final() && stream.buffer.is_unbroken(stream.head.offset)
+    }
+
+    pub fn readers_of(&self, id: StreamId) -> Vec<ReaderId> {
+        self.streams[id].readers.clone()
+    }
+}
