@@ -30,6 +30,8 @@ pub struct Object {
 pub struct Head {
     pub etag: Option<String>,
     pub len: u64,
+    /// Seconds since 1970, by the server's clock.
+    pub modified_s: i64,
     /// Whether the bucket keeps this content when the object is replaced.
     pub is_versioned: bool,
     /// Some servers answer for the marker of a folder under the name without its `/`.
@@ -196,8 +198,9 @@ impl Head {
         });
         let is_versioned = answer.meta.version.as_ref().is_some_and(|version| !matches!(&**version, "" | "null"));
         let is_folder = answer.attributes.get(&Attribute::ContentType).is_some_and(|kind| **kind == *FOLDER_TYPE);
-        let (etag, len) = (answer.meta.e_tag.clone(), answer.meta.size);
-        Self { etag, len, is_versioned, is_folder, metadata: metadata.collect() }
+        let (etag, len, modified_s) =
+            (answer.meta.e_tag.clone(), answer.meta.size, answer.meta.last_modified.timestamp());
+        Self { etag, len, modified_s, is_versioned, is_folder, metadata: metadata.collect() }
     }
 }
 

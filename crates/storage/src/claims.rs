@@ -75,6 +75,10 @@ impl Claims {
         self.read_and_written(path).inspect_err(|clash| _ = is_owned.then(|| self.late_clash = Some(clash.clone())))
     }
 
+    pub fn reword_late_clash(&mut self, clash: &Fault) {
+        self.late_clash.iter_mut().for_each(|known| known.clone_from(clash));
+    }
+
     /// A commit that has taken its paths can still be stopped, until its record is written.
     pub fn take_late_clash(&mut self) -> Result<()> {
         self.late_clash.take().map_or(Ok(()), Err)

@@ -61,7 +61,7 @@ impl<T: Copy> Paths<T> {
         self.items.is_empty()
     }
 
-    fn iter(&self) -> impl Iterator<Item = (PathBuf, T)> {
+    pub fn iter(&self) -> impl Iterator<Item = (PathBuf, T)> {
         self.items.iter().scan(Vec::new(), |path, (shared, rest, fact)| {
             path.truncate(*shared);
             path.extend(rest);
@@ -135,13 +135,14 @@ pub fn check_if_suspicious(root: &Root) -> Result<()> {
 pub fn check_outputs(root: &Root) -> Result<()> {
     visit(root, |entry| match entry {
         Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| check_output(root, &path, written)),
+        Entry::Remote(fact) => fact.check_outputs(root),
         _ => Ok(()),
     })
 }
 
 /// Takes over what earlier roots claimed, and fails unless it is all as they left it.
 pub fn recall(root: &Root) -> Result<()> {
-    let mut gone = (0, None);
+    let (mut gone, unchecked) = ((0, None), Mutex::default());
     visit(root, |entry| match entry {
         Entry::Read(paths) => paths.iter().try_for_each(|(path, identity)| {
             root.claims.lock().read(&path)?;
@@ -159,8 +160,10 @@ pub fn recall(root: &Root) -> Result<()> {
             root.claims.lock().write(&path, written.owner)?;
             check_output(root, &path, written)
         }),
+        Entry::Remote(fact) => fact.recall(root, &unchecked),
         _ => Ok(()),
     })?;
+    unchecked.into_inner().report(root);
     if let (count, Some(first)) = gone {
         let others = if count > 1 { format!(", like {} more", count - 1) } else { String::new() };
         let notice =

@@ -46,8 +46,8 @@ pub enum Entry<'a> {
     Read(Paths<footprint::Read>),
     /// Files that the run has published. Kept in the ledger.
     Written(Paths<footprint::Written>),
-    /// The URL of a folder in object storage that the run may leave something in. Kept in the ledger.
-    UploadsIn(&'a str),
+    /// About object storage or the web. Kept in the ledger.
+    Remote(crate::remote::Fact),
     /// Standard output is a file.
     PrintingTo(PrintedFile),
 }
@@ -62,7 +62,7 @@ impl Entry<'_> {
                 | Self::Area(_)
                 | Self::Read(_)
                 | Self::Written(_)
-                | Self::UploadsIn(_)
+                | Self::Remote(_)
         )
     }
 }
@@ -112,7 +112,7 @@ impl Summary {
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } => {}
-            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::UploadsIn(_) => {}
+            Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) => {}
         }
     }
 

@@ -2,9 +2,10 @@
 
 use super::batch::Staged;
 use super::metadata::{run_of, stamp_of};
-use super::{keeping, wait};
+use super::{Fact, keeping, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
+use crate::footprint::Paths;
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::sinks::{Publisher, SinkState};
@@ -27,9 +28,16 @@ impl Completion {
         Ok(Self { target: Object::parse(&state.path)? })
     }
 
-    fn for_each(&self, from: &SinkState, to: &SinkState, work: impl AsyncFn(&Staged) -> Result<()>) -> Result<()> {
-        let visited = to.uploads.visit(&self.target, from.files(), |staged, _| {
-            wait(stream::iter(staged).map(|staged| work(staged)).buffer_unordered(REQUESTS_MAX).try_collect())
+    /// Works on many at once, and then gives their batch to `after`.
+    fn for_each(
+        &self,
+        (from, to): (&SinkState, &SinkState),
+        work: impl AsyncFn(&Staged) -> Result<()>,
+        after: impl Fn(&[Staged]) -> Result<()>,
+    ) -> Result<()> {
+        let visited = to.uploads.visit(&self.target, from.files(), |batch, _| {
+            let work = stream::iter(batch).map(|staged| work(staged));
+            wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(batch))
         });
         if visited == Err(Fault::StaleState) { lost(&self.target) } else { visited }
     }
@@ -42,6 +50,10 @@ impl Completion {
             Some(head) if is_published(root, object, &head, staged).await? => Ok(()),
             _ if is_gone => lost(object),
             Some(head) => {
+                // A wrong guess from the times costs only a look, or leaves it to the end of the run.
+                if run_of(&head.metadata).is_some() && head.modified_s >= root.created_ns / 1_000_000_000 {
+                    root.footprint.suspect_rival();
+                }
                 let folder = if object.key() == self.target.key() { &object.parent() } else { &self.target };
                 keeping::keep(root, folder, object, &head).await
             }
@@ -56,20 +68,35 @@ impl Publisher for Completion {
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
-        self.for_each(from, to, async |staged| {
+        let prepare = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
             let name = upload.object.to_string();
-            let claimed = root.claims.lock().write(Path::new(&name), key_of(&(to.id, staged.index)));
-            keeping::name_in_clash(root, &name, claimed)?;
+            // An earlier root may have read it.
+            let is_read = root.identities.lock().is_known(key_of(&name))?;
+            keeping::claim(root, &name, |claims, path| match is_read {
+                true => claims.read_and_written(path),
+                false => claims.write(path, owner(to, staged)),
+            })?;
             self.prepare_upload(root, staged, upload).await
-        })
+        };
+        self.for_each((from, to), prepare, |_| Ok(()))
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
-        self.for_each(from, to, async |staged| match staged.upload(&self.target)? {
+        let publish = async |staged: &Staged| match staged.upload(&self.target)? {
             Some(upload) => publish_upload(root, staged, upload).await.map(|()| root.leftovers.note_published()),
             None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.folder_metadata()).await?),
-        })
+        };
+        let note = |batch: &[Staged]| {
+            let mut written = Paths::default();
+            for staged in batch {
+                if let Some(upload) = staged.upload(&self.target)? {
+                    written.push(Path::new(&upload.object.to_string()), owner(to, staged));
+                }
+            }
+            if written.is_empty() { Ok(()) } else { Fact::Written(written).note(root) }
+        };
+        self.for_each((from, to), publish, note)
     }
 
     fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
@@ -80,6 +107,10 @@ impl Publisher for Completion {
     }
 
     fn discard(&mut self, _root: &Root) {}
+}
+
+fn owner(sink: &SinkState, staged: &Staged) -> u64 {
+    key_of(&(sink.id, staged.index))
 }
 
 async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<()> {

@@ -37,9 +37,8 @@ impl Download {
         Self { object, etag, len, range_bytes, asked: 0..0, held, ahead }
     }
 
-    /// Servers quote an ETag in some answers and not in others.
     pub fn identity(&self) -> u64 {
-        key_of(&(self.etag.as_ref().map(|etag| etag.trim_matches('"')), self.len))
+        identity(self.etag.as_deref(), self.len)
     }
 
     /// What it holds, or has asked for.
@@ -77,6 +76,11 @@ impl Download {
         self.asked.start += data.len() as u64;
         Ok(data)
     }
+}
+
+/// Servers quote an ETag in some answers and not in others.
+pub(super) fn identity(etag: Option<&str>, len: u64) -> u64 {
+    key_of(&(etag.map(|etag| etag.trim_matches('"')), len))
 }
 
 async fn fetch(object: Object, etag: Option<String>, range: Range<u64>) -> Result<(Metadata, Bytes)> {

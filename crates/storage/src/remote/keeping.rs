@@ -2,12 +2,15 @@
 //!
 //! A step that starts later may yet read or write the same object. That clash fails the run, and names the copy.
 
-use super::leftovers::{hidden_name, note_folder};
+use super::Fact;
+use super::leftovers::hidden_name;
+use crate::claims::Claims;
 use crate::encoding::key_of;
-use crate::error::{Result, fail};
+use crate::error::Result;
 use crate::root::Root;
 use offshoot_s3::{ErrorKind, Head, Object};
 use offshoot_treatment::Fault;
+use std::path::Path;
 
 /// In place of the length of the URL of the folder that holds the copy.
 const IN_VERSIONS: u64 = u64::MAX;
@@ -15,11 +18,11 @@ const IN_VERSIONS: u64 = u64::MAX;
 /// `head` is that of the object as it stands, and `folder` is one that the object is in.
 pub(super) async fn keep(root: &Root, folder: &Object, object: &Object, head: &Head) -> Result<()> {
     let (name, folder_name) = (object.to_string(), folder.to_string());
-    if root.identities.lock().get(fact(&name))?.is_some() {
+    if root.identities.lock().is_known(fact(&name))? {
         return Ok(());
     }
     if !head.is_versioned {
-        note_folder(root, &folder_name)?;
+        Fact::Folder(folder_name.clone()).note_once(root)?;
         root.leftovers.note_copy();
         match object.copy_to(&folder.below(&hidden_name(root.run_id, key_of(&name)))?, head).await {
             // The keys may be for this one object, and an archived object can't be read at all.
@@ -31,15 +34,20 @@ pub(super) async fn keep(root: &Root, folder: &Object, object: &Object, head: &H
     root.identities.lock().first_seen(&root.journal, fact(&name), place).map(drop)
 }
 
-/// Adds to the failure of a claim where the object's old content is.
-pub(super) fn name_in_clash(root: &Root, object: &str, claimed: Result<()>) -> Result<()> {
-    let Err(Fault::Failed(clash)) = &claimed else { return claimed };
-    let place = match root.identities.lock().get(fact(object))? {
-        None => return claimed,
-        Some(IN_VERSIONS) => "among the bucket's versions of it".into(),
-        Some(len) => format!("in `{}/{}`", &object[..len as usize], hidden_name(root.run_id, key_of(&object))),
+/// Makes a claim on an object, and adds to a clash where the object's old content is.
+pub(super) fn claim(root: &Root, object: &str, make: impl FnOnce(&mut Claims, &Path) -> Result<()>) -> Result<()> {
+    let kept = root.identities.lock().get(fact(object))?;
+    let mut claims = root.claims.lock();
+    let (clash, place) = match (make(&mut claims, Path::new(object)), kept) {
+        (Err(Fault::Failed(clash)), Some(IN_VERSIONS)) => (clash, "among the bucket's versions of it".into()),
+        (Err(Fault::Failed(clash)), Some(len)) => {
+            (clash, format!("as `{}/{}`", &object[..len as usize], hidden_name(root.run_id, key_of(&object))))
+        }
+        (claimed, _) => return claimed,
     };
-    fail(format!("{clash}. What it held before the run is kept {place}"))
+    let clash = Fault::Failed(format!("{clash}. The object from before the run is kept {place}"));
+    claims.reword_late_clash(&clash);
+    Err(clash)
 }
 
 fn fact(object: &str) -> u64 {

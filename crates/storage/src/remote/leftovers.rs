@@ -4,7 +4,7 @@
 //! A lost engine can't say what it had begun, and a listing of uploads doesn't say whose they are. So the root notes
 //! each object before its upload begins, and aborts only uploads to those.
 
-use super::wait;
+use super::{Fact, wait};
 use crate::encoding::key_of;
 use crate::error::Result;
 use crate::journal::{self, Entry};
@@ -45,15 +45,6 @@ fn hidden_start(run_id: u64) -> String {
     format!(".offshoot-{run_id:016x}-")
 }
 
-pub(super) fn note_folder(root: &Root, folder: &str) -> Result<()> {
-    let (mut identities, key) = (root.identities.lock(), key_of(&("staging folder", folder)));
-    if identities.get(key)?.is_none() {
-        root.journal.append(&Entry::UploadsIn(folder))?;
-        identities.first_seen(&root.journal, key, 0)?;
-    }
-    Ok(())
-}
-
 pub(super) fn note_upload(root: &Root, object: &str) -> Result<()> {
     root.leftovers.unfinished.fetch_add(1, Relaxed);
     root.identities.lock().first_seen(&root.journal, upload_key(object), 0).map(drop)
@@ -71,7 +62,7 @@ pub fn sweep(root: &Root) {
     }
     let mut folders = BTreeSet::new();
     _ = journal::read(&root.folder.path, |entry| {
-        if let Entry::UploadsIn(folder) = entry {
+        if let Entry::Remote(Fact::Folder(folder)) = entry {
             folders.insert(folder.to_string());
         }
     });

@@ -4,6 +4,7 @@
 //! a window that sorts them, and a restart lists from the beginning, since "after this key" could skip some.
 
 use super::download::Download;
+use super::footprint::ObjectGlob;
 use super::metadata::{header_of, stamp_of};
 use super::mirror::RecordFinder;
 use super::registrar::{Question, ask};
@@ -49,7 +50,8 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
     let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
     let base = Object::parse(format!("{bucket}{base}"))?;
-    wait(ask(store.clone(), Question::Globs { base: base.to_string(), glob: text.to_owned().into(), excluded }))?;
+    let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
+    wait(ask(store.clone(), Question::Globs(claimed)))?;
     files::start(&start, |position| {
         Ok(ObjectListing {
             store: store.clone(),

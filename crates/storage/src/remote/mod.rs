@@ -6,6 +6,7 @@
 mod batch;
 mod completion;
 pub mod download;
+mod footprint;
 mod keeping;
 mod leftovers;
 pub mod listing;
@@ -19,6 +20,7 @@ pub mod web;
 
 pub use batch::Batch;
 pub use completion::Completion;
+pub use footprint::Fact;
 pub use leftovers::{Leftovers, sweep};
 pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, Tenure, local_folder};
 

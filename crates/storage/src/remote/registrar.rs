@@ -2,15 +2,15 @@
 //!
 //! A question may be asked twice, so each is safe to repeat.
 
+use super::footprint::{Fact, ObjectGlob};
 use super::keeping;
 use crate::encoding::{decode, encode, key_of};
 use crate::error::{Result, fail};
+use crate::footprint::Paths;
 use crate::root::Root;
 use crate::sinks::{SinkState, Sinks};
 use crate::sources::changed;
-use crate::sources::pattern::Pattern;
 use crate::store::Store;
-use bytes::Bytes;
 use futures::channel::oneshot;
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
@@ -28,8 +28,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 pub(super) enum Question {
     /// These objects are read, and have these identities.
     Reads(Vec<(String, u64)>),
-    /// Whatever this glob could match below `base` is read.
-    Globs { base: String, glob: Bytes, excluded: Vec<Bytes> },
+    /// Whatever this glob could match is read.
+    Globs(ObjectGlob),
+    /// A URL is read. Its name leaves out any password and query.
+    Downloads { name: String, is_whole: bool },
     /// Gives the first value that was ever offered for the key.
     FirstSeen { key: u64, value: u64 },
     /// This sink stages in `folder`. Gives the run's id.
@@ -98,22 +100,11 @@ pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
 
 fn register(root: &Root, question: Question) -> Result<u64> {
     match question {
-        Question::Reads(objects) => {
-            for (name, identity) in objects {
-                let claimed = root.claims.lock().read(Path::new(&name));
-                keeping::name_in_clash(root, &name, claimed)?;
-                if !root.identities.lock().is_unchanged(&root.journal, key_of(&name), identity)? {
-                    return changed(name);
-                }
-            }
-        }
-        Question::Globs { base, glob, excluded } => {
-            let key = key_of(&(&glob, &excluded));
-            let glob = Pattern::new(glob, excluded)?.to_glob()?;
-            root.claims.lock().read_glob(Path::new(base.trim_end_matches('/')), key, glob);
-        }
+        Question::Reads(objects) => register_reads(root, objects)?,
+        Question::Globs(glob) => glob.claim(root).and_then(|()| Fact::Glob(glob).note_once(root))?,
+        Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root)?,
         Question::FirstSeen { key, value } => return root.identities.lock().first_seen(&root.journal, key, value),
-        Question::Stages { folder } => return super::leftovers::note_folder(root, &folder).map(|()| root.run_id),
+        Question::Stages { folder } => return Fact::Folder(folder).note_once(root).map(|()| root.run_id),
         Question::Uploads { object } => super::leftovers::note_upload(root, &object)?,
         Question::Acknowledged(state) => {
             let sink = Sinks::find(root, &state.first())?;
@@ -121,4 +112,20 @@ fn register(root: &Root, question: Question) -> Result<u64> {
         }
     }
     Ok(0)
+}
+
+fn register_reads(root: &Root, objects: Vec<(String, u64)>) -> Result<()> {
+    let mut new = Paths::default();
+    let registered = objects.into_iter().try_for_each(|(name, identity)| {
+        keeping::claim(root, &name, |claims, path| claims.read(path))?;
+        let (mut identities, key) = (root.identities.lock(), key_of(&name));
+        if !identities.is_known(key)? {
+            new.push(Path::new(&name), identity);
+        }
+        if identities.is_unchanged(&root.journal, key, identity)? { Ok(()) } else { changed(name) }
+    });
+    if !new.is_empty() {
+        Fact::Read(new).note(root)?;
+    }
+    registered
 }

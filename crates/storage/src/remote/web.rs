@@ -11,6 +11,7 @@ use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
+use crate::root::Root;
 use crate::sources::changed;
 use crate::store::Store;
 use backon::Retryable;
@@ -74,8 +75,8 @@ impl Edition {
 
 pub fn read(store: &Arc<Store>, url: &str, start: Start) -> Result<Box<dyn Treatment>> {
     let url = Url::parse(url).map_err(|error| Fault::Failed(format!("can't read a URL: {error}")))?;
-    // A password or a query may be a secret.
-    let name = format!("{}{}", url.origin().ascii_serialization(), url.path());
+    let name = name_of(url.as_str());
+    wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == url.as_str() }))?;
     let state = decode_state(start.state)?.unwrap_or_default();
     Ok(Box::new(Download {
         store: store.clone(),
@@ -86,6 +87,37 @@ pub fn read(store: &Arc<Store>, url: &str, start: Start) -> Result<Box<dyn Treat
         answer: None,
         held: Bytes::new(),
     }))
+}
+
+/// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
+pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
+    let Some(answer) = look(url).await?.filter(|answer| answer.status() == StatusCode::OK) else { return Ok(false) };
+    let strong = header(&answer, ETAG).filter(|etag| etag.starts_with('"'));
+    let strong = strong.map(|etag| (key_of(&url), key_of(&(Some(etag), None::<u64>))));
+    let weak = weak_tags(&answer).into_iter().map(|(what, value)| (key_of(&(url, what)), value));
+    let Some((key, value)) = strong.into_iter().chain(weak).next() else { return Ok(false) };
+    let first = root.identities.lock().get(key)?;
+    if first.is_some_and(|first| first != value) { changed(url) } else { Ok(first.is_some()) }
+}
+
+/// Whether the server says that there is nothing there. Any other trouble is left for the read to meet.
+pub async fn is_absent(url: &str) -> Result<bool> {
+    Ok(look(url).await?.is_some_and(|answer| matches!(answer.status(), StatusCode::NOT_FOUND | StatusCode::GONE)))
+}
+
+/// The head of an answer. Not every server takes `HEAD`, and a signed URL doesn't.
+async fn look(url: &str) -> Result<Option<Response>> {
+    let client = client()?;
+    let once = || async {
+        let answer = client.get(url).header(ACCEPT_ENCODING, "identity").send().await.map_err(drop)?;
+        if is_passing(answer.status()) { Err(()) } else { Ok(answer) }
+    };
+    Ok(once.retry(PAUSES.with_max_times(RETRIES_MAX)).await.ok())
+}
+
+/// For messages: a password or a query may be a secret.
+pub fn name_of(url: &str) -> String {
+    Url::parse(url).map_or("a URL".into(), |url| format!("{}{}", url.origin().ascii_serialization(), url.path()))
 }
 
 struct Download {
