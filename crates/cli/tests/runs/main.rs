@@ -2,10 +2,17 @@
 #![cfg(target_os = "linux")]
 
 mod examples;
+#[path = "../../../storage/tests/remote/own_process.rs"]
+mod own_process;
 #[path = "../places/mod.rs"]
 mod places;
 mod progress;
+#[path = "../../../storage/tests/remote/seaweed.rs"]
+#[allow(dead_code)]
+mod seaweed;
 mod support;
+
+use own_process::in_own_process;
 
 /// What a run does when nothing goes wrong with its engines.
 mod contract {
@@ -19,6 +26,7 @@ mod contract {
     mod items;
     mod libraries;
     mod logs;
+    mod objects;
     mod outputs;
     mod paths;
     mod programs;
@@ -29,6 +37,7 @@ mod contract {
     mod steps;
     mod streams;
     mod trees;
+    mod urls;
 }
 
 /// Engines that die, freeze, are cut off or are moved.

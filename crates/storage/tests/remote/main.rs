@@ -2,35 +2,18 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+mod keys;
 mod objects;
+mod own_process;
 mod scripted;
 mod seaweed;
 mod state;
 mod web;
 
 use harness::assert_fails;
+use own_process::in_own_process;
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::process::Command;
-
-/// Settings come from the environment, so each test runs again in a process of its own. That one is given nothing
-/// else, and so no real keys or proxies.
-fn in_own_process<T>(set_up: impl FnOnce() -> (T, Vec<(&'static str, String)>), test: impl FnOnce()) -> Option<T> {
-    const INSIDE: &str = "OFFSHOOT_TEST_INSIDE";
-    if std::env::var_os(INSIDE).is_some() {
-        test();
-        return None;
-    }
-    let (servers, settings) = set_up();
-    let name = std::thread::current().name().unwrap().to_owned();
-    let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args([&name, "--exact", "--include-ignored"]).env_clear().env(INSIDE, "1").envs(settings);
-    let local = tempfile::tempdir().unwrap();
-    let output = command.env(offshoot_storage::LOCAL_STATE_VARIABLE, local.path()).output().unwrap();
-    let report = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && report.contains("1 passed"), "{report}");
-    Some(servers)
-}
 
 #[test]
 fn without_keys_nothing_is_asked_of_anyone() {

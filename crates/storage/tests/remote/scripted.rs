@@ -9,8 +9,11 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
+/// In place of a status: the connection stays open, and nothing comes.
+const SILENCE: u16 = 0;
+
 #[derive(Default)]
-struct Reply {
+pub struct Reply {
     status: u16,
     /// Whole lines.
     headers: &'static str,
@@ -19,11 +22,11 @@ struct Reply {
     is_cut: bool,
 }
 
-fn reply(status: u16, body: impl Into<Vec<u8>>) -> Option<Reply> {
+pub fn reply(status: u16, body: impl Into<Vec<u8>>) -> Option<Reply> {
     Some(Reply { status, body: body.into(), ..Reply::default() })
 }
 
-fn error(status: u16, code: &str) -> Option<Reply> {
+pub fn error(status: u16, code: &str) -> Option<Reply> {
     reply(status, format!("<Error><Code>{code}</Code><Message>Why.</Message><Token-0>the-token</Token-0></Error>"))
 }
 
@@ -38,7 +41,7 @@ fn page<K: Display>(keys: impl IntoIterator<Item = (K, usize)>, ending: &str) ->
     reply(200, format!("<ListBucketResult>{items}{ending}</ListBucketResult>"))
 }
 
-fn upload_begins() -> Option<Reply> {
+pub fn upload_begins() -> Option<Reply> {
     reply(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 }
 
@@ -53,12 +56,17 @@ fn with_replies<const N: usize>(replies: [(&'static str, Option<Reply>); N], tes
     with_script(answer, test);
 }
 
-/// `answer` gets a request's first line and its body. It gives `None` to reset the connection.
-fn with_script(mut answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static, test: impl FnOnce()) {
+/// Gives its URL. `answer` gets a request's lines and its body. It gives `None` to reset the connection.
+pub fn start_server(mut answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|socket| serve(socket, &mut answer)));
+    url
+}
+
+fn with_script(answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static, test: impl FnOnce()) {
     let set_up = || {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = ("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
-        std::thread::spawn(move || listener.incoming().flatten().for_each(|socket| serve(socket, &mut answer)));
+        let endpoint = ("AWS_ENDPOINT_URL", start_server(answer));
         ((), vec![endpoint, ("AWS_ACCESS_KEY_ID", "key".into()), ("AWS_SECRET_ACCESS_KEY", "secret".into())])
     };
     in_own_process(set_up, test);
@@ -70,10 +78,14 @@ fn serve(mut socket: TcpStream, answer: &mut impl FnMut(&str, Vec<u8>) -> Option
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     let mut body = vec![0; length.unwrap_or(0)];
     let (Some(request), Ok(())) = (head.first(), reader.read_exact(&mut body)) else { return };
-    let Some(Reply { status, headers, body, is_cut }) = answer(request, body) else {
+    let Some(Reply { status, headers, body, is_cut }) = answer(&head.join("\n"), body) else {
         return socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
     };
+    if status == SILENCE {
+        return std::mem::forget(socket);
+    }
     let length = body.len() + usize::from(is_cut);
+    let length = headers.strip_prefix("x-length: ").map_or(length, |text| text.trim().parse().unwrap());
     let range = format!("content-range: bytes 0-{}/{length}", length.saturating_sub(1));
     let fixed = "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nconnection: close";
     let head = format!("HTTP/1.1 {status} Scripted\r\n{headers}{fixed}\r\n{range}\r\ncontent-length: {length}\r\n\r\n");
@@ -253,5 +265,86 @@ fn upload_through_errors(value_bytes_max: usize) {
         engine.value_bytes_max = value_bytes_max;
         // The last error is a lasting one behind a status of 200, and must not pass for a success.
         assert_fails(engine.save("write", 1, "s3://test/a", &data(b"a")), "InvalidPart");
+    });
+}
+
+#[test]
+fn a_put_that_gets_no_answer_is_sent_again_until_the_run_has_failed() {
+    with_replies([("PUT", reply(SILENCE, "")), ("PUT", reply(200, "")), ("PUT", reply(SILENCE, ""))], || {
+        assert_eq!(notes::write("s3://test/note", b"x".into()), Ok(()));
+        offshoot_s3::limits::stop_waiting();
+        assert_fails(notes::write("s3://test/note", b"x".into()), "doesn't answer");
+    });
+}
+
+#[test]
+fn a_completion_that_loses_to_another_writer_is_a_failure() {
+    let mut is_completed = false;
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("uploads") => upload_begins(),
+        "POST" => {
+            is_completed = true;
+            reply(200, "<CompleteMultipartUploadResult><ETag>ours</ETag></CompleteMultipartUploadResult>")
+        }
+        "HEAD" if !is_completed => reply(404, ""),
+        _ => reply(200, "<Part>"),
+    };
+    with_script(answer, || {
+        let base = tempfile::tempdir().unwrap();
+        assert_fails(
+            Engine::create(base.path()).save("write", 1, "s3://test/a", &data(b"a")),
+            "something else wrote it",
+        );
+    });
+}
+
+#[test]
+fn a_large_object_is_copied_in_parts_that_cover_it() {
+    let mut copied = Vec::new();
+    let answer = move |request: &str, body: Vec<u8>| match request.split(' ').next()? {
+        "HEAD" => Some(Reply { status: 200, headers: "x-length: 6000000000\r\n", ..Reply::default() }),
+        "POST" if request.contains("uploads") => upload_begins(),
+        "PUT" => {
+            let range = request.lines().find_map(|line| line.strip_prefix("x-amz-copy-source-range: bytes="))?;
+            let (first, last) = range.split_once('-')?;
+            copied.push((first.parse::<u64>().ok()?, last.parse::<u64>().ok()?));
+            reply(200, "<CopyPartResult><ETag>&quot;p&quot;</ETag></CopyPartResult>")
+        }
+        _ => {
+            copied.sort();
+            let end = copied.iter().try_fold(0, |next, (first, last)| (*first == next).then_some(last + 1));
+            if end != Some(6_000_000_000) || String::from_utf8(body).ok()?.matches("<Part>").count() != copied.len() {
+                return error(400, "InvalidPart");
+            }
+            reply(200, "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>")
+        }
+    };
+    with_script(answer, || {
+        let [large, copy] = ["s3://test/large", "s3://test/copy"].map(|url| offshoot_s3::Object::parse(url).unwrap());
+        let head = offshoot_s3::wait(large.head()).unwrap().unwrap();
+        assert_eq!(offshoot_s3::wait(large.copy_to(&copy, &head)), Ok(()));
+    });
+}
+
+#[test]
+fn a_glob_asks_only_for_what_it_can_match() {
+    let answer = |request: &str, _| {
+        let query = request.split(' ').nth(1)?.replace("%2F", "/");
+        let Some(prefix) = query.split(['?', '&']).find_map(|pair| pair.strip_prefix("prefix=")) else {
+            return reply(206, "x");
+        };
+        let folders = "<CommonPrefixes><Prefix>logs/web-1/</Prefix></CommonPrefixes>\
+                       <CommonPrefixes><Prefix>logs/web-archive/</Prefix></CommonPrefixes>";
+        match (prefix, query.contains("delimiter=/")) {
+            ("logs/web-", true) => page([("logs/web-2", 1)], folders),
+            ("logs/web-1/app/day-", true) => {
+                page([("logs/web-1/app/day-1.txt", 1), ("logs/web-1/app/day-1.gz", 1)], "")
+            }
+            _ => error(403, "ListedTooMuch"),
+        }
+    };
+    with_script(answer, || {
+        let files = Engine::detached().read("read_files", &["s3://test/logs/web-?/app/day-*.txt"]);
+        assert_eq!(files, Ok(file("web-1/app/day-1.txt", b"x")));
     });
 }
