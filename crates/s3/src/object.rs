@@ -6,6 +6,7 @@ use crate::error::{Error, ErrorKind, Result, unless};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::Method;
+use http::header::CONTENT_TYPE;
 use object_store::path::Path;
 use object_store::{Attribute, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode};
 use offshoot_graph::{Location, ObjectUrl};
@@ -15,7 +16,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const FOLDER_TYPE: &str = "application/x-directory";
-const METADATA_PREFIX: &str = "x-amz-meta-";
 
 /// An object's own headers, by their names in lower case. Names and values are ASCII.
 pub type Metadata = BTreeMap<String, String>;
@@ -163,25 +163,25 @@ impl Object {
         self.bucket.client.delete_stream(stream::iter(keys).boxed()).count().await;
     }
 
-    /// Makes the empty object `KEY/`, which by custom stands for a folder. The library can't name it.
+    /// Makes the empty object `KEY/`, which by custom stands for a folder. The library can't name it. Some servers
+    /// keep nothing of it but its content type, so the metadata goes in that type's parameters.
     pub async fn mark_folder(&self, metadata: &Metadata) -> Result<()> {
-        let own = metadata.iter().map(|(name, value)| (format!("{METADATA_PREFIX}{name}"), value.clone()));
+        let parameters: String = metadata.iter().map(|(name, value)| format!("; {name}=\"{value}\"")).collect();
         let encryption = self.bucket.settings.encryption.iter().map(|(name, value)| (name.to_string(), value.clone()));
-        let kind = ("content-type".into(), FOLDER_TYPE.into());
-        let (key, headers) = (&self.prefix(), own.chain(encryption).chain([kind]).collect());
-        let marked = self.bucket.send(Request { method: Method::PUT, key, headers, query: &[] }).await;
+        let headers = encryption.chain([(CONTENT_TYPE.to_string(), format!("{FOLDER_TYPE}{parameters}"))]).collect();
+        let marked = self.bucket.send(Request { method: Method::PUT, key: &self.prefix(), headers, query: &[] }).await;
         marked.map(drop).map_err(|error| self.cant("write", error))
     }
 
     /// The metadata of that object, if it is there.
     pub async fn folder_marker(&self) -> Result<Option<Metadata>> {
-        let answer =
-            self.bucket.send(Request { method: Method::HEAD, key: &self.prefix(), ..Default::default() }).await;
-        let answer = unless(ErrorKind::Missing, answer).map_err(|error| self.cant("read", error))?;
-        let entry = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
-            Some((name.as_str().strip_prefix(METADATA_PREFIX)?.into(), value.to_str().ok()?.into()))
-        };
-        Ok(answer.map(|answer| answer.headers().iter().filter_map(entry).collect()))
+        let request = Request { method: Method::HEAD, key: &self.prefix(), ..Default::default() };
+        let answer = unless(ErrorKind::Missing, self.bucket.send(request).await);
+        Ok(answer.map_err(|error| self.cant("read", error))?.map(|answer| {
+            let kind = answer.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
+            let parameters = kind.split(';').filter_map(|parameter| parameter.trim().split_once('='));
+            parameters.map(|(name, value)| (name.into(), value.trim_matches('"').into())).collect()
+        }))
     }
 }
 
@@ -197,7 +197,8 @@ impl Head {
             _ => None,
         });
         let is_versioned = answer.meta.version.as_ref().is_some_and(|version| !matches!(&**version, "" | "null"));
-        let is_folder = answer.attributes.get(&Attribute::ContentType).is_some_and(|kind| **kind == *FOLDER_TYPE);
+        let is_folder =
+            answer.attributes.get(&Attribute::ContentType).is_some_and(|kind| kind.starts_with(FOLDER_TYPE));
         let (etag, len, modified_s) =
             (answer.meta.e_tag.clone(), answer.meta.size, answer.meta.last_modified.timestamp());
         Self { etag, len, modified_s, is_versioned, is_folder, metadata: metadata.collect() }

@@ -3,6 +3,7 @@
 use crate::archive::{self, Packing};
 use crate::model::{About, Problem, Run, Submission, TakeOver, UploadedPart};
 use crate::{Error, Result, blocking, random_hex};
+use backon::{ExponentialBuilder, Retryable};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::io::Write;
@@ -14,8 +15,13 @@ use tokio::time::{Instant, sleep};
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 /// Longer than the service takes to answer. A followed file that stays silent this long is asked for again.
 const SILENCE_MAX: Duration = Duration::from_secs(90);
-const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The jitter may double each.
+const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(25))
+    .with_max_delay(Duration::from_secs(1))
+    .with_jitter()
+    .without_max_times();
 /// How long a service that has never answered is tried, and how long one that has a run of ours.
 const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
 const OUTAGE_MAX: Duration = Duration::from_secs(600);
@@ -187,21 +193,17 @@ impl Client {
     }
 
     async fn send(&self, request: impl Fn() -> RequestBuilder, outage_max: Duration) -> Result<Response> {
-        let (first, mut pause) = (Instant::now(), RETRY_PAUSE_MIN);
-        loop {
-            let error = match request().send().await {
-                Ok(response) if response.status().is_success() => return Ok(response),
-                Ok(response) if response.status().is_client_error() => return Err(refusal(response).await),
-                Ok(response) => refusal(response).await,
-                Err(error) if error.is_builder() => return Err(explain(error)),
-                Err(error) => explain(error),
-            };
-            if first.elapsed() > outage_max {
-                return Err(error);
+        let began = Instant::now();
+        // An error comes with whether another try could do better.
+        let once = || async {
+            match request().send().await {
+                Ok(response) if response.status().is_success() => Ok(response),
+                Ok(response) => Err((!response.status().is_client_error(), refusal(response).await)),
+                Err(error) => Err((!error.is_builder(), explain(error))),
             }
-            sleep(pause.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
-            pause = RETRY_PAUSE_MAX.min(pause * 2);
-        }
+        };
+        let tries = once.retry(PAUSES).when(|(is_passing, _)| *is_passing && began.elapsed() <= outage_max);
+        tries.await.map_err(|(_, error)| error)
     }
 }
 

@@ -26,6 +26,13 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
          leading folders. It fails if nothing matches, unless `optional`. `glob` may start with `s3://`.",
     ),
     (
+        "read_secret_url(url: Secret) -> Stream<Byte>",
+        remote::web::read_secret,
+        Fails::Never,
+        "Like `read`, for an `https://` URL with a password or a signature in it, which the run then stores nowhere. It \
+         runs on the root. On `resume` the URL may differ, as long as its content doesn't.",
+    ),
+    (
         "stdin() -> Stream<Byte>",
         sources::stdin::start,
         Fails::Never,

@@ -5,10 +5,12 @@ use crate::encoding::decode;
 use crate::error::Result;
 use crate::footprint;
 use crate::journal::{Entry, Summary};
+use crate::remote;
 use crate::root::Root;
 use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks, printed_part};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -24,16 +26,19 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     // It was reported to whoever met it, and the path itself remembers it.
     _ = root.claims.lock().take_late_clash();
     let mut syncs = Syncs::default();
-    let (mut sinks, mut acks) = (Vec::new(), Vec::new());
-    let prepared = newest.into_values().try_for_each(|state| {
-        if let Some(sink) = Sinks::find(root, &state)?
-            && sink.lock().prepare(root, &state, &mut syncs)?
+    let batch = Mutex::new(Vec::new());
+    let prepare = |state: &SinkState, syncs: &mut Syncs| {
+        if let Some(sink) = Sinks::find(root, state)?
+            && sink.lock().prepare(root, state, syncs)?
         {
-            sinks.push(sink);
-            acks.push(state);
+            batch.lock().push((sink, state.clone()));
         }
         Ok(())
-    });
+    };
+    let (uploads, local): (Vec<_>, Vec<_>) = newest.into_values().partition(|state| state.kind == Kind::Uploads);
+    let prepared = local.iter().try_for_each(|state| prepare(state, &mut syncs));
+    let prepared = prepared.and_then(|()| remote::at_once(&uploads, |state| prepare(state, &mut Syncs::default())));
+    let (sinks, acks): (Vec<_>, Vec<_>) = batch.into_inner().into_iter().unzip();
     // Even after a refusal, since the new folders of other sinks are among them.
     let new_folders = std::mem::take(&mut *root.unsynced.lock());
     let synced = syncs.run().and(new_folders.run());
@@ -48,9 +53,11 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
 /// Makes journalled states visible. Every step of it can be done again.
 fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     let mut syncs = Syncs::default();
-    for (sink, state) in &batch {
+    let (uploads, local): (Vec<_>, Vec<_>) = batch.iter().partition(|(_, state)| state.kind == Kind::Uploads);
+    for (sink, state) in local {
         sink.lock().publish(root, state, &mut syncs)?;
     }
+    remote::at_once(&uploads, |(sink, state)| sink.lock().publish(root, state, &mut Syncs::default()))?;
     syncs.run()?;
     root.footprint.flush()?;
     let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;

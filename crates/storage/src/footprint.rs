@@ -6,6 +6,7 @@
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
 use crate::journal::{self, Entry, Journal};
+use crate::remote::Audit;
 use crate::root::Root;
 use crate::sources;
 use crate::staging::Label;
@@ -133,16 +134,18 @@ pub fn check_if_suspicious(root: &Root) -> Result<()> {
 
 /// Fails if another run has replaced a file that this one wrote.
 pub fn check_outputs(root: &Root) -> Result<()> {
+    let mut remote = Audit::new(root);
     visit(root, |entry| match entry {
         Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| check_output(root, &path, written)),
-        Entry::Remote(fact) => fact.check_outputs(root),
+        Entry::Remote(fact) => remote.check_outputs(fact),
         _ => Ok(()),
-    })
+    })?;
+    remote.finish()
 }
 
 /// Takes over what earlier roots claimed, and fails unless it is all as they left it.
 pub fn recall(root: &Root) -> Result<()> {
-    let (mut gone, unchecked) = ((0, None), Mutex::default());
+    let (mut gone, mut remote) = ((0, None), Audit::new(root));
     visit(root, |entry| match entry {
         Entry::Read(paths) => paths.iter().try_for_each(|(path, identity)| {
             root.claims.lock().read(&path)?;
@@ -160,10 +163,10 @@ pub fn recall(root: &Root) -> Result<()> {
             root.claims.lock().write(&path, written.owner)?;
             check_output(root, &path, written)
         }),
-        Entry::Remote(fact) => fact.recall(root, &unchecked),
+        Entry::Remote(fact) => remote.recall(fact),
         _ => Ok(()),
     })?;
-    unchecked.into_inner().report(root);
+    remote.finish()?;
     if let (count, Some(first)) = gone {
         let others = if count > 1 { format!(", like {} more", count - 1) } else { String::new() };
         let notice =

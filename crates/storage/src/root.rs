@@ -11,11 +11,13 @@ use crate::sources::{Identities, Intake};
 use crate::staging::{Areas, hidden_name, stem_of};
 use crate::store::{Observer, OutputEvent};
 use crate::syncs::{Syncs, folder_of};
+use bytes::Bytes;
 use offshoot_os::{path_from_bytes, watch_disk_of};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// As on Linux.
 const LINKS_MAX: usize = 40;
@@ -37,6 +39,8 @@ pub struct Root {
     /// New folders, which the next commit makes durable.
     pub unsynced: Mutex<Syncs>,
     pub leftovers: Leftovers,
+    /// By their places.
+    pub secrets: OnceLock<BTreeMap<Bytes, Bytes>>,
     pub stdin: Arc<Intake>,
     pub stdout: Arc<Printer>,
 }
@@ -69,6 +73,7 @@ impl Root {
             folder,
             unsynced: Mutex::default(),
             leftovers: Leftovers::default(),
+            secrets: OnceLock::new(),
             stdin: Arc::default(),
             stdout: Arc::default(),
         }

@@ -45,6 +45,7 @@ impl Live {
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
         let folder = scratch.folder.join(format!("root-{incarnation}"));
         offshoot_filetree::mark_own(&folder).map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
+        root.store.set_secrets(launch.secrets.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
 
         let driver = Driver::new(&folder, root.store());

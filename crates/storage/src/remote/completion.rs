@@ -14,10 +14,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Head, Object, Upload};
 use offshoot_treatment::Fault;
+use parking_lot::Mutex;
 use std::path::Path;
+use std::sync::OnceLock;
+use std::thread::Builder;
 
 /// How much of an object is in memory while it is compared.
 const COMPARED_BYTES_MAX: u64 = 512 << 10;
+/// Each takes a thread.
+const SINKS_AT_ONCE_MAX: usize = 32;
 
 pub struct Completion {
     target: Object,
@@ -161,4 +166,17 @@ async fn is_published(root: &Root, object: &Object, head: &Head, staged: &Staged
 
 fn lost<T>(object: &Object) -> Result<T> {
     fail(format!("can't write `{object}`: its staged upload has expired or been aborted. `resume` makes it again"))
+}
+
+/// Does the work of several sinks at once, since its time is all in round trips. It begins none after a failure.
+pub fn at_once<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+    let (queue, failure) = (Mutex::new(items.iter()), OnceLock::new());
+    let next = || queue.lock().next().filter(|_| failure.get().is_none());
+    let take_turns = || std::iter::from_fn(next).filter_map(|item| work(item).err()).for_each(|it| _ = failure.set(it));
+    std::thread::scope(|scope| {
+        // If the system refuses a thread, the others do more.
+        (1..items.len().min(SINKS_AT_ONCE_MAX)).for_each(|_| _ = Builder::new().spawn_scoped(scope, take_turns));
+        take_turns();
+    });
+    failure.into_inner().map_or(Ok(()), Err)
 }

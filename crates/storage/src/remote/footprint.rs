@@ -6,6 +6,7 @@
 use super::download::identity;
 use super::metadata::run_of;
 use super::{wait, web};
+use crate::encoding::key_of;
 use crate::error::Result;
 use crate::footprint::{Paths, replaced};
 use crate::journal::Entry;
@@ -15,12 +16,12 @@ use crate::sources::pattern::Pattern;
 use crate::store::OutputEvent;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use offshoot_os::path_bytes;
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{ErrorKind, Object};
-use parking_lot::Mutex;
+use offshoot_s3::{ErrorKind, Head, Object};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+
+const WAITING_CHECKS_MAX: usize = 1024;
 
 /// The order of fields and variants is part of the journal's format.
 #[derive(Serialize, Deserialize)]
@@ -50,7 +51,7 @@ pub struct ObjectGlob {
 impl ObjectGlob {
     pub(super) fn claim(&self, root: &Root) -> Result<()> {
         let glob = Pattern::new(self.glob.clone(), self.excluded.clone())?.to_glob()?;
-        root.claims.lock().read_glob(Path::new(self.base.trim_end_matches('/')), crate::encoding::key_of(self), glob);
+        root.claims.lock().read_glob(Path::new(self.base.trim_end_matches('/')), key_of(self), glob);
         Ok(())
     }
 }
@@ -62,86 +63,112 @@ impl Fact {
 
     /// Does nothing if an equal one has been noted.
     pub(super) fn note_once(self, root: &Root) -> Result<()> {
-        let (mut identities, key) = (root.identities.lock(), crate::encoding::key_of(&("remote fact", &self)));
+        let (mut identities, key) = (root.identities.lock(), key_of(&("remote fact", &self)));
         if !identities.is_known(key)? {
             self.note(root)?;
             identities.first_seen(&root.journal, key, 0)?;
         }
         Ok(())
     }
+}
 
-    /// Fails if another run has replaced an object that this one wrote. Any other program may, or take it away.
-    pub fn check_outputs(&self, root: &Root) -> Result<()> {
-        let Self::Written(objects) = self else { return Ok(()) };
-        for_each(objects, async |object, _| match object.head().await {
-            Ok(Some(head)) if run_of(&head.metadata).is_some_and(|run| run != root.run_id) => {
-                replaced("another run", Path::new(&object.to_string()))
-            }
-            Err(error) if error.kind != ErrorKind::Denied => Err(error.into()),
-            _ => Ok(()),
-        })
+/// Compares facts with the servers, many at a time.
+pub struct Audit<'a> {
+    root: &'a Root,
+    waiting: Vec<Check>,
+    /// The first source that has gone, or that this root can't look at, and how many there are.
+    unchecked: (Option<String>, u64),
+}
+
+enum Check {
+    /// With its identity.
+    Source(String, u64),
+    Url(String),
+    Output(String),
+}
+
+impl<'a> Audit<'a> {
+    pub fn new(root: &'a Root) -> Self {
+        Self { root, waiting: Vec::new(), unchecked: (None, 0) }
     }
 
-    /// Takes over what an earlier root claimed, and fails unless it is as that left it. Gives `unchecked` each source
-    /// that has gone, or that this root can't look at.
-    pub fn recall(&self, root: &Root, unchecked: &Mutex<Unchecked>) -> Result<()> {
+    /// Fails, now or later, if another run has replaced an object. Any other program may, or take it away.
+    pub fn check_outputs(&mut self, fact: &Fact) -> Result<()> {
+        let Fact::Written(objects) = fact else { return Ok(()) };
+        objects.iter().try_for_each(|(name, _)| self.add(Check::Output(name.display().to_string())))
+    }
+
+    /// Takes over what an earlier root claimed. Fails, now or later, unless it is as that left it.
+    pub fn recall(&mut self, fact: &Fact) -> Result<()> {
+        match fact {
+            Fact::Folder(_) => {}
+            Fact::Glob(glob) => glob.claim(self.root)?,
+            Fact::Read(objects) => {
+                objects.iter().try_for_each(|(name, was)| self.add(Check::Source(name.display().to_string(), was)))?
+            }
+            Fact::Written(objects) => {
+                objects.iter().try_for_each(|(name, owner)| self.root.claims.lock().write(&name, owner))?;
+                self.check_outputs(fact)?;
+            }
+            Fact::Downloaded { name, is_whole: true } => self.add(Check::Url(name.clone()))?,
+            Fact::Downloaded { name, is_whole: false } => self.pass_over(name.clone()),
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.make_checks()?;
+        if let (Some(first), count) = self.unchecked {
+            let others = if count > 1 { format!(", like {} more", count - 1) } else { String::new() };
+            (self.root.observer)(OutputEvent::Notice(format!(
+                "`{first}` has gone, or can't be compared with what the run read{others}. What was read still counts"
+            )));
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, check: Check) -> Result<()> {
+        self.waiting.push(check);
+        if self.waiting.len() < WAITING_CHECKS_MAX { Ok(()) } else { self.make_checks() }
+    }
+
+    fn pass_over(&mut self, source: String) {
+        self.unchecked = (self.unchecked.0.take().or(Some(source)), self.unchecked.1 + 1);
+    }
+
+    fn make_checks(&mut self) -> Result<()> {
+        // A run that uses no server starts no threads for one.
+        if !self.waiting.is_empty() {
+            let checks = stream::iter(self.waiting.drain(..)).map(|check| check.make(self.root));
+            let unchecked: Vec<_> = wait(checks.buffer_unordered(REQUESTS_MAX).try_collect())?;
+            unchecked.into_iter().flatten().for_each(|source| self.pass_over(source));
+        }
+        Ok(())
+    }
+}
+
+impl Check {
+    /// Gives the name of a source that couldn't be compared.
+    async fn make(self, root: &Root) -> Result<Option<String>> {
         match self {
-            Self::Folder(_) => Ok(()),
-            Self::Glob(glob) => glob.claim(root),
-            Self::Read(objects) => {
-                let first = objects.iter().next().map(|(name, _)| name);
-                if let Some(name) = first.filter(|name| Object::parse(path_bytes(name)).is_err()) {
-                    unchecked.lock().add(name.display());
-                    return Ok(());
-                }
-                for_each(objects, async |object, was| {
-                    match object.head().await {
-                        Ok(Some(head)) if identity(head.etag.as_deref(), head.len) != was => return changed(object),
-                        Ok(Some(_)) => {}
-                        Err(error) if error.kind != ErrorKind::Denied => return Err(error.into()),
-                        _ => unchecked.lock().add(object),
-                    }
-                    Ok(())
-                })
-            }
-            Self::Written(objects) => {
-                objects.iter().try_for_each(|(name, owner)| root.claims.lock().write(&name, owner))?;
-                self.check_outputs(root)
-            }
-            Self::Downloaded { name, is_whole } => {
-                if !(*is_whole && wait(web::check_unchanged(root, name))?) {
-                    unchecked.lock().add(name);
-                }
-                Ok(())
-            }
+            Self::Source(name, was) => match look(&name).await? {
+                Some(head) if identity(head.etag.as_deref(), head.len) != was => changed(name),
+                head => Ok(head.is_none().then_some(name)),
+            },
+            Self::Url(url) => Ok((!web::check_unchanged(root, &url).await?).then_some(url)),
+            Self::Output(name) => match look(&name).await?.and_then(|head| run_of(&head.metadata)) {
+                Some(run) if run != root.run_id => replaced("another run", Path::new(&name)),
+                _ => Ok(None),
+            },
         }
     }
 }
 
-fn for_each(objects: &Paths<u64>, work: impl AsyncFn(Object, u64) -> Result<()>) -> Result<()> {
-    let work =
-        stream::iter(objects.iter()).map(async |(name, fact)| work(Object::parse(path_bytes(&name))?, fact).await);
-    wait(work.buffer_unordered(REQUESTS_MAX).try_collect())
-}
-
-/// Sources whose old content a resumed run may use without knowing that it is still theirs.
-#[derive(Default)]
-pub struct Unchecked {
-    first: Option<String>,
-    count: u64,
-}
-
-impl Unchecked {
-    fn add(&mut self, name: impl ToString) {
-        self.first.get_or_insert_with(|| name.to_string());
-        self.count += 1;
-    }
-
-    pub fn report(self, root: &Root) {
-        let Some(first) = self.first else { return };
-        let others = if self.count > 1 { format!(", like {} more", self.count - 1) } else { String::new() };
-        (root.observer)(OutputEvent::Notice(format!(
-            "`{first}` has gone, or can't be compared with what the run read{others}. What was read still counts"
-        )));
+/// `None` too if this root has no keys, or not the right.
+async fn look(name: &str) -> Result<Option<Head>> {
+    let Ok(object) = Object::parse(name) else { return Ok(None) };
+    match object.head().await {
+        Err(error) if error.kind == ErrorKind::Denied => Ok(None),
+        head => Ok(head?),
     }
 }

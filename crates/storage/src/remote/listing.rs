@@ -12,14 +12,14 @@ use super::search::search;
 use super::wait;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
-use crate::sources::files::{self, Listing, Match};
+use crate::sources::files::{self, Listing, Match, Position};
 use crate::sources::pattern::{Pattern, is_optional};
 use crate::store::Store;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use offshoot_filetree::Glob;
-use offshoot_graph::{FileForm, FileKind, ObjectUrl};
+use offshoot_graph::{FileForm, FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Metadata, Object, Task};
 use offshoot_treatment::{Start, Treatment};
@@ -32,9 +32,27 @@ const WINDOW_KEYS_MAX: usize = 8192;
 const REGISTERED_KEYS_MAX: usize = 512;
 
 pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
+    files::start(&start, |position| list(store, url, start, position))
+}
+
+/// Whether `read_files` would find nothing.
+pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<bool> {
+    let mut listing = list(store, url, start, &Position::default())?;
+    wait(async {
+        loop {
+            listing.fill_window().await?;
+            let Some((path, (_, len))) = listing.window.pop_first() else { return Ok(true) };
+            if len > 0 || listing.look_at_empty(listing.base.below(&path)?).await?.is_some() {
+                return Ok(false);
+            }
+        }
+    })
+}
+
+fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) -> Result<ObjectListing> {
     let text = if url.key.is_empty() { "**" } else { &url.key };
     let bucket = format!("s3://{}/", url.bucket);
-    let excluded = start.args[1].as_slice().iter().map(|text| text.as_bytes());
+    let excluded = start.args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes());
     let excluded: Vec<_> = excluded
         .map(|text| text.slice(if text.starts_with(bucket.as_bytes()) { bucket.len().. } else { 0.. }))
         .collect();
@@ -52,24 +70,23 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
     let base = Object::parse(format!("{bucket}{base}"))?;
     let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
     wait(ask(store.clone(), Question::Globs(claimed)))?;
-    files::start(&start, |position| {
-        Ok(ObjectListing {
-            store: store.clone(),
-            listed: search(&base, text).fuse(),
-            base,
-            glob,
-            origin: key_of(&start.path),
-            is_literal: pattern.is_literal(),
-            may_be_absent: is_optional(start.args) && FileForm::of_arguments(start.args) != FileForm::First,
-            records: RecordFinder::default(),
-            window: BTreeMap::new(),
-            last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
-            after: position.after.clone().unwrap_or_default(),
-            buffer_bytes_max: start.value_bytes_max,
-            registered: VecDeque::new(),
-            upcoming: VecDeque::new(),
-            current: None,
-        })
+    Ok(ObjectListing {
+        store: store.clone(),
+        listed: search(&base, text).fuse(),
+        base,
+        glob,
+        origin: key_of(&start.path),
+        is_literal: pattern.is_literal(),
+        takes_folders: text.rsplit('/').next().is_some_and(|last| last == "**" || !last.contains(['*', '?', '['])),
+        may_be_absent: is_optional(start.args) && FileForm::of_arguments(start.args) != FileForm::First,
+        records: RecordFinder::default(),
+        window: BTreeMap::new(),
+        last: position.after.as_ref().map(|after| String::from_utf8_lossy(after).into_owned()).unwrap_or_default(),
+        after: position.after.clone().unwrap_or_default(),
+        buffer_bytes_max: start.value_bytes_max,
+        registered: VecDeque::new(),
+        upcoming: VecDeque::new(),
+        current: None,
     })
 }
 
@@ -80,6 +97,8 @@ struct ObjectListing {
     glob: Glob,
     origin: u64,
     is_literal: bool,
+    /// Whether the glob takes whole trees, and so their empty folders.
+    takes_folders: bool,
     may_be_absent: bool,
     records: RecordFinder,
     /// The ETag and size of each match that is waiting, by path.
@@ -118,7 +137,7 @@ impl ObjectListing {
             }
             if path <= self.last.as_str() {
                 // The marker `a/` rightly comes after every `a-1` and `a.txt`.
-                if len == 0 && look_at_empty(object.clone()).await?.is_none() {
+                if len == 0 && self.look_at_empty(object.clone()).await?.is_none() {
                     continue;
                 }
                 return fail(format!("can't read `{}` in order: the server lists `{object}` far too late", self.base));
@@ -148,6 +167,10 @@ impl ObjectListing {
         Ok(())
     }
 
+    fn look_at_empty(&self, object: Object) -> impl Future<Output = Result<Look>> + use<> {
+        look_at_empty(object, self.takes_folders)
+    }
+
     async fn has_base(&self) -> Result<bool> {
         Ok(self.base.key().is_empty() || self.base.list_level("").next().await.transpose()?.is_some())
     }
@@ -162,7 +185,8 @@ impl ObjectListing {
             }
             let Some((path, mut download)) = self.registered.pop_front() else { break };
             download.fetch_ahead(1)?;
-            let look = (download.len == 0).then(|| Task::spawn(look_at_empty(download.object.clone()))).transpose()?;
+            let look =
+                (download.len == 0).then(|| Task::spawn(self.look_at_empty(download.object.clone()))).transpose()?;
             self.upcoming.push_back(Upcoming { path, download, look });
         }
         Ok(())
@@ -170,9 +194,12 @@ impl ObjectListing {
 }
 
 /// It is an empty file, or an empty folder that a run wrote. Other programs mark full folders too, so theirs are nothing.
-async fn look_at_empty(object: Object) -> Result<Look> {
+async fn look_at_empty(object: Object, takes_folders: bool) -> Result<Look> {
     if let Some(head) = object.head().await?.filter(|head| !head.is_folder) {
         return Ok(Some((FileKind::File, head.metadata)));
+    }
+    if !takes_folders {
+        return Ok(None);
     }
     let marker = object.folder_marker().await?.filter(|metadata| stamp_of(metadata).is_some());
     let mut inside = object.list_level("").filter(|it| {

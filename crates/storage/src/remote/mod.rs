@@ -10,6 +10,7 @@ mod footprint;
 mod keeping;
 mod leftovers;
 pub mod listing;
+mod lookout;
 mod metadata;
 mod mirror;
 mod part;
@@ -19,9 +20,10 @@ pub mod upload;
 pub mod web;
 
 pub use batch::Batch;
-pub use completion::Completion;
-pub use footprint::Fact;
+pub use completion::{Completion, at_once};
+pub use footprint::{Audit, Fact};
 pub use leftovers::{Leftovers, sweep};
+pub use lookout::look_out;
 pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, Tenure, local_folder};
 
 use crate::error::Result;

@@ -25,6 +25,7 @@ use reqwest::header::{
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
@@ -75,18 +76,31 @@ impl Edition {
 
 pub fn read(store: &Arc<Store>, url: &str, start: Start) -> Result<Box<dyn Treatment>> {
     let url = Url::parse(url).map_err(|error| Fault::Failed(format!("can't read a URL: {error}")))?;
-    let name = name_of(url.as_str());
-    wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == url.as_str() }))?;
-    let state = decode_state(start.state)?.unwrap_or_default();
-    Ok(Box::new(Download {
-        store: store.clone(),
-        url,
-        name,
-        state,
-        asks_for_ranges: true,
-        answer: None,
-        held: Bytes::new(),
-    }))
+    let (name, known_as) = (name_of(url.as_str()), url.to_string());
+    download(store, url, name, known_as, start)
+}
+
+/// The root knows it by the secret's place, so that a signature can be renewed.
+pub fn read_secret(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let (place, secrets) = (start.args[0].to_text(), store.root()?.secrets.get());
+    let text = secrets.and_then(|secrets| str::from_utf8(secrets.get(place.as_bytes())?).ok());
+    match text.and_then(|text| Url::parse(text).ok()).filter(|url| matches!(url.scheme(), "https" | "http")) {
+        Some(url) => download(store, url, place.clone(), format!("the secret {place}"), start),
+        None => fail(format!("the secret `{place}` must be a URL that starts with `https://`")),
+    }
+}
+
+impl Store {
+    /// Gives the root its secrets, by their places.
+    pub fn set_secrets(&self, secrets: BTreeMap<Bytes, Bytes>) {
+        _ = self.root().map(|root| root.secrets.set(secrets));
+    }
+}
+
+fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start: Start) -> Result<Box<dyn Treatment>> {
+    wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == known_as }))?;
+    let (store, state, held) = (store.clone(), decode_state(start.state)?.unwrap_or_default(), Bytes::new());
+    Ok(Box::new(Download { store, url, name, known_as, state, asks_for_ranges: true, answer: None, held }))
 }
 
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
@@ -123,7 +137,10 @@ pub fn name_of(url: &str) -> String {
 struct Download {
     store: Arc<Store>,
     url: Url,
+    /// For messages.
     name: String,
+    /// The key of what the root remembers of it.
+    known_as: String,
     state: State,
     /// Until the server gives one that is of no use.
     asks_for_ranges: bool,
@@ -208,7 +225,7 @@ impl Download {
         // A strong ETag is enough for the root. It may hold the edition with or without its length.
         let edition = self.state.version.get_or_insert(edition);
         let [with_len, without] = [edition.len, None].map(|len| key_of(&(&edition.etag, len)));
-        let (key, value) = (key_of(&self.url.as_str()), if edition.etag.is_some() { without } else { with_len });
+        let (key, value) = (key_of(&self.known_as), if edition.etag.is_some() { without } else { with_len });
         if ![with_len, without].contains(&ask(self.store.clone(), Question::FirstSeen { key, value }).await?) {
             return changed(&self.name);
         }
@@ -220,7 +237,7 @@ impl Download {
 
     /// Fails if the run has seen another value for this URL.
     async fn agree(&self, what: &str, value: u64) -> Result<()> {
-        let first = ask(self.store.clone(), Question::FirstSeen { key: key_of(&(self.url.as_str(), what)), value });
+        let first = ask(self.store.clone(), Question::FirstSeen { key: key_of(&(&self.known_as, what)), value });
         if first.await? == value { Ok(()) } else { changed(&self.name) }
     }
 

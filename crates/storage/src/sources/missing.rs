@@ -26,7 +26,7 @@ pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let name = start.args[0].to_text();
     let missing = format!("can't read `{name}`: there is no such file or folder");
     let unreadable = format!("can't read `{name}`: it isn't a file that this user may read");
-    look(store, start, [missing, unreadable], |root| {
+    look(store, start, false, [missing, unreadable], |root| {
         let path = root.locate(start.args[0].as_bytes());
         Ok(match path.metadata() {
             Ok(found) if !found.is_file() => Finding::Unreadable,
@@ -38,7 +38,7 @@ pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let name = start.args[0].to_text();
     let unreadable = format!("can't read `{name}`: it leads to a file or folder that this user may not read");
-    look(store, start, [no_match(&name), unreadable], |root| {
+    look(store, start, true, [no_match(&name), unreadable], |root| {
         let (source, is_first_form) =
             (LocalGlob::new(root, start.args)?, FileForm::of_arguments(start.args) == FileForm::First);
         let mut matches = (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten().peekable();
@@ -66,14 +66,17 @@ pub fn is_absent(path: &Path) -> bool {
 
 /// The first finding is journalled, so that every attempt at this step gives it. `messages` are for those that fail.
 fn look(
-    store: &Store,
+    store: &Arc<Store>,
     start: Start,
+    is_glob: bool,
     messages: [String; 2],
     find: impl FnOnce(&Root) -> Result<Finding>,
 ) -> Result<Box<dyn Treatment>> {
     let given = start.args[0].as_bytes();
-    if !matches!(Location::parse(given), Ok(Location::Path(_))) {
-        return Ok(Box::new(Report(None)));
+    let location = Location::parse(given).map_err(Fault::Failed)?;
+    if !matches!(location, Location::Path(_)) {
+        let message = crate::remote::look_out(store, location, is_glob, start)?;
+        return Ok(Box::new(Report(message.map(|message| Failure::new(start.name, &message, None)))));
     }
     let (root, key) = (store.root()?, key_of(&(start.path, given)));
     let message = match find(root) {

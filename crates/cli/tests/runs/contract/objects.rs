@@ -170,6 +170,24 @@ fn a_resume_notices_an_object_that_has_changed_though_it_has_read_it_all() {
     });
 }
 
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_try_catches_a_missing_object_and_a_glob_without_a_match() {
+    let sources = [r#"read("s3://test/tried/NAME")"#, r#"read_files("s3://test/tried/NAME*") | tar()"#];
+    with_bucket(|| {
+        put("tried/here", b"x");
+        for (source, name) in sources.into_iter().flat_map(|source| [(source, "here"), (source, "gone")]) {
+            let (folder, source) = (Folder::new(), source.replace("NAME", name));
+            let body = format!(
+                r#"let got = try {{ {source} | sha256() }} on engine()
+                (if got.ok {{ "here" }} else {{ "gone" }}) | bytes() | write("out")"#
+            );
+            folder.start_body(&body, "").succeeds();
+            assert_eq!(folder.text("out"), name);
+        }
+    });
+}
+
 fn main_of(body: &str) -> String {
     format!("treatment main() {{\n{body}\n}}\n")
 }

@@ -52,3 +52,37 @@ fn a_resume_never_joins_two_versions_of_a_url() {
         assert!(!folder.has("second"));
     }
 }
+
+#[test]
+fn a_try_catches_a_missing_page_but_not_a_refusal() {
+    let (folder, url) = (Folder::new(), serve(&Page::new(("etag: \"1\"".into(), "text".into()).into())));
+    let body = |path: &str| {
+        format!(
+            r#"let got = try {{ read("{url}/{path}") | sha256() }} on engine()
+            (if got.ok {{ "found" }} else {{ "caught" }}) | bytes() | write("{path}")"#
+        )
+    };
+    folder.start_body(&body("page"), "").succeeds();
+    folder.start_body(&body("none"), "").succeeds();
+    assert_eq!([folder.text("page"), folder.text("none")], ["found", "caught"]);
+    folder.start_body(&body("private"), "").ends("failed").assert_says("403");
+}
+
+#[test]
+fn a_secret_url_is_stored_nowhere_and_may_be_renewed() {
+    let (folder, url) = (Folder::new(), serve(&Page::new(("etag: \"1\"".into(), "text".into()).into())));
+    let program = r#"treatment main(url: Secret) {
+        read_secret_url(url) | write("first")
+        if sh("hold end").status == 0 { { read_secret_url(url) | write("second") } on engine() }
+    }"#;
+    folder.write("url", format!("{url}/private?signature=hunter2\n"));
+    let mut run = folder.start(program, "url=file:url");
+    run.until("it has written", |events| events.is_complete("first"));
+    let (state, _) = run.crash();
+    folder.write("url", format!("{url}/private?signature=hunter2-renewed\n"));
+    folder.release("end");
+    folder.resume(&state, "").succeeds();
+    assert_eq!([folder.text("first"), folder.text("second")], ["text", "text"]);
+    let holders = folder.command("grep").args(["-rl", "hunter2", "."]).output().unwrap().stdout;
+    assert_eq!(String::from_utf8_lossy(&holders), "./url\n");
+}

@@ -1,5 +1,6 @@
 //! Requests to one namespace of an API server, as a service account.
 
+use backon::{ConstantBuilder, Retryable};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
@@ -58,17 +59,19 @@ impl Api {
 
 /// A 429 means that the request wasn't carried out, so even a create may be repeated.
 async fn send_patiently(request: RequestBuilder) -> Result<Response, String> {
-    for copy in std::iter::from_fn(|| request.try_clone()).take(RETRIES_MAX) {
-        let response = copy.send().await.map_err(describe)?;
-        if response.status() != StatusCode::TOO_MANY_REQUESTS {
-            return Ok(response);
+    let once = || async {
+        let copy = request.try_clone().expect("its body is in memory");
+        match copy.send().await {
+            Ok(response) if response.status() == StatusCode::TOO_MANY_REQUESTS => Err(response),
+            sent => Ok(sent.map_err(describe)),
         }
-        let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        // The jitter keeps calls that were turned away together from coming back together.
-        let pause = Duration::from_secs(seconds.unwrap_or(1)).min(PAUSE_MAX).mul_f64(1.0 + fastrand::f64() / 2.0);
-        tokio::time::sleep(pause).await;
-    }
-    request.send().await.map_err(describe)
+    };
+    // The jitter keeps calls that were turned away together from coming back together.
+    let pause = |refusal: &Response, has_tries: Option<Duration>| {
+        let seconds = refusal.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        has_tries.map(|_| Duration::from_secs(seconds.unwrap_or(1)).min(PAUSE_MAX).mul_f64(1.0 + fastrand::f64() / 2.0))
+    };
+    once.retry(ConstantBuilder::new().with_max_times(RETRIES_MAX)).adjust(pause).await.unwrap_or_else(Ok)
 }
 
 async fn check(response: Response) -> Result<Response, String> {

@@ -1,0 +1,32 @@
+//! Looks for an object or a URL before it is read, so that a `try` can catch that it is missing.
+
+use super::registrar::{Question, ask};
+use super::{listing, wait, web};
+use crate::encoding::key_of;
+use crate::error::Result;
+use crate::sources::pattern::{is_optional, no_match};
+use crate::store::Store;
+use offshoot_graph::Location;
+use offshoot_s3::Object;
+use offshoot_treatment::Start;
+use std::sync::Arc;
+
+/// Gives the failure's message, only if the server says that nothing is there. Every attempt gets the first answer.
+pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: Start) -> Result<Option<String>> {
+    let (is_missing, message) = match location {
+        Location::Object(url) if is_glob => {
+            (!is_optional(start.args) && listing::matches_nothing(store, &url, start)?, no_match(&url.to_string()))
+        }
+        Location::Object(url) => {
+            let head = offshoot_s3::wait(Object::exactly_at(&url)?.head_or_reason())?;
+            (head.is_none(), format!("can't read `{url}`: there is no such object or bucket"))
+        }
+        Location::Web(url) if !is_glob => {
+            (wait(web::is_absent(url))?, format!("can't read `{}`: the server has no such page", web::name_of(url)))
+        }
+        Location::Web(_) | Location::Path(_) => return Ok(None),
+    };
+    let key = key_of(&(start.path, start.args[0].as_bytes()));
+    let was_missing = wait(ask(store.clone(), Question::FirstSeen { key, value: is_missing.into() }))? != 0;
+    Ok(was_missing.then_some(message))
+}
