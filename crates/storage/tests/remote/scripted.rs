@@ -340,6 +340,8 @@ fn a_glob_asks_only_for_what_it_can_match() {
             ("logs/web-1/app/day-", true) => {
                 page([("logs/web-1/app/day-1.txt", 1), ("logs/web-1/app/day-1.gz", 1)], "")
             }
+            // There might be a folder of that very name.
+            ("logs/web-%3F/", true) => page::<&str>([], ""),
             _ => error(403, "ListedTooMuch"),
         }
     };

@@ -124,7 +124,7 @@ fn a_run_replaces_another_runs_object_but_fails_if_its_own_is_replaced() {
         folder.ask("run winner.flow text=winner early=shared gate=winner");
         folder.release("overtaken");
         overtaken.ends("failed").assert_says("another run has replaced `s3://test/rivals/shared`");
-        folder.resume(&stopped, "").ends("failed").assert_says("another run has replaced");
+        assert_eq!(folder.resume(&stopped, "").exits().assert_says("another run has replaced").status, "failed");
         folder.resume(&apart, "").succeeds();
         assert_eq!(get("rivals/late").unwrap(), b"apart");
     });
@@ -166,7 +166,7 @@ fn a_resume_notices_an_object_that_has_changed_though_it_has_read_it_all() {
         let (state, _) = run.crash();
         put("edited", b"new");
         folder.release("end");
-        folder.resume(&state, "").ends("failed").assert_says("`s3://test/edited` has changed");
+        assert_eq!(folder.resume(&state, "").exits().assert_says("`s3://test/edited` has changed").status, "failed");
     });
 }
 
