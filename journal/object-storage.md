@@ -49,6 +49,15 @@ with no clock.
 
 ## Round trips
 
-150 objects of 200 kB, through a relay that holds each request for 50 ms, with an unoptimised build:
+150 objects of 200 kB, through a relay that holds each request for 50 ms:
 
-FIGURES
+| | Version 0.1 | Now, unoptimised |
+|---|---|---|
+| `read_files`, three runs | 8.5 to 10.7 s | 0.7 to 0.8 s |
+| `write_files`, three runs | 3.8 to 5.5 s | 3.6 to 3.9 s |
+| 100 single `write`s of 1 kB, one run | 11.9 s | 2.3 s |
+
+Reading gains from beginning 32 objects at once, of any size. Writing has twice as many requests under way, and spends the
+gain on three more for each object: a `HEAD` before its completion, one after it, and one at the run's end. The sinks of
+one commit now complete their uploads together. One object of 400 MiB with no delay took 1.8 to 2.1 s up and 0.4 s down,
+against 1.9 to 2.3 s and 0.4 to 0.6 s.
