@@ -1,6 +1,6 @@
 # The orchestrator, which starts engines as pods in its own namespace. Name your image in the two places below, then:
 #   kubectl apply -f deploy/kubernetes.yaml
-#   kubectl -n offshoot create secret generic offshoot-token --from-file=token
+#   kubectl -n offshoot create secret generic offshoot-token --from-file=token --from-file=key
 apiVersion: v1
 kind: Namespace
 metadata:
@@ -67,6 +67,7 @@ spec:
             - --image=offshoot:0.1.0
             - --listen=0.0.0.0:7400
             - --token-file=/etc/offshoot/token
+            - --key-file=/etc/offshoot/key
             # Set this to what the cluster can hold, so that runs share it fairly.
             - --capacity=500
           ports:

@@ -49,6 +49,23 @@ freed place to the essential want. It stays for the throughput.
   the deadline and not at once.
 - Each event costs the broker a pass over the kinds of engine in use. That suits hundreds of kinds, not many thousands.
 
+## One step at a time
+
+That rule left every step outside an `each` essential, so a test that waited for a build could hold the build's place,
+and four parents side by side could hold the places of their children. The program's order settles it: producers come
+before their readers, so the earliest unfinished step needs nothing from a later one but room for its output.
+
+| Tried | Result |
+|---|---|
+| Evict any later step after 2 s, as for items | Not built: it would throw away a long, independent build. A victim must have stood still for two beats, or all rivals must be parents that wait for a child. |
+| Evict only | A producer with more output than a window never ends, since its reader has no engine. Its parent now takes the output into the spool. |
+| Evict and take output | Random programs in the simulator, on as many engines as they are deep, went round in circles: 1 in 259 with no fault, and 1 in 87 with faults. The victim had read part of a stream, which was dropped, so its next attempt rewound the producer, which evicted it again. |
+| Also keep the victim's inputs whole | 400 programs pass, with and without kills, partitions and crashes of the root. |
+
+Hosts add a second cause: there is room in all, but a parent sits on the only host that its child fits. Best-fit
+placement would avoid the simplest case, but gives up spreading and still fails on tags. So the orchestrator names the
+engines that would fit elsewhere, and keeps that host as the run's last choice for others.
+
 ## Found later
 
 | Trouble | Cause | Now |

@@ -1,13 +1,15 @@
 //! Reads tokens, which never go on a command line.
 
 use crate::error::{Error, Result};
-use offshoot_orchestrator::TOKEN_VARIABLE;
+use offshoot_orchestrator::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE};
 use std::path::Path;
+
+const STANDARD_INPUT: &str = "-";
 
 /// From the file if there is one, and otherwise from the environment.
 pub fn find(file: Option<&Path>, variable: &str) -> Result<Option<String>> {
     let text = match file {
-        Some(path) => std::fs::read_to_string(path)
+        Some(path) => read(path)
             .map_err(|error| Error::invalid(format!("cannot read the token in `{}`: {error}", path.display())))?,
         None => std::env::var(variable).unwrap_or_default(),
     };
@@ -15,6 +17,25 @@ pub fn find(file: Option<&Path>, variable: &str) -> Result<Option<String>> {
         ("", Some(path)) => Err(Error::invalid(format!("`{}` should hold a token, but is empty", path.display()))),
         ("", None) => Ok(None),
         (token, _) => Ok(Some(token.to_owned())),
+    }
+}
+
+/// `-` is standard input, which a supervisor can open for a user who can't.
+fn read(path: &Path) -> std::io::Result<String> {
+    if path == STANDARD_INPUT { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(path) }
+}
+
+/// Keeps a token that has been read from the commands that this process leads to, as far as the system allows.
+pub fn hide(file: Option<&Path>) {
+    offshoot_os::keep_to_itself(&[TOKEN_VARIABLE, HOST_TOKEN_VARIABLE]);
+    if let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file())
+        && offshoot_os::cover_file(path).is_err()
+    {
+        say!(
+            "commands here can read `{}`. To stop that, give the file to another user, and have that user pass it to \
+             `--token-file -` as standard input",
+            path.display()
+        );
     }
 }
 

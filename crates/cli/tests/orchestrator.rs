@@ -117,3 +117,84 @@ async fn a_run_on_kubernetes_outlives_its_orchestrator() {
     let _successor = site.run_through_restart(orchestrator, &url, &line, Some(&cluster.account())).await;
     eventually("the pods to go", async || cluster.admin.pods().await.is_empty()).await;
 }
+
+/// A site with an orchestrator that has a key of its own, and a program of one step.
+async fn fleet(step: &str) -> (Site, Child, String) {
+    let site = Site::new();
+    std::fs::write(site.path("main.flow"), format!("treatment main() {{ {step} | stdout() }}")).unwrap();
+    let (orchestrator, url) = site.orchestrator(&any_address(), "--key-file key", None).await;
+    (site, orchestrator, url)
+}
+
+impl Site {
+    /// Returns once it has joined.
+    async fn host(&self, program: &Path, url: &str, line: &str) -> Child {
+        let mut command = Command::new(program);
+        command.args(["host", url, "--token-file", "token"]).args(line.split_whitespace()).current_dir(&self.0);
+        let mut host = command
+            .env("OFFSHOOT_TOKEN", "a token in a variable")
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(host.stderr.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().expect("the host ended").contains("joined") {}
+        host
+    }
+
+    async fn printed(&self, url: &str) -> String {
+        let run = self.start(&format!("run -q main.flow --deadline 20s --orchestrator {url}"), None);
+        let output = tokio::time::timeout(WAIT_MAX, run.wait_with_output()).await.unwrap().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stdout).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_host_whose_engines_fail_does_not_keep_a_run_from_a_sound_one() {
+    let (site, _orchestrator, url) = fleet(r#"exec(["echo", "ok"]) on engine()"#).await;
+    let _sound = site.host(places::binary().as_ref(), &url, "--name sound --cpus 1 --scratch a").await;
+    let _broken = site.host(places::binary().as_ref(), &url, "--name broken --cpus 64 --scratch b -- false").await;
+    assert_eq!(site.printed(&url).await, "ok\n");
+}
+
+#[tokio::test]
+async fn a_large_step_gets_the_only_host_for_it_from_its_own_parent() {
+    let step = r#"{ exec(["echo", sh('''echo -n ok''') | text()]).stdout on engine(cpus: 6) } on engine(cpus: 1)"#;
+    let (site, _orchestrator, url) = fleet(step).await;
+    let _large = site.host(places::binary().as_ref(), &url, "--name large --cpus 6 --scratch a").await;
+    let _small = site.host(places::binary().as_ref(), &url, "--name small --cpus 2 --scratch b").await;
+    assert_eq!(site.printed(&url).await, "ok\n");
+}
+
+#[tokio::test]
+async fn the_gpu_tag_sees_a_device() {
+    let (site, _orchestrator, url) = fleet(r#"sh('''echo "$CUDA_VISIBLE_DEVICES"''') on engine(tags: ["gpu"])"#).await;
+    let _host = site.host(places::binary().as_ref(), &url, "--tags gpu --gpu-devices 0,1 --scratch a").await;
+    assert_eq!(site.printed(&url).await, "0\n");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_host_works_on_when_its_program_is_replaced() {
+    let (site, _orchestrator, url) = fleet(r#"exec(["echo", "ok"]) on engine()"#).await;
+    let folder = tempfile::tempdir_in(places::disk()).unwrap();
+    let program = folder.path().canonicalize().unwrap().join("offshoot");
+    std::fs::hard_link(places::binary(), &program).unwrap();
+    let _host = site.host(&program, &url, "--scratch a").await;
+    std::fs::remove_file(&program).unwrap();
+    std::fs::write(&program, "another version").unwrap();
+    assert_eq!(site.printed(&url).await, "ok\n");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_hosts_commands_do_not_find_its_token() {
+    let (site, _orchestrator, url) = fleet("").await;
+    let host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
+    let may_mount = std::process::Command::new("unshare").args(["--mount", "true"]).output().unwrap().status.success();
+    let file = if may_mount { site.path("token") } else { "/dev/null".into() };
+    let step = format!(r#"exec(["cat", "{}", "/proc/{}/environ"], check: false)"#, file.display(), host.id().unwrap());
+    std::fs::write(site.path("main.flow"), format!("treatment main() {{ {step} on engine() | stdout() }}")).unwrap();
+    assert!(!site.printed(&url).await.contains("a token"));
+}

@@ -8,7 +8,9 @@ use offshoot_core::{Engine, Input, Setup};
 use offshoot_orchestrator::Ticket;
 use offshoot_storage::Store;
 use offshoot_treatment::Registry;
+use std::fs::{File, TryLockError};
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 /// Serves the ticket's run until it is released, and removes its scratch folder. Gives the reason if it stopped
@@ -20,9 +22,19 @@ pub fn run_child(ticket: &Ticket, store: Arc<Store>, registry: Registry) -> io::
     offshoot_os::lead_own_session();
     let mut process = Process::start()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;
+    let _sole = occupy(&ticket.scratch)?;
     let orphaned = serve(&mut process, ticket, bootstrap, store, registry);
     _ = std::fs::remove_dir_all(&ticket.scratch);
     orphaned
+}
+
+/// An engine that is started twice on one machine must leave the first one's folder alone.
+fn occupy(scratch: &Path) -> io::Result<File> {
+    let file = File::create(scratch.join("occupied"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("it is running already")),
+        _ => Ok(file),
+    }
 }
 
 fn serve(

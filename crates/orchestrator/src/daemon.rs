@@ -15,7 +15,7 @@ pub fn service_main(options: ServiceOptions, token: String, host_token: String) 
             service = Service::start(options, token, host_token) => service?,
             _ = signals.next() => return Ok(()),
         };
-        _ = writeln!(io::stdout(), "tls://{}", service.address());
+        _ = writeln!(io::stdout(), "{}", service.url());
         signals.next().await;
         Ok(())
     })

@@ -22,7 +22,7 @@ const MEMORY_PER_ENGINE: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct HostOptions {
-    /// The orchestrator to join, as in tls://HOST:7400
+    /// The orchestrator to join, as in tls://KEY@HOST:7400
     #[arg(value_name = "URL")]
     pub url: String,
     /// What to call this machine [default: its host name]
@@ -34,10 +34,10 @@ pub struct HostOptions {
     /// What programs can ask for by `os` [default: linux, macos or windows]
     #[arg(long)]
     pub os: Option<String>,
-    /// The cores that engines may reserve [default: all]
+    /// The cores that engines may reserve [default: all that its cgroup allows]
     #[arg(long, value_name = "N")]
     pub cpus: Option<u64>,
-    /// The memory that engines may reserve [default: all]
+    /// The memory that engines may reserve [default: all that its cgroup allows]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
     /// The scratch space that engines may reserve [default: what is free]
@@ -91,7 +91,7 @@ pub async fn run_host(options: HostOptions, token: String, leave: impl Future<Ou
         };
         match outcome {
             Ok((reader, writer, address)) => {
-                log!("joined {}", agent.options.url);
+                log!("joined {}", transport::without_key(&agent.options.url));
                 (welcomed, failures) = (true, 0);
                 if let Err(error) = agent.exchange(reader, writer, address, leave.as_mut()).await {
                     log!("lost the orchestrator, and will keep trying: {error}");
@@ -131,7 +131,7 @@ impl Agent {
     fn new(mut options: HostOptions, token: String) -> io::Result<Self> {
         let name = options.name.clone().unwrap_or_else(offshoot_os::host_name);
         let (sender, reports) = mpsc::unbounded_channel();
-        let owner = Some(format!("host {name} of {}", options.url));
+        let owner = Some(format!("host {name} of {}", transport::without_key(&options.url)));
         let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), owner, sender)?;
         let scratch = processes.scratch();
         let free_disk = offshoot_os::create_private_dir(scratch).and_then(|()| offshoot_os::free_disk_bytes(scratch));
@@ -140,7 +140,7 @@ impl Agent {
         options.gpu_devices.sort();
         options.gpu_devices.dedup();
         options.gpu_devices.retain(|device| !device.is_empty());
-        let memory = options.memory.unwrap_or_else(offshoot_os::total_memory_bytes);
+        let memory = options.memory.unwrap_or_else(offshoot_os::usable_memory_bytes);
         let amounts = [
             options.engines.unwrap_or((memory / MEMORY_PER_ENGINE).max(1)),
             options.cpus.unwrap_or(std::thread::available_parallelism()?.get() as u64),

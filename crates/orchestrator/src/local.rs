@@ -23,7 +23,7 @@ impl Local {
         let _context = runtime.enter();
         let listener = offshoot_os::listen((Ipv4Addr::LOCALHOST, 0).into())?;
         let url = format!("tcp://{}", listener.local_addr()?);
-        let token = format!("{:016x}{:016x}", transport::random()?, transport::random()?);
+        let token = transport::random_secret()?;
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let processes = Processes::new(options.engine_command.clone(), options.scratch.clone(), None, sender)?;
         let server = Server::new(Scheduler::new(&options, LocalBackend(processes)), true);

@@ -9,13 +9,14 @@ use crate::backend::remote::Remote;
 use crate::backend::{Backend, Report, Reports};
 use crate::scheduler::Scheduler;
 use crate::server::{Gate, Server};
+use crate::tls::{self, HOSTS_NAME, KEY_NAME, RUNS_NAME};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
-/// The TLS key comes from the token, and anybody can fetch its public half and guess at leisure.
+/// A TLS key comes from each token, and anybody can fetch its public half and guess at leisure.
 const TOKEN_BYTES_MIN: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -35,6 +36,10 @@ pub struct ServiceOptions {
     /// Where runs and hosts connect. Other machines must use TLS, which needs no setting up
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,
+    /// A file with the orchestrator's own key, which is made if it is missing. The URL that is printed holds its public
+    /// half, and whoever uses that URL talks to no other
+    #[arg(long, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
     /// Where engines run
     #[arg(long, value_enum, default_value = "hosts")]
     pub backend: BackendKind,
@@ -65,6 +70,7 @@ pub struct ServiceOptions {
 /// Serves until it is dropped. Its engines carry on, and its successor takes them over.
 pub struct Service {
     address: SocketAddr,
+    public_key: Option<String>,
     tasks: JoinSet<()>,
 }
 
@@ -78,9 +84,14 @@ impl Service {
         }
         let listener = offshoot_os::listen(options.listen)
             .map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", options.listen)))?;
-        let mut service = Self { address: listener.local_addr()?, tasks: JoinSet::new() };
+        let key = options.key_file.as_deref().map(own_key).transpose()?;
+        let public_key = key.as_deref().map(|key| tls::public_key(key, KEY_NAME)).transpose()?;
+        let identities =
+            [(RUNS_NAME, &token), (HOSTS_NAME, &host_token)].into_iter().chain(key.iter().map(|key| (KEY_NAME, key)));
+        let tls = Some(tls::acceptor(identities.map(|(name, secret)| (name, secret.as_str())))?);
+        let mut service = Self { address: listener.local_addr()?, public_key, tasks: JoinSet::new() };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let mut gate = Gate { tls: Some(crate::tls::acceptor(&token, &host_token)?), token, hosts: None };
+        let mut gate = Gate { tls, token, hosts: None };
         let backend: Box<dyn Backend + Send> = match options.backend {
             BackendKind::Hosts => {
                 Box::new(gate.hosts.insert((Hosts::new(sender, options.autoscaled), host_token)).0.clone())
@@ -97,6 +108,11 @@ impl Service {
 
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// It holds the orchestrator's public key, if it has one of its own.
+    pub fn url(&self) -> String {
+        format!("tls://{}{}", self.public_key.as_ref().map(|key| format!("{key}@")).unwrap_or_default(), self.address)
     }
 
     fn local(&self, options: &ServiceOptions, reports: Reports) -> io::Result<LocalBackend> {
@@ -123,6 +139,21 @@ impl Service {
         remote.list(options.list_every).await.map_err(io::Error::other)?;
         self.tasks.spawn(remote.clone().keep_listing(options.list_every));
         Ok(remote)
+    }
+}
+
+fn own_key(path: &Path) -> io::Result<String> {
+    let about = |error| io::Error::other(format!("cannot use the key in `{}`: {error}", path.display()));
+    if !path.try_exists().map_err(about)? {
+        let text = crate::transport::random_secret()? + "\n";
+        offshoot_os::replace_private_file(&std::path::absolute(path)?, text.as_bytes()).map_err(about)?;
+    }
+    let text = std::fs::read_to_string(path).map_err(about)?;
+    match text.trim_start_matches('\u{feff}').trim() {
+        key if key.len() < TOKEN_BYTES_MIN => {
+            Err(about(io::Error::other("it is too short: remove it to have one made")))
+        }
+        key => Ok(key.to_owned()),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Connections that carry JSON lines: plain on loopback, and TLS 1.3 anywhere.
 
 use crate::protocol::Reply;
-use crate::tls::{connector, explain};
+use crate::tls::{KEY_NAME, Proof, connector, explain};
 use rustls::pki_types::ServerName;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io;
@@ -118,10 +118,16 @@ pub(crate) async fn pause_before_reconnecting(failures: u32) {
     tokio::time::sleep(wait.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
 }
 
+/// An orchestrator is the same one whether or not its URL holds its key.
+pub(crate) fn without_key(url: &str) -> String {
+    url.split_once('@').map_or_else(|| url.to_owned(), |(_, address)| format!("tls://{address}"))
+}
+
 /// How to reach an orchestrator.
 pub(crate) struct Dialer {
     address: String,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// With the name to ask for.
+    tls: Option<(TlsConnector, &'static str)>,
 }
 
 impl Dialer {
@@ -129,16 +135,18 @@ impl Dialer {
     pub fn new(url: &str, token: &str, name: &'static str) -> io::Result<Self> {
         let invalid =
             |why| io::Error::new(io::ErrorKind::InvalidInput, format!("the orchestrator's URL `{url}` {why}"));
-        let malformed = || invalid("should look like tls://HOST:PORT or tcp://127.0.0.1:PORT");
+        let malformed = || invalid("should look like tls://KEY@HOST:PORT, tls://HOST:PORT or tcp://127.0.0.1:PORT");
         let (scheme, address) = url.trim_end_matches('/').split_once("://").ok_or_else(malformed)?;
+        let (key, address) = address.split_once('@').map_or((None, address), |(key, address)| (Some(key), address));
         let (host, port) = address.rsplit_once(':').ok_or_else(malformed)?;
         port.parse::<u16>().map_err(|_| malformed())?;
         let host = host.trim_matches(['[', ']']);
         let loopback = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
-        let tls = match scheme {
-            "tcp" if loopback => None,
-            "tcp" => return Err(invalid("would send keys unencrypted to another machine: use tls://")),
-            "tls" => Some((connector(token, name)?, ServerName::try_from(name).map_err(io::Error::other)?)),
+        let tls = match (scheme, key) {
+            ("tcp", None) if loopback => None,
+            ("tcp", None) => return Err(invalid("would send keys unencrypted to another machine: use tls://")),
+            ("tls", None) => Some((connector(Proof::Token(token), name)?, name)),
+            ("tls", Some(key)) => Some((connector(Proof::PublicKey(key), KEY_NAME)?, KEY_NAME)),
             _ => return Err(malformed()),
         };
         Ok(Self { address: address.to_owned(), tls })
@@ -151,7 +159,10 @@ impl Dialer {
         let local = socket.local_addr()?.ip();
         let (reader, writer) = match &self.tls {
             None => split(socket),
-            Some((connector, name)) => split(connector.connect(name.clone(), socket).await.map_err(explain)?),
+            Some((connector, name)) => {
+                let server = ServerName::try_from(*name).map_err(io::Error::other)?;
+                split(connector.connect(server, socket).await.map_err(|error| explain(error, name))?)
+            }
         };
         Ok((reader, writer, local))
     }
@@ -164,4 +175,9 @@ pub(crate) fn same_token(given: &str, expected: &str) -> bool {
 
 pub(crate) fn random() -> io::Result<u64> {
     getrandom::u64().map_err(|error| io::Error::other(format!("no random numbers: {error}")))
+}
+
+/// 192 random bits, in hex.
+pub(crate) fn random_secret() -> io::Result<String> {
+    (0..3).map(|_| Ok(format!("{:016x}", random()?))).collect()
 }

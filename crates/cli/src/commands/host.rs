@@ -6,14 +6,14 @@ use offshoot_orchestrator::{HOST_TOKEN_VARIABLE, HostOptions};
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "Examples:
-  offshoot host tls://control:7400 --token-file token
-  offshoot host tls://control:7400 --token-file token --tags gpu --gpu-devices 0,1 --scratch /data";
+  offshoot host tls://KEY@control:7400 --token-file - < token
+  offshoot host tls://KEY@control:7400 --token-file token --tags gpu --gpu-devices 0,1 --scratch /data";
 
 /// Offer this machine to an orchestrator. SIGTERM or Ctrl-C drains its engines, and then it leaves
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// A file that holds the token for hosts. Without it, the token is OFFSHOOT_HOST_TOKEN or OFFSHOOT_TOKEN
+    /// A file that holds the token for hosts, or - for standard input. Without it, the token is OFFSHOOT_HOST_TOKEN or OFFSHOOT_TOKEN
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     #[command(flatten)]
@@ -23,5 +23,6 @@ pub struct Args {
 pub fn run(args: Args) -> Result {
     let token = token::find(args.token_file.as_deref(), HOST_TOKEN_VARIABLE)?;
     let token = token.map_or_else(|| token::require(None, "a host"), Ok)?;
+    token::hide(args.token_file.as_deref());
     offshoot_orchestrator::host_main(args.options, token).map_err(Error::invalid)
 }

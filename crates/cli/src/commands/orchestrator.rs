@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 const EXAMPLES: &str = "Examples:
   (umask 077; openssl rand -hex 24 > token)
-  offshoot orchestrator --token-file token --listen 0.0.0.0:7400
+  offshoot orchestrator --token-file token --key-file key --listen 0.0.0.0:7400
   offshoot orchestrator --token-file token --backend local --capacity 50
   offshoot orchestrator --token-file token --backend command --program ./cloud.sh";
 

@@ -169,7 +169,7 @@ async fn start_process(argv: &[OsString]) -> Result<(GuardLine, Child), CommandO
     let none_running = Activity::default();
     let mut shortage = Shortage::new(&none_running);
     loop {
-        let mut command = Command::new(&argv[0]);
+        let mut command = Command::new(offshoot_os::follow_program(&argv[0]));
         command.args(&argv[1..]);
         match GuardLine::start(command) {
             Err(error) if is_shortage(&error) => shortage.wait(&error).await?,

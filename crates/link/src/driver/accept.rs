@@ -67,6 +67,9 @@ pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> 
                 contact.lock().active_at = std::time::Instant::now();
                 contact.clone()
             });
+            if !contact.admits(theirs) {
+                return hub.greet(&mut secured, from.id, Purpose::Declined).await;
+            }
             let ours = contact.make_offer(&hub, theirs.pipe.into());
             hub.greet(&mut secured, from.id, Purpose::Pipe(ours)).await?;
             contact.adopt(&hub, Greeted { secured, ours, theirs, dialled_here: false, relayed });

@@ -26,6 +26,8 @@ pub struct Contact {
 
 pub struct State {
     pub peer: Peer,
+    /// The first process that connected under this id.
+    process: Option<u64>,
     pub session: Session,
     /// For each pipe, the best new connection that its task has yet to look at.
     pub(super) offered: [Option<Box<(Terms, Connection)>>; PIPES_MAX],
@@ -41,6 +43,7 @@ impl Contact {
     pub(super) fn new(peer: Peer, incarnation: u64, session: Session) -> Contact {
         let state = State {
             peer,
+            process: None,
             session,
             offered: Default::default(),
             refusal_reported: false,
@@ -76,7 +79,12 @@ impl Contact {
 
     /// This side's part of the terms for a new connection.
     pub(super) fn make_offer(&self, hub: &Hub, pipe: usize) -> Offer {
-        Offer { pipe: pipe as u8, incarnation: self.incarnation, rank: hub.next_serial() }
+        Offer { pipe: pipe as u8, process: hub.process, incarnation: self.incarnation, rank: hub.next_serial() }
+    }
+
+    /// A cloud may start one engine twice. The first to connect is that engine, and the other must not displace it.
+    pub(super) fn admits(&self, theirs: Offer) -> bool {
+        *self.lock().process.get_or_insert(theirs.process) == theirs.process
     }
 
     /// Passes a greeted connection to its pipe's task.

@@ -1,6 +1,7 @@
 //! What all of one network's tasks share.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, RwLock};
@@ -29,6 +30,7 @@ const KEEP_ALIVE_SILENCES: u32 = 4;
 pub struct Hub {
     pub local: Peer,
     pub receiver: Arc<dyn Receiver>,
+    pub(super) process: u64,
     pub(super) options: Options,
     pub(super) tls: Tls,
     pub(super) hot_threads: Arc<Semaphore>,
@@ -53,6 +55,7 @@ impl Hub {
         Ok(Hub {
             local,
             receiver,
+            process: RandomState::new().hash_one((serial, std::process::id())),
             tls: Tls::new(keys)?,
             hot_threads: Arc::new(Semaphore::new(hot::threads_max(options.memory_bytes))),
             options,

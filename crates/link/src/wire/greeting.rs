@@ -40,6 +40,8 @@ pub enum Purpose {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Offer {
     pub pipe: u8,
+    /// Random, and the same in all of one process's offers.
+    pub process: u64,
     pub incarnation: u64,
     pub rank: u64,
 }

@@ -30,6 +30,21 @@ async fn an_engine_at_a_reused_address_gets_nothing() {
 }
 
 #[tokio::test]
+async fn a_second_process_with_one_id_does_not_displace_the_first() {
+    let keys = RunKeys::generate();
+    let [root, first, twin] = [1, 2, 2].map(|id| Engine::start(&keys, id, Options::default()));
+    first.say(root.peer, "first");
+    root.hears(&["first"]).await;
+    let proxy = Proxy::start(root.peer, |_| None).await;
+    twin.say(proxy.peer, "twin");
+    until(|| proxy.connections() >= 3).await;
+    first.say(root.peer, "again");
+    root.hears(&["first", "again"]).await;
+    root.say(first.peer, "answer");
+    first.hears(&["answer"]).await;
+}
+
+#[tokio::test]
 async fn another_version_is_refused_by_name_on_both_sides() {
     let keys = RunKeys::generate();
     let start = |id, version: &str| Engine::start(&keys, id, Options { version: version.into(), ..Options::default() });

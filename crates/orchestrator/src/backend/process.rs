@@ -220,7 +220,7 @@ impl Shared {
         let folder = self.folder(key);
         let lock = folder::create(&folder).map_err(|error| about(&folder, error))?;
         let words: Vec<OsString> = match &self.command[..] {
-            [] => vec![std::env::current_exe()?.into(), "engine".into()],
+            [] => vec![offshoot_os::follow_program(std::env::current_exe()?).into(), "engine".into()],
             words => words.iter().map(OsString::from).collect(),
         };
         let mut command = std::process::Command::new(&words[0]);

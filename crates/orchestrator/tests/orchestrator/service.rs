@@ -68,3 +68,24 @@ async fn starts_are_refused_while_there_is_no_orchestrator() {
     run.release(2);
     run.client.close().await;
 }
+
+#[tokio::test]
+async fn a_url_with_a_key_reaches_only_the_orchestrator_that_has_it() {
+    let stage = Stage::new();
+    let with_key = async |name| Orchestrator::start(words("--key-file", &[&stage.0.path().join(name)])).await;
+    let (mut real, other, keyless) =
+        (with_key("key").await, with_key("other").await, Orchestrator::start(Vec::new()).await);
+    let url = real.url.clone();
+    real.restart().await;
+    assert_eq!(real.url, url);
+    let answer = async |url: &str, token| Run::connect(url, token).start(1, Needs::default()).await;
+    let address = |url: &str| url.rsplit(['@', '/']).next().unwrap().to_owned();
+    let at = |impostor: &Orchestrator| url.replace(&address(&url), &address(&impostor.url));
+    assert_refused(answer(&url, TOKEN).await, "no host has joined", false);
+    assert_refused(answer(&format!("tls://{}", address(&url)), TOKEN).await, "no host has joined", false);
+    assert_refused(answer(&url, HOST_TOKEN).await, "the token is not", true);
+    assert_refused(answer(&at(&other), TOKEN).await, "the key in the URL is not", true);
+    assert_refused(answer(&at(&keyless), TOKEN).await, "without --key-file", true);
+    let mode = std::os::unix::fs::MetadataExt::mode(&stage.0.path().join("key").metadata().unwrap());
+    assert_eq!(mode & 0o077, 0);
+}

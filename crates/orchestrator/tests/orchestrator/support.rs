@@ -186,7 +186,7 @@ impl Orchestrator {
             tokio::time::sleep(Duration::from_millis(10)).await;
         };
         self.options.listen = service.address();
-        self.url = format!("tls://{}", service.address());
+        self.url = service.url();
         self.running = Some((process, service));
     }
 
