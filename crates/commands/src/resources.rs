@@ -6,7 +6,7 @@ use crate::shortage::Activity;
 use crate::workplace::Workplace;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -14,8 +14,6 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const DISK_JOBS_MAX: usize = 4;
 /// Counted apart, so that removing large trees never holds up a start.
 const REMOVALS_MAX: usize = 2;
-/// A job that has had no thread for this long runs without one of its own, since the system may have none to give.
-const THREAD_WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// A pipe that has carried this much is worth growing.
 const BUSY_PIPE_BYTES: usize = 1 << 20;
@@ -75,19 +73,8 @@ impl Resources {
 }
 
 pub async fn on_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    let unstarted = Arc::new(Mutex::new(Some(job)));
-    let take = move || lock(&unstarted).take();
-    let take_there = take.clone();
-    let mut thread = tokio::task::spawn_blocking(move || take_there().map(|job| job()));
-    let ended = match tokio::time::timeout(THREAD_WAIT_MAX, &mut thread).await {
-        Ok(ended) => ended,
-        Err(_) => match take() {
-            Some(job) => return job(),
-            None => thread.await,
-        },
-    };
-    match ended.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result.expect("only the thread took the job"),
+    match tokio::task::spawn_blocking(job).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop this task too.
         Err(Err(_)) => std::future::pending().await,

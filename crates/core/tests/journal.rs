@@ -11,6 +11,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let program =
         Program { graphs: vec![graph], main: 0, parameters: vec![], finally: None, file_form: Default::default() };
     let settings = Settings {
+        again: Vec::new(),
         single: true,
         lease: Time::from_secs(10),
         attempts: 1,

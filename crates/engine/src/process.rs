@@ -2,13 +2,17 @@
 
 use offshoot_os::{Stop, StopSignals};
 use std::io;
+use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Sockets and pipes need little: hot connections and treatments get threads of their own.
 const RUNTIME_WORKERS: usize = 2;
 
-/// With room for the first worker, and for another program taking a place meanwhile.
-const THREADS_MIN: usize = RUNTIME_WORKERS + 2;
+/// With one for the runtime's blocking jobs, the first worker, and room for another program taking a place meanwhile.
+const THREADS_MIN: usize = RUNTIME_WORKERS + 3;
+/// The runtime panics if it has no thread for a blocking job and the system refuses one. So one is started at once, and
+/// they never retire.
+const BLOCKING_THREAD_IDLE_MAX: Duration = Duration::from_hours(24 * 365);
 
 pub struct Process {
     handle: Handle,
@@ -22,8 +26,10 @@ impl Process {
         offshoot_os::tune_allocator();
         offshoot_os::raise_open_file_limit()?;
         require_threads()?;
-        let runtime =
-            Builder::new_multi_thread().worker_threads(RUNTIME_WORKERS).thread_name("runtime").enable_all().build()?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(RUNTIME_WORKERS).thread_name("runtime").thread_keep_alive(BLOCKING_THREAD_IDLE_MAX);
+        let runtime = builder.enable_all().build()?;
+        runtime.spawn_blocking(|| {});
         let signals = runtime.block_on(async { StopSignals::listen() })?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), signals: Some(signals) })
     }
@@ -48,9 +54,11 @@ impl Process {
 fn require_threads() -> io::Result<()> {
     let gate = parking_lot::RwLock::new(());
     let started = std::thread::scope(|scope| {
-        let _shut = gate.write();
-        (0..THREADS_MIN)
-            .try_for_each(|_| std::thread::Builder::new().spawn_scoped(scope, || drop(gate.read())).map(drop))
+        let shut = gate.write();
+        let threads = (0..THREADS_MIN).map(|_| std::thread::Builder::new().spawn_scoped(scope, || drop(gate.read())));
+        let threads: io::Result<Vec<_>> = threads.collect();
+        drop(shut);
+        threads.map(|threads| threads.into_iter().for_each(|thread| _ = thread.join()))
     });
     let advice = "Raise the limit on processes (`ulimit -u`)";
     started.map_err(|error| io::Error::new(error.kind(), format!("the system refuses a thread: {error}. {advice}")))

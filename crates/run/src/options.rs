@@ -99,6 +99,10 @@ pub struct Options {
     #[arg(long, switch(), help_heading = "Engines", group = SUBMITTABLE)]
     pub relay: bool,
 
+    /// From `resume --again`, which is never stored.
+    #[arg(skip)]
+    pub again: Vec<String>,
+
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
 }
@@ -130,7 +134,8 @@ impl Options {
         let Self { single, lease, attempts, deadline, extra, spares, timeout, finally_timeout, grace, .. } = *self;
         let policy = Policy { deadline, ask_ahead: !self.no_ask_ahead, extra, spares };
         let limits = Limits::new(self.memory, self.spool.max(1));
-        Settings { single, lease, attempts, direct: !self.relay, timeout, finally_timeout, grace, policy, limits }
+        let (direct, again) = (!self.relay, self.again.clone());
+        Settings { single, lease, attempts, direct, timeout, finally_timeout, grace, again, policy, limits }
     }
 }
 

@@ -155,6 +155,7 @@ impl Scenario {
         };
         let (lease, direct) = (Duration::from_secs(dice.one_of([2, 10])), dice.percent(75));
         let settings = Settings {
+            again: Vec::new(),
             single: dice.percent(2),
             lease,
             attempts: 1000,

@@ -22,6 +22,9 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     state: StateArg,
+    /// Let this `once` or `live` command run another time, although it has started before. It may be repeated
+    #[arg(long, value_name = "NAME")]
+    again: Vec<String>,
     #[command(flatten)]
     options: GivenOptions,
     #[command(flatten)]
@@ -37,7 +40,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         let finish = |path: &Path| EventFile::open(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
-    let outcome = resume(state, args.options, &args.served, treatments)
+    let outcome = resume(state, args.options, args.again, &args.served, treatments)
         .map_err(|error| reject(events.or_else(|| stored_events_path(state)).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))?;
     conclude(outcome, state)
@@ -48,13 +51,19 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
     Record::read(state).ok()??.latest_options(state).ok()?.parse().ok()?.events
 }
 
-fn resume(state: &Path, given: GivenOptions, served: &Served, treatments: Treatments<'_>) -> Result<Outcome> {
+fn resume(
+    state: &Path,
+    given: GivenOptions,
+    again: Vec<String>,
+    served: &Served,
+    treatments: Treatments<'_>,
+) -> Result<Outcome> {
     let briefing = served.briefing()?;
     let (successor, record) = Successor::new(state).map_err(Error::invalid)?;
     let program = record.sources.compile(&treatments.detached())?;
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
-    let options = merged.parse()?;
+    let options = offshoot_run::Options { again, ..merged.parse()? };
     if options.keep_going != record.options.parse()?.keep_going {
         return Err(Error::invalid("`resume` can't change --keep-going, which decides what a run stores"));
     }

@@ -20,9 +20,16 @@ struct Freeze {
 pub(super) struct OnceCommands {
     /// Every one that has ever been let start.
     pub started: BTreeSet<Path>,
+    /// Those that this incarnation has let start.
+    started_here: BTreeSet<Path>,
     /// Those of this incarnation whose outputs aren't stored yet.
     running: BTreeSet<Path>,
     freezes: Vec<Freeze>,
+}
+
+/// Whether `name` is `outer`, or that of something inside it.
+fn is_within(name: &str, outer: &str) -> bool {
+    name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
 }
 
 impl Coordinator {
@@ -32,9 +39,18 @@ impl Coordinator {
         {
             return freeze.held.push((from, id));
         }
-        if !self.once.started.insert(path.clone()) {
-            let message = "this `once` command had started when it was lost, so it can't be run again";
-            return self.end_run(Outcome::of(name, Status::Failed, message));
+        let is_allowed = self.settings.again.iter().any(|given| is_within(name, given) || is_within(given, name));
+        let refusal = if !self.once.started_here.insert(path.clone()) {
+            Some("had started when it was lost")
+        } else {
+            (!self.once.started.insert(path.clone()) && !is_allowed).then_some("has started before, and didn't succeed")
+        };
+        if let Some(why) = refusal {
+            let message = format!(
+                "this command {why}, and it may run only once. If another time is safe, give `resume` the option \
+                 `--again '{name}'`"
+            );
+            return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
         self.once.running.insert(path.clone());
         self.broker.pin(from.id);

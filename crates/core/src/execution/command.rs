@@ -11,7 +11,7 @@ use crate::wire::ToRoot;
 use crate::{Action, CommandOrder, Outcome, Status, Time};
 use bytes::Bytes;
 use offshoot_graph::{
-    Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, Piece,
+    Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, OptionKind, Piece,
     Value, eval, item,
 };
 use offshoot_treatment::Fault;
@@ -25,11 +25,23 @@ enum Feed {
     Over,
 }
 
+/// A `once` command is claimed at the last moment, since it can never start again afterwards.
+enum Stage {
+    /// The runner doesn't know of it yet.
+    AwaitingSecrets(Box<CommandSpec>),
+    LayingOut,
+    /// It has its files, and would only wait for its other inputs.
+    AwaitingInput,
+    Claiming,
+    Started,
+}
+
 pub(crate) struct CommandRun {
     id: u64,
-    /// Present while it waits for the root: for its secrets, or for leave to start a `once` command.
-    unclaimed: Option<CommandSpec>,
+    stage: Stage,
     feeds: Vec<Feed>,
+    /// The inputs of which one must have begun before it is claimed.
+    piped: Vec<usize>,
     /// Whether a request for each output is outstanding.
     reading: [bool; 3],
     /// Whether it is killed when its readers stop.
@@ -44,6 +56,12 @@ pub(crate) struct CommandRun {
     /// The end of the current step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
     spawned_at: Time,
+}
+
+impl CommandRun {
+    fn is_spawned(&self) -> bool {
+        !matches!(self.stage, Stage::AwaitingSecrets(_))
+    }
 }
 
 fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
@@ -72,8 +90,13 @@ impl Execution {
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = spec.retries;
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
+        spec.held = spec.once;
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
+        let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
+        let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
+        let piped = piped.filter(|_| waits).map(|(input, _)| input).collect();
         let run = CommandRun {
+            piped,
             id: self.outbox.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
@@ -82,7 +105,7 @@ impl Execution {
             on_failure: command.on_failure,
             steps: command.steps.clone(),
             statuses: Vec::new(),
-            unclaimed: Some(spec),
+            stage: Stage::AwaitingSecrets(spec.into()),
             logging: false,
             last_logged: Vec::new(),
             spawned_at: self.now,
@@ -90,16 +113,12 @@ impl Execution {
         self.commands.insert(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
         if places.is_empty() {
-            self.start_command(id, command);
+            self.spawn(id);
         } else {
             let id = self.command(id).id;
             self.outbox.tell_root(ToRoot::Secrets { id, places });
         }
         Ok(())
-    }
-
-    fn start_command(&mut self, id: NodeId, command: &Command) {
-        if command.has(CommandOption::Once) { self.claim(id) } else { self.spawn(id) }
     }
 
     pub(super) fn on_secrets(&mut self, command: u64, values: Option<Vec<Bytes>>) {
@@ -109,13 +128,22 @@ impl Execution {
         };
         let plan = self.nodes[id].plan.clone();
         let Op::Command(command) = &plan.steps[self.nodes[id].index].node.op else { unreachable!("it is a command") };
-        let Some(spec) = &mut self.command(id).unclaimed else { return };
+        let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
         secret_values(command, spec).zip(&values).for_each(|(place, value)| *place = value.clone());
         spec.secrets = values;
-        self.start_command(id, command);
+        self.spawn(id);
+    }
+
+    fn claim_if_due(&mut self, id: NodeId) {
+        let State::Command(run) = &self.nodes[id].state else { return };
+        let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
+        if matches!(run.stage, Stage::AwaitingInput) && (has_input || run.piped.is_empty()) {
+            self.claim(id);
+        }
     }
 
     fn claim(&mut self, id: NodeId) {
+        self.command(id).stage = Stage::Claiming;
         let claim = ToRoot::Claim { id: self.command(id).id, path: self.node_path(id), name: self.node_name(id) };
         self.outbox.tell_root(claim);
     }
@@ -126,11 +154,21 @@ impl Execution {
                 .for_each(|port| self.streams.roll_back(self.nodes[id].outs[port], Pos::START));
         }
         self.seek_inputs(id);
-        let spec = self.command(id).unclaimed.take().expect("it hasn't started");
-        self.begin_log(id);
-        self.command(id).spawned_at = self.now;
-        self.order(id, CommandOrder::Spawn(spec));
+        let run = self.command(id);
+        let Stage::AwaitingSecrets(spec) = std::mem::replace(&mut run.stage, Stage::LayingOut) else {
+            unreachable!("it is spawned once")
+        };
+        if !spec.held {
+            self.note_start(id);
+        }
+        self.order(id, CommandOrder::Spawn(*spec));
         self.wake(id);
+    }
+
+    fn note_start(&mut self, id: NodeId) {
+        self.command(id).stage = Stage::Started;
+        self.command(id).spawned_at = self.now;
+        self.begin_log(id);
     }
 
     /// The command's name, with that of the step that it has reached.
@@ -153,9 +191,14 @@ impl Execution {
     }
 
     pub(super) fn on_claimed(&mut self, command: u64) {
-        if let Some(id) = self.commands.get(&command).copied().filter(|&id| self.command(id).unclaimed.is_some()) {
-            self.spawn(id);
+        if let Some(id) = self.claiming(command) {
+            self.note_start(id);
+            self.order(id, CommandOrder::Go);
         }
+    }
+
+    fn claiming(&mut self, command: u64) -> Option<NodeId> {
+        self.commands.get(&command).copied().filter(|&id| matches!(self.command(id).stage, Stage::Claiming))
     }
 
     pub(super) fn on_logged(&mut self, command: u64) {
@@ -167,11 +210,11 @@ impl Execution {
     }
 
     pub(super) fn on_claim_again(&mut self, command: u64) {
-        self.commands.get(&command).copied().into_iter().for_each(|id| self.claim(id));
+        self.claiming(command).into_iter().for_each(|id| self.claim(id));
     }
 
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
-        if self.commands.remove(&run.id).is_some() && run.unclaimed.is_none() {
+        if self.commands.remove(&run.id).is_some() && run.is_spawned() {
             self.outbox.act(Action::Command { id: run.id, order: CommandOrder::Kill });
         }
     }
@@ -179,7 +222,7 @@ impl Execution {
     /// Stops every command, but goes on carrying what they print until they are gone.
     pub fn stop_commands(&mut self) {
         for (command, id) in std::mem::take(&mut self.commands) {
-            if self.command(id).unclaimed.is_none() {
+            if self.command(id).is_spawned() {
                 let name = self.step_name(id);
                 self.stopped_commands.insert(command, name);
                 self.outbox.act(Action::Command { id: command, order: CommandOrder::Stop });
@@ -207,7 +250,7 @@ impl Execution {
     }
 
     pub(super) fn run_command(&mut self, id: NodeId) {
-        if self.command(id).unclaimed.is_some() {
+        if !self.command(id).is_spawned() {
             return;
         }
         let read =
@@ -224,6 +267,7 @@ impl Execution {
             }
         }
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
+        self.claim_if_due(id);
     }
 
     fn feed(&mut self, id: NodeId, input: usize) {
@@ -256,7 +300,7 @@ impl Execution {
         self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_rollbacks(id));
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
-            CommandEvent::Ready => self.order(id, CommandOrder::Go),
+            CommandEvent::Ready => self.command(id).stage = Stage::AwaitingInput,
             CommandEvent::Fed { input } => {
                 let reader = self.nodes[id].inputs()[input];
                 self.command(id).feeds[input] = Feed::Ready;
@@ -324,6 +368,15 @@ impl Execution {
     }
 
     fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
+        let is_once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let (name, run) = (self.node_name(id), self.command(id));
+        let is_spent = is_once && matches!(run.stage, Stage::Started) && run.on_failure != OnFailure::Catch;
+        let advice = if is_spent {
+            format!(". To run it another time, `resume` needs `--again '{name}'`")
+        } else {
+            String::new()
+        };
+        let message = &format!("{message}{advice}");
         let failure = Failure::new(&self.step_name(id), message, exit_code);
         match self.command(id).on_failure {
             OnFailure::EndRun => {

@@ -24,6 +24,8 @@ pub struct Settings {
     pub finally_timeout: Duration,
     /// How long a command that is being stopped has between SIGTERM and SIGKILL.
     pub grace: Duration,
+    /// The names of `once` and `live` commands that may start in this incarnation although they did in an earlier one.
+    pub again: Vec<String>,
     pub policy: Policy,
     pub limits: Limits,
 }

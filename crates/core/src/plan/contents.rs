@@ -20,6 +20,8 @@ impl Contents {
     /// A command whose failure leaves the rest of the run going.
     pub const KEEPS_GOING: Self = Self(128);
     pub const EACH: Self = Self(256);
+    /// A `once` command that doesn't start before some of its piped input has come.
+    pub const CLAIMED_ON_INPUT: Self = Self(1 << 14);
     /// Something that may read its input a second time while its engine lives on.
     pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
 
@@ -36,12 +38,16 @@ impl Contents {
 pub(super) struct Inventory<'a> {
     registry: &'a Registry,
     single: bool,
+    /// Whether an input may be a person's answer to what a command asks.
+    is_interactive: bool,
     graphs: Vec<Contents>,
 }
 
 impl<'a> Inventory<'a> {
     pub fn new(graphs: &[Graph], registry: &'a Registry, single: bool) -> Self {
-        let mut inventory = Self { registry, single, graphs: vec![Contents::default(); graphs.len()] };
+        let mut ops = graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
+        let is_interactive = ops.any(|op| matches!(op, Op::Builtin { name, .. } if name == "stdin"));
+        let mut inventory = Self { registry, single, is_interactive, graphs: vec![Contents::default(); graphs.len()] };
         let mut callers = vec![Vec::new(); graphs.len()];
         for (caller, graph) in graphs.iter().enumerate() {
             graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
@@ -75,6 +81,7 @@ impl<'a> Inventory<'a> {
                 // Its failure is then part of its output, and one attempt may fail where the next doesn't.
                 .with(Contents::UNREPEATABLE, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::ONCE, command.has(Once))
+                .with(Contents::CLAIMED_ON_INPUT, command.has(Once) && !self.is_interactive)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::RETRIES, command.has(Retries)),
             Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => {

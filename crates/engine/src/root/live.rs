@@ -65,6 +65,7 @@ impl Live {
             if settings.single { Vec::new() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
+        let secrets = Vec::from_iter(launch.secrets.values().cloned());
         let run = Run {
             program,
             arguments,
@@ -77,6 +78,7 @@ impl Live {
 
         // A service keeps the echo in a file, so the limit is for that too.
         let (writers, journal, log) = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served)
+            .map(|log_writer| log_writer.hiding(&secrets))
             .and_then(|log_writer| Writers::start(root, &driver, &tenure, launch.events, log_writer, launch.echo))
             .map_err(cannot("write in the state folder"))?;
         let asked = driver.clone();

@@ -18,6 +18,14 @@ struct Pipe {
     closed: bool,
 }
 
+/// How far a command that needs leave to start has got.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Hold {
+    /// With the input that has its files.
+    LayingOut(Option<usize>),
+    Ready,
+}
+
 #[derive(Debug)]
 pub struct Command {
     pub process: Process,
@@ -29,6 +37,7 @@ pub struct Command {
     pub lingers: bool,
     /// When its latest event reaches the engine.
     pub events_at: Time,
+    hold: Option<Hold>,
     inputs: Vec<Pipe>,
     /// The inputs that it has yet to finish, in order.
     unread: VecDeque<usize>,
@@ -54,6 +63,7 @@ impl Command {
             busy: false,
             lingers: false,
             events_at: Time::ZERO,
+            hold: spec.held.then(|| Hold::LayingOut(spec.files.then_some(spec.stdin.into()))),
             inputs: unread.iter().map(|_| Pipe::default()).collect(),
             unread,
             read: spec.read,
@@ -85,13 +95,18 @@ impl Command {
                 bytes_max > 0 && index.is_some_and(|index| self.requests[index].replace(bytes_max).is_none())
             }
             CommandOrder::LogSaved => std::mem::take(&mut self.log_unsaved),
-            CommandOrder::Spawn(_) | CommandOrder::Go | CommandOrder::Kill | CommandOrder::Stop => false,
+            CommandOrder::Go => self.hold.take() == Some(Hold::Ready),
+            CommandOrder::Spawn(_) | CommandOrder::Kill | CommandOrder::Stop => false,
         }
     }
 
     /// Does what it can just now. If it `fails`, it exits with a status that isn't accepted, sooner or later. Gives
     /// whether it got anywhere, and so should be advanced again.
     pub fn advance(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {
+        if let Some(hold) = self.hold {
+            events.extend(if let Hold::LayingOut(files) = hold { self.lay_out(files) } else { None });
+            return !events.is_empty();
+        }
         let computed = self.outcome.is_none() && self.compute(fails, dice, events);
         for index in 0..OUTPUTS.len() {
             events.extend(self.answer(index, dice));
@@ -107,6 +122,18 @@ impl Command {
             events.push(CommandEvent::Finished(outcome.clone()));
         }
         computed || !events.is_empty()
+    }
+
+    fn lay_out(&mut self, files: Option<usize>) -> Option<CommandEvent> {
+        if let Some(input) = files {
+            if let Some(pieces) = self.inputs[input].fed.take() {
+                pieces.iter().for_each(|piece| self.process.read(piece));
+                return Some(CommandEvent::Fed { input });
+            }
+            self.unread.pop_front_if(|_| self.inputs[input].ended)?;
+        }
+        self.hold = Some(Hold::Ready);
+        Some(CommandEvent::Ready)
     }
 
     fn compute(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {

@@ -19,7 +19,9 @@ impl World<'_> {
             (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
+                let started = matches!(order, CommandOrder::Go).then(|| command.process.script.clone());
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
+                started.map_or(Ok(()), |script| self.record_start(engine, &script))?;
             }
             // Its last event is still on the way.
             (_, None) => {}
@@ -30,6 +32,16 @@ impl World<'_> {
 
     fn spawn(&mut self, engine: EngineId, id: u64, spec: &CommandSpec) -> Checked {
         let script = Script::parse(&spec.argv);
+        let attempt = self.history.entry(script.name.clone()).or_default().len();
+        if !spec.held {
+            self.record_start(engine, &script)?;
+        }
+        let command = Command::new(spec, Process::start(script, attempt as u64 + 1), attempt, &mut self.dice);
+        self.machine(engine).commands.insert(id, command);
+        Ok(())
+    }
+
+    fn record_start(&mut self, engine: EngineId, script: &Script) -> Checked {
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();
         Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;
@@ -42,8 +54,6 @@ impl World<'_> {
             *self.effort.starts.entry(script.name.clone()).or_default() += 1;
         }
         self.count(if attempt == 0 { "commands started" } else { "commands started again" });
-        let command = Command::new(spec, Process::start(script, attempt as u64 + 1), attempt, &mut self.dice);
-        self.machine(engine).commands.insert(id, command);
         Ok(())
     }
 

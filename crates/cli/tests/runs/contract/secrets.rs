@@ -80,3 +80,38 @@ fn a_secret_that_is_written_out_missing_or_used_as_text_is_refused() {
         assert!(!folder.has(&ended.state));
     }
 }
+
+#[test]
+fn a_secret_is_hidden_when_it_is_encoded_and_in_a_later_commands_log() {
+    let program = r#"treatment main(word: Secret) {
+        let given = sh('''set -x; test -n "$WORD"; set +x; echo "user:$WORD" | base64 >&2; echo "$WORD"''', env: { WORD: word })
+        given | sh('''printf 'later ' >&2; while read -rn1 letter; do printf %s "$letter" >&2; sleep 0.01; done''') on engine()
+    }"#;
+    let folder = Folder::new();
+    folder.write("word", "it's/Xq7Zr0wXk3");
+    let ended = folder.start(program, "word=file:word").succeeds();
+    for log in [folder.ask(&format!("logs {}", ended.state)), ended.stderr] {
+        assert!(["test -n '***'", "dXNlcjp***", "later ***"].iter().all(|line| log.contains(line)), "{log}");
+    }
+}
+
+#[test]
+fn no_process_shows_a_secret_or_a_token_in_its_environment() {
+    let folder = Folder::new();
+    folder.write(
+        "p.flow",
+        r#"treatment main(word: Secret) {
+        sh('''echo "$WORD"; for ((p = PPID, n = 0; n < 3; n++)); do
+            tr '\0' '\n' < /proc/$p/environ || :; p=$(grep PPid /proc/$p/status | cut -f2)
+        done''', env: { WORD: word }) on engine() | write("out")
+    }"#,
+    );
+    let mut root = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+    assert!(
+        root.args(["run", "-q", "p.flow", "word=env:PLAIN"]).env("PLAIN", "q7Zr0wXk3mPv").status().unwrap().success()
+    );
+    let out = folder.text("out");
+    let shown = out.strip_prefix("q7Zr0wXk3mPv\n").unwrap();
+    assert!(shown.contains("OFFSHOOT_TOKEN="));
+    assert_hidden("an environment", shown.as_bytes());
+}

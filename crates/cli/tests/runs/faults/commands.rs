@@ -172,7 +172,7 @@ fn a_pools_engine_that_dies_redoes_the_items_in_its_slots() {
 }
 
 #[test]
-fn a_once_command_that_is_lost_fails_the_run_for_good() {
+fn a_once_command_that_is_lost_runs_again_only_on_the_users_word() {
     let folder = Folder::new();
     let mut run = folder.start_body("let deploy = sh('''hold go''', once: true) on engine()", "");
     run.until_held("go", 1);
@@ -181,7 +181,39 @@ fn a_once_command_that_is_lost_fails_the_run_for_good() {
     ended.assert_says("deploy");
     folder.release("go");
     folder.resume(&ended.state, "").ends("failed").assert_says("deploy");
+    folder.resume(&ended.state, "--again dep").ends("failed").assert_says("--again 'deploy/sh'");
     assert_eq!(folder.tally("go"), 1);
+    folder.resume(&ended.state, "--again deploy").succeeds();
+    assert_eq!(folder.tally("go"), 2);
+}
+
+#[test]
+fn the_word_for_a_failed_once_command_holds_for_one_resume() {
+    let folder = Folder::new();
+    let ended = folder.start_body("sh('''tally tried; exit 22''', once: true)", "").ends("failed");
+    ended.assert_says("--again 'sh'");
+    folder.resume(&ended.state, "--again sh").ends("failed").assert_says("status 22");
+    folder.resume(&ended.state, "").ends("failed").assert_says("has started before");
+    assert_eq!(folder.tally("tried"), 2);
+}
+
+#[test]
+fn a_once_command_is_not_spent_while_it_waits_for_its_input() {
+    for input in ["files: build.files", "stdin: build", "pipes: (app: build)"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let build = sh('''hold built; echo app | tee app''', keep: ["app"])
+            sh('''tally deployed; cat app 2> /dev/null || cat''', {input}, once: true) on engine() | write("out")"#
+        );
+        let mut run = folder.start_body(&body, "");
+        run.until_held("built", 1);
+        let engine = run.engine_at(1);
+        run.lose(&engine);
+        let (state, _) = run.crash();
+        folder.release("built");
+        folder.resume(&state, "").succeeds();
+        assert!(folder.text("out").ends_with("app\n") && folder.tally("deployed") == 1, "{input}");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod echo;
 mod file;
 mod limit;
+mod masks;
 mod reader;
 mod writer;
 

@@ -3,7 +3,9 @@
 use super::echo::Echo;
 use super::file::{Entry, MAGIC, Records, name_key};
 use super::limit::{Limit, Part};
+use super::masks::Masks;
 use bytes::Bytes;
+use offshoot_commands::SecretForms;
 use offshoot_run::folder::LOG;
 use std::collections::HashMap;
 use std::fs::File;
@@ -30,6 +32,7 @@ pub struct LogWriter {
     file: File,
     /// For each command, the last attempt that earlier incarnations logged.
     earlier_attempts: HashMap<[u8; 12], u32>,
+    masks: Masks,
     limit: Limit,
     /// The echo shows only what is saved.
     limits_echo: bool,
@@ -51,29 +54,36 @@ impl LogWriter {
         } else {
             file.set_len(end)?;
         }
-        Ok(Self { file, earlier_attempts, limit: Limit::new(bytes_max, end), limits_echo })
+        let masks = Masks::new(SecretForms::new(&[]));
+        Ok(Self { file, earlier_attempts, masks, limit: Limit::new(bytes_max, end), limits_echo })
+    }
+
+    pub fn hiding(self, secrets: &[Bytes]) -> Self {
+        Self { masks: Masks::new(SecretForms::new(secrets)), ..self }
     }
 
     /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch.
     pub fn run(mut self, queue: Receiver<Printed>, echo: impl Write, saved: impl Fn(Vec<u64>)) -> io::Result<()> {
         let (mut echo, mut wrote) = (Echo::new(echo), false);
-        loop {
-            let first = match queue.recv_timeout(if echo.is_holding() { QUIET_MAX } else { Duration::MAX }) {
-                Ok(first) => first,
-                Err(RecvTimeoutError::Timeout) => {
-                    echo.release();
-                    continue;
-                }
-                Err(RecvTimeoutError::Disconnected) => break,
-            };
-            let batch = [first].into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX);
-            let (ids, parts): (Vec<_>, Vec<_>) = batch.map(|printed| (printed.id, self.part(printed))).unzip();
+        let mut is_over = false;
+        while !is_over {
+            let is_holding = echo.is_holding() || self.masks.is_holding();
+            let first = queue.recv_timeout(if is_holding { QUIET_MAX } else { Duration::MAX });
+            is_over = matches!(first, Err(RecvTimeoutError::Disconnected));
+            let batch = first.into_iter().chain(queue.try_iter()).take(BATCH_ENTRIES_MAX);
+            let (ids, mut parts): (Vec<_>, Vec<_>) = batch.map(|printed| (printed.id, self.part(printed))).unzip();
+            parts.extend(self.masks.release(is_over));
+            parts.retain(|part| !part.text.is_empty());
             let mut kept = Vec::new();
             parts.iter().for_each(|part| self.limit.admit(part, &mut kept));
             self.save(&kept)?;
-            wrote = true;
+            wrote |= !parts.is_empty();
             echo.show(&entries(if self.limits_echo { &kept } else { &parts }));
-            saved(ids);
+            if !ids.is_empty() {
+                saved(ids);
+            } else if !is_over {
+                echo.release();
+            }
         }
         let last = self.limit.finish();
         if self.limits_echo {
@@ -89,9 +99,9 @@ impl LogWriter {
         self.file.write_all(&encoded)
     }
 
-    fn part(&self, Printed { name, attempt, text, .. }: Printed) -> Part {
+    fn part(&mut self, Printed { name, attempt, text, .. }: Printed) -> Part {
         let earlier = self.earlier_attempts.get(&name_key(&name)).unwrap_or(&0);
-        Part { name, attempt: earlier.saturating_add(attempt), text }
+        self.masks.pass(Part { name, attempt: earlier.saturating_add(attempt), text })
     }
 }
 

@@ -1,0 +1,50 @@
+//! Hides all the run's secrets in every command's log. A command's own engine knows only those that it was given, but
+//! a secret can also reach it as data.
+
+use super::limit::Part;
+use offshoot_commands::{Mask, SecretForms};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How long the possible start of a secret is held back, since no word comes when a command's log ends.
+const HOLD_MAX: Duration = Duration::from_secs(1);
+/// How long it is remembered after that, in case the rest follows.
+const REMEMBER_MAX: Duration = Duration::from_secs(60);
+
+pub struct Masks {
+    forms: Arc<SecretForms>,
+    /// The logs that stopped in the middle of a possible secret, by name and attempt, and when.
+    open: BTreeMap<(String, u32), (Mask, Instant)>,
+}
+
+impl Masks {
+    pub fn new(forms: SecretForms) -> Self {
+        Self { forms: forms.into(), open: BTreeMap::new() }
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn pass(&mut self, Part { name, attempt, text }: Part) -> Part {
+        let key = (name, attempt);
+        let mut mask = self.open.remove(&key).map_or_else(|| Mask::new(self.forms.clone()), |(mask, _)| mask);
+        let text = mask.pass(text);
+        if mask.is_open() {
+            self.open.insert(key.clone(), (mask, Instant::now()));
+        }
+        Part { name: key.0, attempt, text }
+    }
+
+    /// What has been held long enough, or `all` that is held.
+    pub fn release(&mut self, all: bool) -> Vec<Part> {
+        let (mut parts, now) = (Vec::new(), Instant::now());
+        self.open.retain(|(name, attempt), (mask, since)| {
+            let text = if all || now - *since >= HOLD_MAX { mask.flush() } else { Default::default() };
+            parts.extend((!text.is_empty()).then(|| Part { name: name.clone(), attempt: *attempt, text }));
+            now - *since < REMEMBER_MAX
+        });
+        parts
+    }
+}
