@@ -108,6 +108,10 @@ impl Receiver for Driver {
     fn refused(&self, peer: EngineId, why: String) {
         self.give_up(format!("cannot talk to engine {peer}: {why}"));
     }
+
+    fn deaf(&self, error: io::Error) {
+        self.give_up(format!("cannot accept connections from other engines: {error}"));
+    }
 }
 
 fn link_peer(Peer { id, address }: Peer) -> offshoot_link::Peer {

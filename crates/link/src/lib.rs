@@ -58,4 +58,7 @@ pub trait Receiver: Send + Sync {
 
     /// The peer can't be talked to, or a message can't be sent to it, and waiting won't help.
     fn refused(&self, peer: u64, why: String);
+
+    /// No connection could be accepted for a long time.
+    fn deaf(&self, _error: std::io::Error) {}
 }

@@ -108,6 +108,10 @@ mod system {
             .then_some("it belongs to another user, in a sticky folder")
     }
 
+    pub fn have_one_owner(one: &Metadata, other: &Metadata) -> bool {
+        one.uid() == other.uid()
+    }
+
     /// Whether a shell would take `~name` for a home folder.
     pub fn is_user_name(name: &[u8]) -> bool {
         let Ok(name) = std::ffi::CString::new(name) else { return false };
@@ -134,6 +138,10 @@ mod system {
 
     pub fn why_irreplaceable(_path: &Path, _metadata: &Metadata) -> Option<&'static str> {
         None
+    }
+
+    pub fn have_one_owner(_one: &Metadata, _other: &Metadata) -> bool {
+        true
     }
 
     pub fn is_user_name(_name: &[u8]) -> bool {

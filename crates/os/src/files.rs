@@ -24,6 +24,23 @@ pub fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
     path.parent().map_or(Ok(()), sync_dir)
 }
 
+/// Makes a folder and its missing parents.
+pub fn create_dir(path: &Path) -> io::Result<()> {
+    explained(path, fs::create_dir_all(path))
+}
+
+/// The standard library says "File exists" of a folder that it couldn't look at.
+fn explained(folder: &Path, made: io::Result<()>) -> io::Result<()> {
+    match made {
+        Err(error)
+            if error.kind() == io::ErrorKind::AlreadyExists && folder.try_exists()? && folder.metadata()?.is_dir() =>
+        {
+            Ok(())
+        }
+        made => made,
+    }
+}
+
 /// Whether the disk, or the user's quota on it, has no room left.
 pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
@@ -92,7 +109,7 @@ mod system {
 
     /// Makes a folder and its missing parents, for this user only. One that exists is left as it is.
     pub fn create_private_dir(path: &Path) -> io::Result<()> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+        explained(path, fs::DirBuilder::new().recursive(true).mode(0o700).create(path))
     }
 
     /// Options under which a new file is for this user only. The caller adds how to open it.

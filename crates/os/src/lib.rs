@@ -19,11 +19,11 @@ mod stdio;
 pub mod supervise;
 mod trees;
 
-pub use access::{create_most_open_file, is_user_name, pass_access_on, why_irreplaceable};
+pub use access::{create_most_open_file, have_one_owner, is_user_name, pass_access_on, why_irreplaceable};
 pub use clock::now;
 pub use files::{
-    FileIdentity, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full, private_file_options,
-    replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
+    FileIdentity, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full,
+    private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
 pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};

@@ -56,7 +56,7 @@ impl Root {
     ) -> Self {
         watch_disk_of(&folder.path);
         let (journal, base) = (Arc::new(journal), path_from_bytes(&header.base));
-        let areas = Arc::new(Areas::new(header.run_id, journal.clone(), &base, areas));
+        let areas = Arc::new(Areas::new(header.run_id, journal.clone(), &folder.path, &base, areas));
         Self {
             footprint: Footprint::new(journal.clone()),
             journal,
@@ -109,7 +109,7 @@ impl Root {
                 if let Some(link) = folder.ancestors().take(missing).find(|it| it.is_symlink() && !it.exists()) {
                     return leads_nowhere(link);
                 }
-                fs::create_dir_all(folder).cant("make the folder", folder)?;
+                offshoot_os::create_dir(folder).cant("make the folder", folder)?;
                 folder.ancestors().take(missing).for_each(|made| self.unsynced.lock().name(made));
                 fs::canonicalize(folder).cant("open the folder", folder)?
             }

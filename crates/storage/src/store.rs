@@ -95,7 +95,7 @@ impl Store {
     ) -> Result<(Arc<Self>, Recovered), Error> {
         let folder = Arc::new(match Location::is_object(path_bytes(dir)) {
             true => Folder::mirrored(Mirror::take_over(dir, may_take_over)?)?,
-            false if dir.join(JOURNAL).exists() => Folder::lock(dir)?,
+            false if dir.join(JOURNAL).try_exists().cant("read", dir)? => Folder::lock(dir)?,
             false => journal::no_run(dir)?,
         });
         let (mut records, mut identities, mut sinks) =

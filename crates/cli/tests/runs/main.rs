@@ -51,6 +51,7 @@ mod faults {
     mod orphans;
     mod overload;
     mod resume;
+    mod system_calls;
 }
 
 /// Too little memory, disk or capacity.

@@ -23,15 +23,14 @@ pub(super) const STRANGER_TIME_MAX: Duration = Duration::from_secs(10);
 const CROWDED_TIME_MAX: Duration = Duration::from_secs(1);
 /// After a failed accept, such as with no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// Peers that are already connected could wait for ever for a further connection, so a lasting failure is reported.
+const DEAF_SILENCES_MAX: u32 = 8;
 
 pub async fn accept_all(hub: Arc<Hub>, listener: TcpListener) {
     let places = Arc::new(Semaphore::new(STRANGERS_MAX));
     let mut strangers: VecDeque<(Instant, JoinHandle<()>)> = VecDeque::new();
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
+        let stream = accept_patiently(&hub, &listener).await;
         let place = loop {
             strangers.retain(|(_, task)| !task.is_finished());
             let oldest = strangers.front().map_or_else(Instant::now, |(since, _)| *since);
@@ -46,6 +45,22 @@ pub async fn accept_all(hub: Arc<Hub>, listener: TcpListener) {
             drop(place);
         });
         strangers.push_back((Instant::now(), task));
+    }
+}
+
+async fn accept_patiently(hub: &Hub, listener: &TcpListener) -> TcpStream {
+    let mut failing_since = None;
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error)
+                if failing_since.get_or_insert(Instant::now()).elapsed() > hub.options.silence * DEAF_SILENCES_MAX =>
+            {
+                hub.receiver.deaf(error);
+                failing_since = None;
+            }
+            Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+        }
     }
 }
 

@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const INPUTS_QUEUED_MAX: usize = 4096;
 /// Lets connections end, when the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// This many in a row are no passing trouble.
+const QUIET_ACCEPT_FAILURES_MAX: u64 = 10;
 
 enum Input {
     Connected(Box<Hello>, mpsc::Sender<Reply>),
@@ -45,12 +47,21 @@ impl<B: Backend> Server<B> {
         let gate = Arc::new(gate);
         let (sender, inputs) = mpsc::channel(INPUTS_QUEUED_MAX);
         let accept = async {
-            let (lobby, mut connections) = (Lobby::new(), JoinSet::new());
+            let (lobby, mut connections, mut failures) = (Lobby::new(), JoinSet::new(), 0);
             loop {
                 let stranger = lobby.next_place().await;
                 match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-                    Ok(socket) => _ = connections.spawn(gate.clone().serve(socket, stranger, sender.clone())),
-                    Err(_) => sleep(ACCEPT_PAUSE).await,
+                    Ok(socket) => {
+                        failures = 0;
+                        connections.spawn(gate.clone().serve(socket, stranger, sender.clone()));
+                    }
+                    Err(error) => {
+                        failures += 1u64;
+                        if failures == QUIET_ACCEPT_FAILURES_MAX {
+                            crate::log!("the orchestrator cannot accept connections: {error}");
+                        }
+                        sleep(ACCEPT_PAUSE).await;
+                    }
                 }
                 while connections.try_join_next().is_some() {}
             }

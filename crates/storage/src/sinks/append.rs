@@ -172,6 +172,13 @@ impl Publisher for GrowingFile {
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         if from.is_first() {
+            // An empty file is made again if it has been lost since the commit was prepared.
+            if self.successor(root)?.is_none()
+                && !self.is_compared
+                && self.segmented.holds(from.received, to.received)?
+            {
+                self.prepare_successor(root, from, syncs)?;
+            }
             match self.successor(root)? {
                 Some(staged) => Placing { root, staged: &staged, path: &self.path, owner: self.id, mode: Mode::Usual }
                     .publish(syncs)?,

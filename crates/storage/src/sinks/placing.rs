@@ -166,7 +166,7 @@ impl Placing<'_> {
         if let Some(earlier) = root.areas.find(&beside)? {
             fs::remove_file(&earlier).cant("remove", &earlier)?;
         }
-        if staged.is_symlink() {
+        if staged.symlink_metadata().cant("read", staged)?.is_symlink() {
             offshoot_os::symlink(&fs::read_link(staged).cant("read", staged)?, &beside).cant("write", path)?;
             return root.areas.take_in(&beside, &root.unsynced);
         }

@@ -84,8 +84,9 @@ impl Sinks {
                 sink.discard(root);
             }
         }
-        if let Err(fault) = root.areas.close(succeeded) {
-            (root.observer)(OutputEvent::Notice(Error::from(fault).to_string()));
+        let left = root.areas.close(succeeded).err().map(|fault| Error::from(fault).to_string());
+        if let Some(notice) = left.or_else(|| root.areas.advice_on_room()) {
+            (root.observer)(OutputEvent::Notice(notice));
         }
     }
 }

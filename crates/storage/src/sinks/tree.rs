@@ -6,7 +6,7 @@ use super::manifest::{self, Place, Record};
 use super::placing::has_content;
 use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, not_staged};
-use crate::error::{Context, Result, diverged, fail};
+use crate::error::{Context, Result, diverged, fail, found};
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::staging::{Occupant, Staged, occupant};
@@ -50,7 +50,7 @@ pub fn labelled_parts(staging: &Path, state: &SinkState) -> impl Iterator<Item =
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let dir = root.make_folder(&root.locate_for_writing(&state.path)?)?;
-        if !dir.is_dir() {
+        if !dir.metadata().cant("write in", &dir)?.is_dir() {
             return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
         }
         let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
@@ -74,7 +74,7 @@ impl Tree {
 
     /// Whether everything that leads from `acknowledged` to `to` is staged. It leaves the manifest open.
     fn holds(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
-        fs::create_dir_all(&self.layout.staging).cant("write in", &self.layout.dir)?;
+        offshoot_os::create_dir(&self.layout.staging).cant("write in", &self.layout.dir)?;
         self.manifest.open(root, true)?;
         self.manifest.assume(acknowledged.log)?;
         if self.verified.log.len < acknowledged.log.len || !self.manifest.holds(self.verified.log)? {
@@ -84,7 +84,7 @@ impl Tree {
             return Ok(false);
         }
         let is_there = |index, record: Record| {
-            Ok(!is_staged(&record.header) || has_content(&self.layout.body(index), record.body) == Ok(true))
+            Ok(!is_staged(&record.header) || has_content(&self.layout.body(index), record.body)?)
         };
         if !manifest::visit(&self.manifest, &mut self.verified, to.log.len, is_there)? {
             self.is_next_wrong = true;
@@ -97,7 +97,9 @@ impl Tree {
     fn holds_open_file(&mut self, root: &Root, index: u64, header: &Bytes, prefix: Prefix) -> Result<bool> {
         let (path, owner) = (self.layout.place(&FileHeader::decode(header).path), self.layout.owner(index));
         let body = self.body(index);
-        if !body.path.exists() && matches!(occupant(root, &path, owner)?, Occupant::Ours(file) if file.is_file()) {
+        if !body.path.try_exists().cant("read", &body.path)?
+            && matches!(occupant(root, &path, owner)?, Occupant::Ours(file) if file.is_file())
+        {
             body.restore(root, &path)?;
             body.close();
         }
@@ -185,7 +187,7 @@ impl Tree {
             }
             let body = self.layout.body(index);
             syncs.content(&body);
-            Ok(body.metadata().is_ok_and(|file| file.len() == record.body.len))
+            Ok(found(body.metadata()).cant("read", &body)?.is_some_and(|file| file.len() == record.body.len))
         };
         if !is_held || !manifest::visit(&self.manifest, &mut place_of(from), to.log.len, check)? {
             return not_staged(to, &self.layout.staging);

@@ -8,10 +8,13 @@ use crate::error::{Context, Result, found};
 use crate::journal::{Entry, Journal};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_filetree::remove_tree;
-use offshoot_os::{file_identity, is_own_file, path_bytes};
+use offshoot_os::{file_identity, have_one_owner, is_own_file, path_bytes};
 use parking_lot::{Mutex, RwLock};
 use std::fs::{self, File};
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{NotADirectory, NotFound, PermissionDenied},
+};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,12 +22,17 @@ use std::sync::Arc;
 const OWN_FOLDER: &str = ".offshoot";
 /// Keeps an area out of a project's commits.
 const IGNORE_FILE: &str = ".gitignore";
+/// How the name of a replaced file starts.
+const KEPT: &str = "old-";
+/// With less room than this on their disk, replaced files may be why a run has stopped.
+const ROOMY_BYTES_MIN: u64 = 256 << 20;
 /// With a tag, this fits in the 255 bytes of a name.
 const NAME_CHARS_MAX: usize = 48;
 
 pub struct Areas {
     run_id: u64,
     journal: Arc<Journal>,
+    state: PathBuf,
     base: PathBuf,
     /// Those that the journal names, whether or not they have been made.
     known: Mutex<Vec<PathBuf>>,
@@ -49,24 +57,47 @@ pub fn first_area(run_id: u64, state: Option<&Path>, base: &Path) -> PathBuf {
 }
 
 impl Areas {
-    pub fn new(run_id: u64, journal: Arc<Journal>, base: &Path, known: Vec<PathBuf>) -> Self {
-        let areas = Self { run_id, journal, base: base.into(), known: Mutex::new(known), made: RwLock::default() };
-        areas.look_for_made();
+    pub fn new(run_id: u64, journal: Arc<Journal>, state: &Path, base: &Path, known: Vec<PathBuf>) -> Self {
+        let (state, base, known) = (state.into(), base.into(), Mutex::new(known));
+        let areas = Self { run_id, journal, state, base, known, made: RwLock::default() };
+        // Whatever needs one looks again.
+        _ = areas.look_for_made();
         areas
     }
 
     /// An earlier root may have made one, and so may a root with a copy of the state folder.
-    fn look_for_made(&self) {
+    fn look_for_made(&self) -> Result<()> {
         for area in self.known.lock().iter() {
-            if !self.made.read().contains(area) && is_own_folder(area) {
+            if !self.made.read().contains(area) && self.is_trusted(area).cant("read", area)? {
                 self.made.write().push(area.clone());
             }
         }
+        Ok(())
+    }
+
+    /// In a shared folder, another user could have taken the name.
+    fn is_trusted(&self, area: &Path) -> io::Result<bool> {
+        match area.symlink_metadata() {
+            Ok(it) => Ok(it.is_dir() && (is_own_file(&it) || have_one_owner(&it, &self.state.metadata()?))),
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// For this user only, since the outputs' own folder may be.
+    fn make(&self, area: &Path) -> io::Result<()> {
+        offshoot_os::create_private_dir(area)?;
+        if !self.is_trusted(area)? {
+            return Err(PermissionDenied.into());
+        }
+        // A full disk is reported by the output that meets it.
+        _ = File::create_new(area.join(IGNORE_FILE)).and_then(|file| offshoot_os::write_at(&file, 0, b"*\n"));
+        Ok(())
     }
 
     /// Where something that was made at `beside` is now, if it is anywhere.
     pub fn find(&self, beside: &Path) -> Result<Option<PathBuf>> {
-        self.look_for_made();
+        self.look_for_made()?;
         let name = beside.file_name().unwrap_or_default();
         for place in self.made.read().iter().map(|area| area.join(name)).chain([beside.into()]) {
             if found(place.symlink_metadata()).cant("read", &place)?.is_some() {
@@ -97,7 +128,7 @@ impl Areas {
                 self.journal.append(&Entry::Area(path_bytes(&area)))?;
                 known.push(area.clone());
             }
-            if make(&area).is_err() {
+            if self.make(&area).is_err() {
                 continue;
             }
             let Some(place) = move_to(&area) else {
@@ -117,7 +148,7 @@ impl Areas {
     }
 
     fn kept_name(path: &Path) -> String {
-        format!("old-{:016x}-{}", key_of(&path_bytes(path)), stem_of(path))
+        format!("{KEPT}{:016x}-{}", key_of(&path_bytes(path)), stem_of(path))
     }
 
     /// Where the file that the run has replaced at `path` is kept.
@@ -144,6 +175,18 @@ impl Areas {
         self.made.read().iter().map(|area| area.join(&name)).find(|place| name_anew(path, place).is_ok())
     }
 
+    /// Says where replaced files take up room that is short.
+    pub fn advice_on_room(&self) -> Option<String> {
+        let is_cramped = |area: &Path| offshoot_os::free_disk_bytes(area).is_ok_and(|free| free < ROOMY_BYTES_MIN);
+        let is_kept = |entry: fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(KEPT.as_bytes());
+        let keeps = |area: &Path| area.read_dir().is_ok_and(|all| all.flatten().any(is_kept));
+        let area = self.made.read().iter().find(|area| is_cramped(area) && keeps(area))?.join(KEPT);
+        Some(format!(
+            "the files that this run has replaced are kept as `{}*`. Remove them to make room",
+            area.display()
+        ))
+    }
+
     /// After a success they go with all that they hold, and otherwise only if that is nothing.
     pub fn close(&self, succeeded: bool) -> Result<()> {
         let close = |area: &PathBuf| {
@@ -155,21 +198,6 @@ impl Areas {
         };
         Vec::from_iter(self.known.lock().iter().map(close)).into_iter().collect()
     }
-}
-
-fn is_own_folder(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|it| it.is_dir() && is_own_file(&it))
-}
-
-/// For this user only, since the outputs' own folder may be.
-fn make(area: &Path) -> io::Result<()> {
-    offshoot_os::create_private_dir(area)?;
-    if !is_own_folder(area) {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    // A full disk is reported by the output that meets it.
-    _ = File::create_new(area.join(IGNORE_FILE)).and_then(|file| offshoot_os::write_at(&file, 0, b"*\n"));
-    Ok(())
 }
 
 fn remove_if_unused(area: &Path) {

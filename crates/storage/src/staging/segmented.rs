@@ -21,11 +21,16 @@ fn segments_path(state_folder: &Path, sink: u64) -> PathBuf {
 
 /// From the start of the first segment in a folder to the end of the last.
 fn extent(path: &Path) -> Result<Range<u64>> {
-    let entries = found(fs::read_dir(path)).cant("read", path)?.into_iter().flatten().flatten();
-    let indexes: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    let entries = found(fs::read_dir(path)).cant("read", path)?.into_iter().flatten();
+    let names: Vec<_> = entries.map(|entry| Ok(entry.cant("read", path)?.file_name())).collect::<Result<_>>()?;
+    let indexes: Vec<u64> = names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect();
     let (Some(first), Some(last)) = (indexes.iter().min(), indexes.iter().max()) else { return Ok(0..0) };
-    let size = found(fs::metadata(path.join(last.to_string()))).cant("read", path)?.map_or(0, |file| file.len());
-    Ok(first * SEGMENT_BYTES..last * SEGMENT_BYTES + size)
+    Ok(first * SEGMENT_BYTES..last * SEGMENT_BYTES + size_of(&path.join(last.to_string()))?)
+}
+
+/// A missing segment holds nothing.
+fn size_of(segment: &Path) -> Result<u64> {
+    Ok(found(fs::metadata(segment)).cant("read", segment)?.map_or(0, |file| file.len()))
 }
 
 /// How much of a sink's first `len` bytes has been removed by [`Segments::trim`].
@@ -107,11 +112,12 @@ impl Segmented {
     pub fn holds(&mut self, acknowledged: Prefix, prefix: Prefix) -> Result<bool> {
         self.known.start_at(acknowledged);
         self.segments.open = None;
-        let is_present = |(index, range): (u64, Range<u64>)| {
-            fs::metadata(self.segments.segment(index)).is_ok_and(|segment| segment.len() >= range.end)
-        };
-        Ok(split(acknowledged.len..prefix.len).all(is_present)
-            && self.known.holds(prefix, |offset, length| self.segments.read(offset, length))?)
+        for (index, range) in split(acknowledged.len..prefix.len) {
+            if size_of(&self.segments.segment(index))? < range.end {
+                return Ok(false);
+            }
+        }
+        self.known.holds(prefix, |offset, length| self.segments.read(offset, length))
     }
 
     pub fn remember(&mut self, prefix: Prefix, was_saved: bool) {
@@ -130,9 +136,7 @@ impl Segmented {
             let path = self.segments.segment(index);
             if range.start == 0 {
                 self.segments.remove(index);
-            } else if let Some(size) =
-                fs::metadata(&path).ok().map(|file| file.len()).filter(|size| *size > range.start)
-            {
+            } else if let Some(size) = Some(size_of(&path)?).filter(|size| *size > range.start) {
                 open_private(&path)?.set_len(range.start).cant("write", &path)?;
                 self.segments.folder.quota.release(size - range.start);
             }
