@@ -8,7 +8,7 @@ use crate::journal::{self, Entry, Header, Journal};
 use crate::remote::registrar::Line;
 use crate::remote::{self, Mirror, Tenure};
 use crate::root::Root;
-use crate::sinks::{Kind, Sinks};
+use crate::sinks::{Kind, SinkState, Sinks};
 use crate::sources::Identities;
 use crate::staging::first_area;
 use offshoot_graph::Location;
@@ -166,6 +166,19 @@ impl Store {
     pub fn commit(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
         let root = self.root()?;
         root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
+    }
+
+    /// Whether committing this state ends `stdout`. All other outputs are visible by the time that `commit` returns.
+    pub fn ends_stdout(ack: &[u8]) -> bool {
+        crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stdout && state.complete)
+    }
+
+    /// Calls `then`, on any thread, once all that `stdout` has acknowledged is printed, or can't be.
+    pub fn when_printed(&self, then: impl FnOnce(Result<(), Fault>) + Send + 'static) {
+        match self.root() {
+            Ok(root) => root.stdout.when_printed(root, Box::new(then)),
+            Err(fault) => then(Err(fault)),
+        }
     }
 
     /// Whether another root can take the run over while this one lives.

@@ -14,12 +14,14 @@ const GROUP_RECORD_BYTES_MAX: usize = 1 << 20;
 #[derive(Default)]
 struct Group {
     ids: Vec<u64>,
+    /// Those among them that end `stdout`, and so are answered only when it has been printed.
+    printing: Vec<u64>,
     record: Vec<u8>,
     acks: Vec<Bytes>,
 }
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
-pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>)) {
+pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>) + Clone + Send + 'static) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
         let mut group = Group::default();
@@ -32,6 +34,11 @@ pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<I
                 health.and_then(|()| store.commit(&group.record, &acks))
             }
         };
+        for id in group.printing.into_iter().filter(|_| health.is_ok()) {
+            group.ids.retain(|other| *other != id);
+            let answer = answer.clone();
+            store.when_printed(move |result| answer(vec![Input::Journalled { id, result }]));
+        }
         if !group.ids.is_empty() {
             answer(group.ids.into_iter().map(|id| Input::Journalled { id, result: health.clone() }).collect());
         } else if let Err(fault) = &health {
@@ -46,6 +53,7 @@ impl Group {
         for order in orders {
             let JournalOrder::Commit { id, record, acks } = order else { return Some(order) };
             self.ids.push(id);
+            self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(ack)).then_some(id));
             self.record.extend(record);
             self.acks.extend(acks);
             if self.ids.len() == GROUP_COMMITS_MAX || self.record.len() >= GROUP_RECORD_BYTES_MAX {
@@ -67,12 +75,14 @@ mod tests {
 
     /// Gives each commit's id and whether it was saved, in the groups that they were answered in.
     fn answers(store: &Store, orders: Vec<JournalOrder>) -> Vec<Vec<(u64, bool)>> {
-        let ((sender, queue), answers) = (std::sync::mpsc::channel(), std::cell::RefCell::new(Vec::new()));
+        let ((sender, queue), (answered, answers)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
-        write(store, queue, |inputs| answers.borrow_mut().push(inputs.into_iter().filter_map(result).collect()));
-        answers.into_inner()
+        write(store, queue, move |inputs| {
+            answered.send(inputs.into_iter().filter_map(result).collect()).unwrap()
+        });
+        answers.into_iter().collect()
     }
 
     #[test]

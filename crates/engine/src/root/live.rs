@@ -168,7 +168,7 @@ impl Writers {
         }
         let tenure = tenure.clone();
         let journal = spawn("journal", driver, move |driver| {
-            journal::write(&store, order_queue, |inputs| {
+            journal::write(&store, order_queue, move |inputs| {
                 // The core would answer a failure by starting `finally`.
                 let is_sound = |input: &Input| matches!(input, Input::Journalled { result: Ok(()), .. });
                 if inputs.iter().all(is_sound) || tenure.confirm() {

@@ -69,6 +69,8 @@ impl Destination {
     }
 }
 
+type Waiter = Box<dyn FnOnce(Result<()>) + Send>;
+
 #[derive(Default)]
 pub struct Printer {
     state: Mutex<State>,
@@ -85,6 +87,8 @@ struct State {
     fault: Option<Fault>,
     is_running: bool,
     has_named_offset: bool,
+    /// Told when all that is acknowledged has been printed, or can't be.
+    waiters: Vec<Waiter>,
 }
 
 impl Printer {
@@ -146,6 +150,32 @@ impl Printer {
         }
     }
 
+    pub fn when_printed(self: &Arc<Self>, root: &Root, waiter: Waiter) {
+        let mut state = self.state.lock();
+        if let Err(fault) = self.ensure_running(root, &mut state) {
+            state.fault.get_or_insert(fault);
+        }
+        state.waiters.push(waiter);
+        self.announce(state);
+    }
+
+    /// Follows a change of what is printed, or a fault.
+    fn announce(&self, mut state: MutexGuard<State>) {
+        self.changed.notify_all();
+        let outcome = if state.printed == state.acknowledged { Some(Ok(())) } else { state.fault.clone().map(Err) };
+        if let Some(outcome) = outcome {
+            let waiters = std::mem::take(&mut state.waiters);
+            drop(state);
+            waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
+        }
+    }
+
+    fn fail(&self, fault: Fault) {
+        let mut state = self.state.lock();
+        state.fault.get_or_insert(fault);
+        self.announce(state);
+    }
+
     pub fn drain(self: &Arc<Self>, root: &Root, is_patient: bool) -> Result<()> {
         let mut state = self.state.lock();
         self.ensure_running(root, &mut state)?;
@@ -159,8 +189,7 @@ impl Printer {
     }
 
     pub fn stop(&self) {
-        self.state.lock().fault.get_or_insert(Fault::Failed("the run has ended".into()));
-        self.changed.notify_all();
+        self.fail(Fault::Failed("the run has ended".into()));
     }
 
     fn ensure_running(self: &Arc<Self>, root: &Root, state: &mut MutexGuard<State>) -> Result<()> {
@@ -183,8 +212,7 @@ impl Printer {
         }
         let run = move || {
             if let Err(fault) = printer.print(&journal, &folder.quota, segments, output) {
-                printer.state.lock().fault.get_or_insert(fault);
-                printer.changed.notify_all();
+                printer.fail(fault);
             }
         };
         std::thread::Builder::new().name("stdout".into()).spawn(run).cant("start writing", Path::new("stdout"))?;
@@ -211,8 +239,9 @@ impl Printer {
             }
             journal.append(&Entry::Printed(from + length))?;
             segments.trim(from..from + length);
-            self.state.lock().printed = from + length;
-            self.changed.notify_all();
+            let mut state = self.state.lock();
+            state.printed = from + length;
+            self.announce(state);
         }
     }
 }

@@ -110,6 +110,27 @@ fn a_closed_stdout_fails_and_resume_says_where_it_continues() {
 }
 
 #[test]
+fn the_end_of_stdout_is_reported_once_it_is_printed_or_refused() {
+    for is_read in [true, false] {
+        let base = tempdir().unwrap();
+        let (engine, (mut reader, writer)) = (Engine::create(base.path()), io::pipe().unwrap());
+        engine.store.set_stdio(Box::new(io::empty()), Box::new(writer));
+        let (state, (told, outcome)) =
+            (engine.stage("stdout", 1, "stdout", &data(&[1; 1 << 20])).unwrap(), mpsc::channel());
+        assert!(offshoot_storage::Store::ends_stdout(&state));
+        engine.commit(&state).unwrap();
+        engine.store.when_printed(move |result| told.send(result).unwrap());
+        reader.read_exact(&mut [0; 1000]).unwrap();
+        assert!(outcome.try_recv().is_err());
+        if is_read {
+            reader.read_exact(&mut vec![0; (1 << 20) - 1000]).unwrap();
+        }
+        drop(reader);
+        assert_eq!(outcome.recv().unwrap().is_ok(), is_read);
+    }
+}
+
+#[test]
 fn only_one_stdout_is_acknowledged() {
     let base = tempdir().unwrap();
     let engine = Engine::create(base.path());
