@@ -109,8 +109,9 @@ impl Receiver for Driver {
         self.give_up(format!("cannot talk to engine {peer}: {why}"));
     }
 
-    fn deaf(&self, error: io::Error) {
-        self.give_up(format!("cannot accept connections from other engines: {error}"));
+    fn deaf(&self, error: io::Error, is_hopeless: bool) {
+        let trouble = format!("cannot accept connections from other engines: {error}");
+        if is_hopeless { self.give_up(trouble) } else { crate::warn(trouble) }
     }
 }
 

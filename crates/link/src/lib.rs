@@ -59,6 +59,6 @@ pub trait Receiver: Send + Sync {
     /// The peer can't be talked to, or a message can't be sent to it, and waiting won't help.
     fn refused(&self, peer: u64, why: String);
 
-    /// No connection could be accepted for a long time.
-    fn deaf(&self, _error: std::io::Error) {}
+    /// No connection could be accepted for a while. If that goes on, it is told once more, as hopeless.
+    fn deaf(&self, _error: std::io::Error, _is_hopeless: bool) {}
 }

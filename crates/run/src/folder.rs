@@ -16,7 +16,7 @@ pub(crate) const OUTCOME: &str = "outcome.json";
 /// The engines' scratch folders, unless the user puts them elsewhere.
 pub const SCRATCH: &str = "scratch";
 /// What a run overwrites or removes, its store's names first. The events are left out, as the user may name that file.
-const NAMES: [&str; 8] = ["journal", "ledger", "lock", "data", SCRATCH, OUTCOME, LOG, CONTROL];
+const NAMES: [&str; 8] = ["lock", "journal", "ledger", "data", SCRATCH, OUTCOME, LOG, CONTROL];
 
 /// A name in the folder that a new run would need for itself.
 pub fn taken_name(state: &Path) -> Option<&'static str> {
@@ -24,9 +24,13 @@ pub fn taken_name(state: &Path) -> Option<&'static str> {
     NAMES.into_iter().find(|name| local(state).join(name).symlink_metadata().is_ok() && !is_free(name))
 }
 
-/// Removes what a run keeps in the folder, and nothing else.
+/// Removes what a run keeps in the folder, and nothing else. The journal goes last, so that whatever can't be removed
+/// still belongs to a run.
 pub fn remove_run(state: &Path) {
-    for path in NAMES.into_iter().chain([EVENTS]).map(|name| local(state).join(name)) {
-        _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
-    }
+    let is_gone = |name| {
+        let path = local(state).join(name);
+        let removed = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+        removed.map_or_else(|error| error.kind() == std::io::ErrorKind::NotFound, |()| true)
+    };
+    _ = [EVENTS].into_iter().chain(NAMES.into_iter().rev()).all(is_gone);
 }

@@ -42,7 +42,9 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     // Even after a refusal, since the new folders of other sinks are among them.
     let new_folders = std::mem::take(&mut *root.unsynced.lock());
     let synced = syncs.run().and(new_folders.run());
-    synced.inspect_err(|_| sinks.iter().for_each(|sink| sink.lock().drop_unpublished(root))).and(prepared)?;
+    synced
+        .inspect_err(|fault| sinks.iter().for_each(|sink| sink.lock().drop_unpublished(root, fault)))
+        .and(prepared)?;
     footprint::check_if_suspicious(root)?;
     root.claims.lock().take_late_clash()?;
     root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;

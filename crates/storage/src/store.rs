@@ -212,7 +212,11 @@ impl Store {
         root.stdout.stop();
         let verdict = drained.and_then(|()| if succeeded { self.check_outputs() } else { Ok(()) });
         // After a power loss, a journal that lacked its last records would want the data again.
-        let is_final = succeeded && verdict.is_ok() && root.journal.sync().is_ok();
+        let keep = |fault: &Fault| {
+            let notice = format!("can't remove what the run has staged: {}", Error::from(fault.clone()));
+            (root.observer)(OutputEvent::Notice(notice));
+        };
+        let is_final = succeeded && verdict.is_ok() && root.journal.sync().inspect_err(keep).is_ok();
         Sinks::close(root, is_final);
         if is_final {
             remote::sweep(root);

@@ -49,18 +49,19 @@ pub async fn accept_all(hub: Arc<Hub>, listener: TcpListener) {
 }
 
 async fn accept_patiently(hub: &Hub, listener: &TcpListener) -> TcpStream {
-    let mut failing_since = None;
+    let (mut failing_since, mut told) = (None, 0);
     loop {
-        match listener.accept().await {
+        let error = match listener.accept().await {
             Ok((stream, _)) => return stream,
-            Err(error)
-                if failing_since.get_or_insert(Instant::now()).elapsed() > hub.options.silence * DEAF_SILENCES_MAX =>
-            {
-                hub.receiver.deaf(error);
-                failing_since = None;
+            Err(error) => error,
+        };
+        if failing_since.get_or_insert(Instant::now()).elapsed() > hub.options.silence * (told + 1) {
+            told += 1;
+            if told == 1 || told == DEAF_SILENCES_MAX {
+                hub.receiver.deaf(error, told > 1);
             }
-            Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
         }
+        tokio::time::sleep(ACCEPT_PAUSE).await;
     }
 }
 

@@ -78,7 +78,7 @@ impl Layout {
         }
         if header.kind == FileKind::Folder {
             if !path.exists() {
-                root.route.lock().try_out(root, &self.staging, nearest_folder(&path))?;
+                root.route.lock().try_out(root, &self.staging, nearest_folder(&path)?)?;
             }
             return Ok(());
         }

@@ -90,7 +90,7 @@ impl Placing<'_> {
     /// Gets the file ready to replace `old`, which is kept. Its owner can still read and write it.
     pub fn prepare(&self, old: &Occupant, syncs: &mut Syncs) -> Result<()> {
         let Self { root, path, mode, .. } = *self;
-        let folder = nearest_folder(path);
+        let folder = nearest_folder(path)?;
         let Trial { is_direct, allowed } = root.route.lock().try_out(root, folder_of(self.staged), folder)?;
         let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)? };
         let metadata = ready.symlink_metadata().cant("read", &ready)?;
@@ -186,8 +186,11 @@ impl Placing<'_> {
 }
 
 /// The nearest above `path` that exists. Those that are missing will be made on its file system.
-pub fn nearest_folder(path: &Path) -> &Path {
-    path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(path)
+pub fn nearest_folder(path: &Path) -> Result<&Path> {
+    let is_there = |folder: &Path| folder.try_exists().cant("write in", folder);
+    let nearest =
+        path.ancestors().skip(1).find_map(|folder| is_there(folder).map(|is| is.then_some(folder)).transpose());
+    nearest.unwrap_or(Ok(path))
 }
 
 /// Some file systems have no modes to set.

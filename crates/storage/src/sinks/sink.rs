@@ -102,12 +102,21 @@ pub struct Sink {
     destination: Option<Box<dyn Publisher>>,
     /// As the journal has it.
     staging: Option<PathBuf>,
+    /// The failed sync that has stopped it.
+    fault: Option<Fault>,
 }
 
 impl Sink {
     fn shared(published: SinkState) -> SharedSink {
         let acknowledged = published.clone();
-        Arc::new(Mutex::new(Self { generation: 0, acknowledged, published, destination: None, staging: None }))
+        Arc::new(Mutex::new(Self {
+            generation: 0,
+            acknowledged,
+            published,
+            destination: None,
+            staging: None,
+            fault: None,
+        }))
     }
 
     pub fn acknowledged(&self) -> &SinkState {
@@ -115,6 +124,7 @@ impl Sink {
     }
 
     pub fn check_generation(&self, generation: u64) -> Result<()> {
+        self.fault.clone().map_or(Ok(()), Err)?;
         if generation < self.generation { fail("a newer attempt has taken this sink over") } else { Ok(()) }
     }
 
@@ -250,9 +260,9 @@ impl Sink {
     }
 
     /// Follows a failed sync. The cache may go on showing bytes that the disk lacks, so `resume` must not find them.
-    pub fn drop_unpublished(&mut self, root: &Root) {
+    pub fn drop_unpublished(&mut self, root: &Root, fault: &Fault) {
         let published = self.published.clone();
-        (self.generation, self.acknowledged) = (u64::MAX, published.clone());
+        (self.fault, self.acknowledged) = (Some(fault.clone()), published.clone());
         if let Ok(stager) = self.stager(root) {
             _ = stager.rewind(root, &published, &published);
             stager.pause();

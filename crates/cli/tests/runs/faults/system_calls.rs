@@ -100,7 +100,7 @@ impl Trial {
         let tracer = is_late.then(|| {
             wait_until("the run waited for its input", || folder.has("state/data/stdin"));
             let tracer = strace().arg(format!("-p{}", root.id())).spawn().unwrap();
-            wait_until("strace attached", || processes::is_traced(root.id()));
+            wait_until("strace attached", || processes::is_traced(root.id()) || root.try_wait().unwrap().is_some());
             tracer
         });
         _ = root.stdin.take().unwrap().write_all(b"go");

@@ -110,7 +110,7 @@ impl Folder {
 
     /// The hidden files and folders that runs have staged in, at any depth.
     pub fn leftovers(&self) -> Vec<String> {
-        let found = self.command("find").args([".", "-name", "*.offshoot-*", "-prune"]).output().unwrap().stdout;
+        let found = self.command("find").args([".", "-name", "*.offshoot-*-*", "-prune"]).output().unwrap().stdout;
         String::from_utf8_lossy(&found).lines().map(Into::into).collect()
     }
 

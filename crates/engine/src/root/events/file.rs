@@ -18,7 +18,7 @@ impl EventFile {
         if path.extension().is_some_and(|extension| extension == "flow") {
             return Err(io::Error::other("it is named like a program"));
         }
-        path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+        path.parent().map_or(Ok(()), offshoot_os::create_dir)?;
         // On NFS, only a file that is open for reading takes a shared lock. A pipe must not be opened for that.
         let is_special = path.metadata().is_ok_and(|file| !file.is_file());
         let file = File::options().read(!is_special).append(true).create(true).open(path)?;
