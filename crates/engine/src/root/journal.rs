@@ -79,9 +79,7 @@ mod tests {
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
-        write(store, queue, move |inputs| {
-            answered.send(inputs.into_iter().filter_map(result).collect()).unwrap()
-        });
+        write(store, queue, move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap());
         answers.into_iter().collect()
     }
 

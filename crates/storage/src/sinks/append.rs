@@ -122,10 +122,11 @@ impl GrowingFile {
 }
 
 impl Stager for GrowingFile {
-    fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
-        if acknowledged.is_first() {
-            self.make_if_missing(root)?;
-        }
+    fn appear(&mut self, root: &Root) -> Result<()> {
+        self.make_if_missing(root)
+    }
+
+    fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         self.segmented.rewind(acknowledged.received, to.received)
     }
 

@@ -33,6 +33,11 @@ pub use writer::start;
 
 /// The half of a sink that takes pieces.
 pub trait Stager {
+    /// Shows that the output has begun, if it is of a kind that does so before anything is acknowledged.
+    fn appear(&mut self, _root: &Root) -> Result<()> {
+        Ok(())
+    }
+
     /// Gets ready to stage what follows `to`, which isn't below `acknowledged`. It returns false, and keeps what it
     /// has, if `to` doesn't describe what is staged.
     fn rewind(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool>;

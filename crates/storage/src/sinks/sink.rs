@@ -139,6 +139,10 @@ impl Sink {
         self.destination(root)?.target().map(|path| root.claims.lock().bid(path, state.id, generation)).transpose()
     }
 
+    pub fn appear(&mut self, root: &Root) -> Result<()> {
+        if self.acknowledged.is_first() { self.stager(root)?.appear(root) } else { Ok(()) }
+    }
+
     pub fn check_bid(&mut self, root: &Root, bid: Bid) -> Result<()> {
         let is_outbid = root.claims.lock().is_outbid(bid);
         self.destination(root)?

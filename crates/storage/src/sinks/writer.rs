@@ -44,6 +44,10 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     if let Some(mut sink) = writer.sink.as_ref().map(|sink| sink.lock()) {
         writer.bid = sink.take_over(root, writer.generation, &writer.state)?;
         writer.behind = sink.rewind(root, &writer.state)?;
+        let waits_for_others = kind == Kind::Append && start.args.get(1) == Some(&Value::Bool(true));
+        if !waits_for_others {
+            sink.appear(root)?;
+        }
     }
     writer.catch_up()?;
     Ok(Box::new(writer))
