@@ -198,3 +198,93 @@ async fn a_hosts_commands_do_not_find_its_token() {
     std::fs::write(site.path("main.flow"), format!("treatment main() {{ {step} on engine() | stdout() }}")).unwrap();
     assert!(!site.printed(&url).await.contains("a token"));
 }
+
+/// A start takes a second, and there is credit to spare.
+const WARM: &str = "--delay 1 --warm 20 --reap-after 3s";
+
+impl Site {
+    /// Runs until an engine of the stock serves a run. That one must then outlast a restart of the orchestrator.
+    async fn use_warm_engine(&self, mut orchestrator: Child, url: &str, line: &str, path: Option<&Path>) -> Child {
+        let script = r#"touch "$F/at-gate"; until [ -e "$F/open" ]; do sleep 0.05; done; echo ok"#;
+        let step =
+            format!(r#"sh('''{script}''', env: {{ F: "{}" }}, once: true) on engine()"#, self.0.path().display());
+        std::fs::write(self.path("main.flow"), format!("treatment main() {{ {step} | stdout() }}")).unwrap();
+        for _ in 0..20 {
+            ["at-gate", "open"].into_iter().for_each(|name| _ = std::fs::remove_file(self.path(name)));
+            let run = self.start(&format!("run -q main.flow --events events --orchestrator {url}"), None);
+            eventually("the gate", async || self.path("at-gate").exists()).await;
+            let was_warm = self.wait_for_engine().await < 1.0;
+            if was_warm {
+                orchestrator.kill().await.unwrap();
+                orchestrator = self.orchestrator(&url["tls://".len()..], line, path).await.0;
+            }
+            tokio::time::sleep(Duration::from_secs(if was_warm { 5 } else { 2 })).await;
+            std::fs::write(self.path("open"), "").unwrap();
+            assert_eq!(tokio::time::timeout(WAIT_MAX, run.wait_with_output()).await.unwrap().unwrap().stdout, b"ok\n");
+            if was_warm {
+                return orchestrator;
+            }
+        }
+        panic!("no run was given a warm engine");
+    }
+
+    /// In seconds. With [`WARM`], only an engine that was started earlier can take less than one.
+    async fn wait_for_engine(&self) -> f64 {
+        let time_of = |kind: &str| {
+            let events = std::fs::read_to_string(self.path("events")).unwrap();
+            serde_json::from_str::<serde_json::Value>(events.lines().find(|line| line.contains(kind))?).ok()?["time"]
+                .as_f64()
+        };
+        eventually("an event", async || time_of("engine_started").is_some()).await;
+        time_of("engine_started").unwrap() - time_of("engine_requested").unwrap()
+    }
+}
+
+#[tokio::test]
+async fn local_engines_are_kept_warm() {
+    let (site, line) = (Site::new(), format!("{WARM} --backend local --scratch scratch"));
+    let (orchestrator, url) = site.orchestrator(&any_address(), &line, None).await;
+    let _successor = site.use_warm_engine(orchestrator, &url, &line, None).await;
+    eventually("the engines to go", async || site.path("scratch").read_dir().unwrap().count() == 0).await;
+}
+
+#[tokio::test]
+async fn engines_on_hosts_are_kept_warm() {
+    let site = Site::new();
+    let (orchestrator, url) = site.orchestrator(&any_address(), WARM, None).await;
+    let _host = site.host(places::binary().as_ref(), &url, "--scratch scratch").await;
+    let _successor = site.use_warm_engine(orchestrator, &url, WARM, None).await;
+    eventually("the engines to go", async || site.path("scratch").read_dir().unwrap().count() == 0).await;
+}
+
+#[tokio::test]
+async fn a_clouds_engines_are_kept_warm() {
+    let site = Site::new();
+    let cloud = format!(
+        r#"#!/bin/sh
+        mkdir -p machines
+        case $1 in
+            start) ticket=$(cat); echo "$ticket" | '{}' engine & echo $! > "machines/$2" ;;
+            stop) pid=$(cat "machines/$2") && grep -qa engine "/proc/$pid/cmdline" && kill -9 "$pid"; rm -f "machines/$2" ;;
+            list) ls machines ;;
+        esac"#,
+        places::binary()
+    );
+    std::fs::write(site.path("cloud.sh"), cloud).unwrap();
+    std::fs::set_permissions(site.path("cloud.sh"), std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let (line, scratch) = (format!("{WARM} --backend command --program ./cloud.sh --scratch"), site.path("scratch"));
+    let (orchestrator, url) = site.orchestrator(&any_address(), &line, Some(&scratch)).await;
+    let _successor = site.use_warm_engine(orchestrator, &url, &line, Some(&scratch)).await;
+    eventually("the machines to go", async || site.path("machines").read_dir().unwrap().count() == 0).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn pods_are_kept_warm() {
+    let (site, cluster) = (Site::new(), cluster::Cluster::start().await);
+    tokio::spawn(cluster.kubelet(vec![places::binary(), "engine".into()]));
+    let line = format!("{WARM} --backend kubernetes --image any --kube-url {} --kube-account", cluster.admin.url);
+    let (orchestrator, url) = site.orchestrator(&any_address(), &line, Some(&cluster.account())).await;
+    let _successor = site.use_warm_engine(orchestrator, &url, &line, Some(&cluster.account())).await;
+    eventually("the pods to go", async || cluster.admin.pods().await.is_empty()).await;
+}

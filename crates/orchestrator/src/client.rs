@@ -4,7 +4,6 @@ use crate::protocol::{Claim, Hello, Reply, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
 use crate::transport::{self, Dialer, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{EngineId, Notice, Order};
-use offshoot_graph::Needs;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -104,7 +103,7 @@ struct Task {
     orders: mpsc::UnboundedReceiver<Option<Order>>,
     on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Those whose `Start` may have reached the orchestrator, until they are released.
-    engines: BTreeMap<EngineId, Needs>,
+    engines: BTreeMap<EngineId, Claim>,
     welcomed: bool,
     hears_arrivals: bool,
     heard_closing: Arc<Notify>,
@@ -140,7 +139,7 @@ impl Task {
 
     async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
         let (mut reader, mut writer, _) = self.dialer.dial().await?;
-        let engines = self.engines.iter().map(|(&engine, needs)| Claim { engine, needs: needs.clone() }).collect();
+        let engines = self.engines.values().cloned().collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
         self.hears_arrivals = reader.welcome().await?;
@@ -196,7 +195,13 @@ impl Task {
                 biased;
                 reply = reader.receive::<Reply>() => {
                     heard = Instant::now();
-                    reply?.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice));
+                    match reply? {
+                        Reply::Machine { engine, machine } => {
+                            self.engines.entry(engine).and_modify(|claim| claim.machine = Some(machine));
+                            writer.send(&[Request::Noted { engine }]).await?;
+                        }
+                        reply => reply.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice)),
+                    }
                 }
                 count = self.orders.recv_many(&mut orders, ORDERS_PER_WRITE_MAX) => if count == 0 {
                     orders.push(None);
@@ -209,10 +214,13 @@ impl Task {
 
     fn request(&mut self, order: Option<Order>) -> Request {
         match order {
-            Some(Order::Start { engine, needs, priority }) => match self.engines.insert(engine, needs.clone()) {
-                None => Request::Start { engine, needs, priority },
-                Some(_) => Request::Prioritize { engine, priority },
-            },
+            Some(Order::Start { engine, priority, .. }) if self.engines.contains_key(&engine) => {
+                Request::Prioritize { engine, priority }
+            }
+            Some(Order::Start { engine, needs, priority }) => {
+                self.engines.insert(engine, Claim { engine, needs: needs.clone(), machine: None });
+                Request::Start { engine, needs, priority }
+            }
             Some(Order::Release { engine, unused }) => {
                 self.engines.remove(&engine);
                 Request::Release { engine, unused }

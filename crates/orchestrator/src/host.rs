@@ -71,7 +71,7 @@ fn trimmed(item: &str) -> Result<String, Infallible> {
 /// when they are gone. It fails if the options are wrong, or if the orchestrator denies it the first time.
 pub async fn run_host(options: HostOptions, token: String, leave: impl Future<Output = ()>) -> io::Result<()> {
     let dialer = Dialer::new(&options.url, &token, HOSTS_NAME)?;
-    let mut agent = Agent::new(options, token)?;
+    let mut agent = Agent::new(options, token, dialer.address())?;
     let mut leave = pin!(leave);
     let (mut welcomed, mut failures) = (false, 0u32);
     while !agent.is_done() {
@@ -119,6 +119,8 @@ async fn greet(dialer: &Dialer, join: Join) -> io::Result<(Reader, Writer, IpAdd
 
 struct Agent {
     options: HostOptions,
+    /// The orchestrator's, as `HOST:PORT`.
+    address: String,
     join: Join,
     processes: Processes,
     reports: mpsc::UnboundedReceiver<Report>,
@@ -128,7 +130,7 @@ struct Agent {
 }
 
 impl Agent {
-    fn new(mut options: HostOptions, token: String) -> io::Result<Self> {
+    fn new(mut options: HostOptions, token: String, address: &str) -> io::Result<Self> {
         let name = options.name.clone().unwrap_or_else(offshoot_os::host_name);
         let (sender, reports) = mpsc::unbounded_channel();
         let owner = Some(format!("host {name} of {}", transport::without_key(&options.url)));
@@ -153,7 +155,7 @@ impl Agent {
         let join = Join { version: VERSION.to_owned(), token, agent: transport::random()?, offer, engines: Vec::new() };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
-        Ok(Self { options, join, processes, reports, engines, leaving: false })
+        Ok(Self { options, address: address.to_owned(), join, processes, reports, engines, leaving: false })
     }
 
     fn join_message(&self) -> Join {
@@ -207,7 +209,7 @@ impl Agent {
                 order = reader.receive() => {
                     heard = Instant::now();
                     match order? {
-                        ToHost::Launch(launch) => self.launch(launch, listen),
+                        ToHost::Launch(launch) => self.launch(*launch, listen),
                         ToHost::Stop { key, grace } => self.processes.stop(key, grace),
                         ToHost::Pong => {}
                     }
@@ -218,7 +220,8 @@ impl Agent {
         Ok(())
     }
 
-    fn launch(&mut self, launch: Launch, listen: Option<IpAddr>) {
+    fn launch(&mut self, mut launch: Launch, listen: Option<IpAddr>) {
+        launch.desk.iter_mut().for_each(|pass| pass.address.clone_from(&self.address));
         let (key, wanted) = (launch.key, self.join.offer.gpus_for(&launch.needs) as usize);
         let is_free = |device: &&String| self.engines.values().all(|(_, taken)| !taken.contains(device));
         let devices: Vec<_> = self.options.gpu_devices.iter().filter(is_free).take(wanted).cloned().collect();

@@ -1,6 +1,6 @@
 //! Starts engines for runs: the protocol, its client, the server and its back ends.
 //!
-//! An orchestrator carries no stream data and keeps nothing on disk. After a restart, its runs and back ends tell it
+//! An orchestrator carries no stream data and keeps no state on disk. After a restart, its runs and back ends tell it
 //! what exists. `docs/orchestrator.md` describes the protocol.
 
 /// Tells the operator, on standard error. One that has gone away is no reason to stop.
@@ -15,6 +15,7 @@ macro_rules! log {
 pub mod backend;
 mod client;
 mod daemon;
+mod desk;
 mod host;
 mod local;
 mod options;
@@ -28,10 +29,12 @@ mod transport;
 
 pub use client::Client;
 pub use daemon::{host_main, service_main};
+pub use desk::{Desk, Pass, Posting};
 pub use host::{HostOptions, run_host};
 pub use local::Local;
 pub use options::{LocalOptions, Quota};
-pub use service::{Service, ServiceOptions};
+pub use scheduler::Usage;
+pub use service::{Service, ServiceOptions, StockOptions};
 pub use ticket::Ticket;
 
 /// Where the command line looks for the token that runs give. Engines don't inherit it.

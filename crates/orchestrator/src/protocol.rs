@@ -1,5 +1,6 @@
 //! The messages between a run and its orchestrator: one JSON object a line, named by its `type`.
 
+use crate::backend::Key;
 use offshoot_fleet::{EngineId, Priority};
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,9 @@ pub struct Hello {
 pub struct Claim {
     pub engine: EngineId,
     pub needs: Needs,
+    /// As [`Reply::Machine`] gave it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<Key>,
 }
 
 /// From a run, after its [`Hello`].
@@ -89,6 +93,10 @@ pub enum Request {
     },
     /// The engine has reached the root. It is sent only if the welcome asks for it.
     Arrived {
+        engine: EngineId,
+    },
+    /// Answers [`Reply::Machine`].
+    Noted {
         engine: EngineId,
     },
     /// Releases everything, and ends the session.
@@ -134,6 +142,11 @@ pub enum Reply {
     InTheWay {
         engines: Vec<EngineId>,
     },
+    /// The engine has another name at the back end, which the run must give whenever it claims it.
+    Machine {
+        engine: EngineId,
+        machine: Key,
+    },
     Closed,
     Pong,
 }
@@ -148,7 +161,9 @@ impl Reply {
             Self::Exited { engine, reason } => Notice::Exited { engine, reason },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
-            Self::Welcome { .. } | Self::Denied { .. } | Self::Closed | Self::Pong => return None,
+            Self::Welcome { .. } | Self::Machine { .. } | Self::Denied { .. } | Self::Closed | Self::Pong => {
+                return None;
+            }
         })
     }
 }

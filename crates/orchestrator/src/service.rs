@@ -1,6 +1,5 @@
 //! The orchestrator as a service that many runs share.
 
-use crate::LocalOptions;
 use crate::backend::command::UserCommand;
 use crate::backend::hosts::Hosts;
 use crate::backend::kubernetes::{Kubernetes, KubernetesOptions};
@@ -9,11 +8,13 @@ use crate::backend::remote::Remote;
 use crate::backend::{Backend, Report, Reports};
 use crate::scheduler::Scheduler;
 use crate::server::{Gate, Server};
-use crate::tls::{self, HOSTS_NAME, KEY_NAME, RUNS_NAME};
+use crate::tls::{self, DESK_NAME, HOSTS_NAME, KEY_NAME, RUNS_NAME};
+use crate::{Desk, LocalOptions, Usage};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 /// A TLS key comes from each token, and anybody can fetch its public half and guess at leisure.
@@ -48,6 +49,11 @@ pub struct ServiceOptions {
     pub reap_after: Duration,
     #[command(flatten)]
     pub common: LocalOptions,
+    #[command(flatten)]
+    pub stock: StockOptions,
+    /// Where warm engines reach the orchestrator [default: where the latest run did, or as their host does]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
     /// With `hosts`: hosts are started on demand, so a need that none so far could meet waits for the run's deadline
     #[arg(long)]
     pub autoscaled: bool,
@@ -67,10 +73,18 @@ pub struct ServiceOptions {
     pub kubernetes: KubernetesOptions,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct StockOptions {
+    /// The most engine time to spend on started, unused engines, as a share of that in use. 0 turns it off
+    #[arg(long, value_name = "SHARE", value_parser = parse_warm, default_value_t = 0.15)]
+    pub warm: f64,
+}
+
 /// Serves until it is dropped. Its engines carry on, and its successor takes them over.
 pub struct Service {
     address: SocketAddr,
     public_key: Option<String>,
+    usage: watch::Receiver<Usage>,
     tasks: JoinSet<()>,
 }
 
@@ -86,12 +100,16 @@ impl Service {
             .map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", options.listen)))?;
         let key = options.key_file.as_deref().map(own_key).transpose()?;
         let public_key = key.as_deref().map(|key| tls::public_key(key, KEY_NAME)).transpose()?;
-        let identities =
-            [(RUNS_NAME, &token), (HOSTS_NAME, &host_token)].into_iter().chain(key.iter().map(|key| (KEY_NAME, key)));
+        let desk = Desk::new(options.advertise.clone().unwrap_or_default())?;
+        let identities = [(RUNS_NAME, &token), (HOSTS_NAME, &host_token), (DESK_NAME, &desk.secret)]
+            .into_iter()
+            .chain(key.iter().map(|key| (KEY_NAME, key)));
         let tls = Some(tls::acceptor(identities.map(|(name, secret)| (name, secret.as_str())))?);
-        let mut service = Self { address: listener.local_addr()?, public_key, tasks: JoinSet::new() };
+        let usage = watch::Sender::default();
+        let mut service =
+            Self { address: listener.local_addr()?, public_key, usage: usage.subscribe(), tasks: JoinSet::new() };
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
-        let mut gate = Gate { tls, token, hosts: None };
+        let mut gate = Gate { tls, token, hosts: None, desk: Some(desk.clone()) };
         let backend: Box<dyn Backend + Send> = match options.backend {
             BackendKind::Hosts => {
                 Box::new(gate.hosts.insert((Hosts::new(sender, options.autoscaled), host_token)).0.clone())
@@ -102,12 +120,22 @@ impl Service {
         };
         let mut scheduler = Scheduler::new(&options.common, backend);
         scheduler.reap_after = options.reap_after;
-        service.tasks.spawn(Server::new(scheduler, options.backend == BackendKind::Local).run(listener, reports, gate));
+        let mut stock = (options.stock.warm > 0.0).then_some((options.stock.warm, desk));
+        if let Some((share, desk)) = stock.take_if(|_| options.advertise.is_some()) {
+            scheduler.keep_stock(share, desk);
+        }
+        let mut server = Server::new(scheduler, options.backend == BackendKind::Local);
+        (server.roaming_desk, server.usage) = (stock, usage);
+        service.tasks.spawn(server.run(listener, reports, gate));
         Ok(service)
     }
 
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage.borrow().clone()
     }
 
     /// It holds the orchestrator's public key, if it has one of its own.
@@ -155,6 +183,10 @@ fn own_key(path: &Path) -> io::Result<String> {
         }
         key => Ok(key.to_owned()),
     }
+}
+
+fn parse_warm(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=100.0).contains(share)).ok_or("expected a number from 0 to 100, as in 0.15")
 }
 
 fn parse_period(text: &str) -> Result<Duration, String> {

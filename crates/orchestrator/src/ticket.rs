@@ -1,5 +1,6 @@
 //! What a new engine is told.
 
+use crate::Pass;
 use crate::protocol::VERSION;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use offshoot_fleet::EngineId;
@@ -26,14 +27,24 @@ pub struct Ticket {
     pub listen: Option<IpAddr>,
     /// The run's version of Offshoot.
     pub version: Option<String>,
+    /// A blank engine has this, and learns its `engine` and `bootstrap` when a run needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub desk: Option<Pass>,
 }
 
 impl Ticket {
     /// Names a file to read the ticket from, where an engine can't be given a standard input.
     pub const FILE_VARIABLE: &str = "OFFSHOOT_TICKET_FILE";
 
-    /// This process's ticket: from the file that [`Self::FILE_VARIABLE`] names, or else from standard input.
+    /// This process's ticket: from the file that [`Self::FILE_VARIABLE`] names, or else from standard input. A
+    /// blank engine waits here.
     pub fn receive() -> io::Result<Self> {
+        let ticket = Self::find()?;
+        let Some(posting) = ticket.desk.as_ref().map(Pass::wait).transpose()? else { return Ok(ticket) };
+        Ok(Self { engine: posting.engine, bootstrap: posting.bootstrap.to_vec(), desk: None, ..ticket })
+    }
+
+    fn find() -> io::Result<Self> {
         match std::env::var_os(Self::FILE_VARIABLE) {
             Some(path) => {
                 let named = |error| io::Error::other(format!("cannot read the ticket in {}: {error}", path.display()));

@@ -15,6 +15,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 pub(crate) const RUNS_NAME: &str = "runs.offshoot";
 pub(crate) const HOSTS_NAME: &str = "hosts.offshoot";
 pub(crate) const KEY_NAME: &str = "key.offshoot";
+/// The one that blank engines expect.
+pub(crate) const DESK_NAME: &str = "desk.offshoot";
 const PUBLIC_KEY_BYTES: usize = 32;
 
 /// What a client knows the orchestrator by.

@@ -152,6 +152,14 @@ impl Dialer {
         Ok(Self { address: address.to_owned(), tls })
     }
 
+    pub fn pinned(address: &str, key: &str, name: &'static str) -> io::Result<Self> {
+        Ok(Self { address: address.to_owned(), tls: Some((connector(Proof::PublicKey(key), name)?, name)) })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
     /// Also gives this machine's address on the way to the orchestrator. A wrong token is `PermissionDenied`.
     pub async fn dial(&self) -> io::Result<(Reader, Writer, std::net::IpAddr)> {
         let socket = TcpStream::connect(&self.address).await?;

@@ -17,7 +17,7 @@ const PORT_TRIES_MAX: usize = 100;
 pub struct Engines {
     pub url: String,
     pub token_file: PathBuf,
-    _embedded: Option<Service>,
+    embedded: Option<Service>,
 }
 
 impl Engines {
@@ -25,7 +25,7 @@ impl Engines {
         if let (Some(url), Some(token_file)) = (&options.orchestrator, &options.orchestrator_token_file) {
             read_tokens(token_file)?;
             let token_file = std::path::absolute(token_file).map_err(Error::cannot("find the working directory"))?;
-            return Ok(Self { url: url.clone(), token_file, _embedded: None });
+            return Ok(Self { url: url.clone(), token_file, embedded: None });
         }
         let token_file = options.data.join("orchestrator.token");
         ensure_token_file(&token_file)?;
@@ -35,12 +35,18 @@ impl Engines {
         let settings = ServiceOptions {
             listen: (Ipv4Addr::LOCALHOST, choose_port(&options.data.join("orchestrator.port"))?).into(),
             common: LocalOptions { scratch, ..options.local.clone() },
+            stock: options.stock.clone(),
             ..ServiceOptions::from_arg_matches(&defaults).expect("every option has a default")
         };
         let embedded = Service::start(settings, token.clone(), token).await;
         let embedded = embedded.map_err(Error::cannot("start the orchestrator"))?;
         // With TLS, a root tells its token to nothing else that takes the port while the service is down.
-        Ok(Self { url: format!("tls://{}", embedded.address()), token_file, _embedded: Some(embedded) })
+        Ok(Self { url: format!("tls://{}", embedded.address()), token_file, embedded: Some(embedded) })
+    }
+
+    /// Spent on started, unused engines. An orchestrator of its own counts that itself.
+    pub fn warm_seconds(&self) -> f64 {
+        self.embedded.as_ref().map_or(0.0, |service| service.usage().warm_time.as_secs_f64())
     }
 }
 

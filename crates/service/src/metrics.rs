@@ -5,7 +5,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 type Labelled = Family<[(&'static str, String); 1], Counter>;
 
@@ -17,7 +17,7 @@ pub struct Metrics {
     pub finished: Labelled,
     pub expired: Counter,
     pub root_deaths: Counter,
-    pub engine_seconds: Counter<f64, AtomicU64>,
+    engine_seconds: Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>>,
     pub wait_seconds: Histogram,
     pub run_seconds: Histogram,
     pub responses: Labelled,
@@ -40,7 +40,12 @@ impl Metrics {
             finished: add(all, "runs_finished", "Runs that ended, by status", Family::default()),
             expired: add(all, "runs_expired", "Ended runs that were removed", Counter::default()),
             root_deaths: add(all, "root_deaths", "Roots that died or could not start", Counter::default()),
-            engine_seconds: add(all, "engine_seconds", "Engine time that ended runs used", Counter::default()),
+            engine_seconds: add(
+                all,
+                "engine_seconds",
+                "Engine time of ended runs, and of warm engines",
+                Family::default(),
+            ),
             wait_seconds: add(all, "queue_wait_seconds", "From joining the queue to leaving it", seconds()),
             run_seconds: add(all, "run_seconds", "From leaving the queue to the end", seconds()),
             responses: add(all, "http_responses", "Answers to requests, by status code", Family::default()),
@@ -48,7 +53,15 @@ impl Metrics {
         }
     }
 
-    pub fn render(&self) -> String {
+    pub fn add_used_seconds(&self, seconds: f64) {
+        self.engine_seconds.get_or_create(&[("state", "used")]).inc_by(seconds);
+    }
+
+    /// `warm_seconds` is the total so far.
+    pub fn render(&self, warm_seconds: f64) -> String {
+        self.add_used_seconds(0.0);
+        // The bits of positive numbers sort as they do.
+        self.engine_seconds.get_or_create(&[("state", "warm")]).inner().fetch_max(warm_seconds.to_bits(), Relaxed);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry).expect("a string takes any text");
         text

@@ -94,6 +94,8 @@ pub struct ServeOptions {
     pub root_address: IpAddr,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
+    #[command(flatten)]
+    pub stock: offshoot_orchestrator::StockOptions,
 }
 
 impl ServeOptions {

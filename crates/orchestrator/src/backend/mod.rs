@@ -7,8 +7,8 @@ pub(crate) mod kubernetes;
 pub(crate) mod process;
 pub(crate) mod remote;
 
-use crate::Ticket;
 use crate::protocol::{Session, VERSION};
+use crate::{Pass, Ticket};
 use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
@@ -49,12 +49,21 @@ pub struct Launch {
     pub bootstrap: Arc<[u8]>,
     /// How long to wait first, so as to imitate a cloud.
     pub delay: Duration,
+    /// For a blank engine, whose `bootstrap` is empty.
+    pub desk: Option<Pass>,
 }
 
 impl Launch {
     pub(crate) fn ticket(&self, scratch: PathBuf, listen: Option<IpAddr>) -> Ticket {
         let version = Some(VERSION.to_owned());
-        Ticket { engine: self.key.engine, bootstrap: self.bootstrap.to_vec(), scratch, listen, version }
+        Ticket {
+            engine: self.key.engine,
+            bootstrap: self.bootstrap.to_vec(),
+            scratch,
+            listen,
+            version,
+            desk: self.desk.clone(),
+        }
     }
 }
 
@@ -150,6 +159,17 @@ pub enum Report {
     Gone { key: Key },
     /// There may be room that there wasn't.
     Room,
+}
+
+impl Report {
+    pub(crate) fn key_mut(&mut self) -> Option<&mut Key> {
+        match self {
+            Self::Found { key, .. } | Self::Unaccounted { key, .. } | Self::Exited { key, .. } | Self::Gone { key } => {
+                Some(key)
+            }
+            Self::Room => None,
+        }
+    }
 }
 
 /// It holds at most a few reports for each engine.

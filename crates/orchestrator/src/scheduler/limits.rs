@@ -29,9 +29,11 @@ impl Limits {
         Some(format!("{} is 0", name(quota)))
     }
 
-    pub fn full(&self, needs: &Needs) -> Option<Placement> {
-        let (quota, _) =
-            self.quotas.iter().find(|(quota, used)| *used >= quota.engines && is_among(needs, &quota.among))?;
+    /// `besides` gives the places among a kind that no run holds.
+    pub fn full(&self, needs: &Needs, besides: impl Fn(&Needs) -> usize) -> Option<Placement> {
+        let (quota, _) = self.quotas.iter().find(|(quota, used)| {
+            is_among(needs, &quota.among) && *used as usize + besides(&quota.among) >= quota.engines as usize
+        })?;
         Some(Placement::Full {
             reason: format!("{} is {}, and all are in use", name(quota), quota.engines),
             among: quota.among.clone(),

@@ -6,10 +6,11 @@
 mod limits;
 mod reclaim;
 mod run;
+mod stock;
 
-use crate::LocalOptions;
 use crate::backend::{Backend, Key, Launch, Placement, Report};
 use crate::protocol::{Claim, Reply, Request, Session};
+use crate::{Desk, LocalOptions, Posting};
 use limits::Limits;
 use offshoot_fleet::{EngineId, Priority};
 use offshoot_graph::Needs;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use stock::Stock;
 
 /// How long a run's engines outlive its connection, unless the operator says otherwise.
 pub const REAP_AFTER: Duration = Duration::from_secs(60);
@@ -27,6 +29,18 @@ const GRACE_DEFAULT: Duration = Duration::from_secs(6);
 pub const ENGINES_PER_RUN_MAX: usize = 20_000;
 /// How many waiting essential kinds a back end is asked to leave room for.
 const PASSED_OVER_MAX: usize = 4;
+
+/// What there is, and what there has been since the scheduler began.
+#[derive(Clone, Debug, Default)]
+pub struct Usage {
+    pub runs: usize,
+    /// Those that runs hold, and those of the stock that have started.
+    pub used: u32,
+    pub warm: usize,
+    pub used_time: Duration,
+    /// With the starts of those that were never used.
+    pub warm_time: Duration,
+}
 
 /// After a batch of calls, call `tick`, and then take replies from `poll`. Also call `tick` at `poll_timeout`.
 pub struct Scheduler<B> {
@@ -45,6 +59,8 @@ pub struct Scheduler<B> {
     changed: bool,
     review_at: Duration,
     replies: VecDeque<(Session, Reply)>,
+    stock: Stock,
+    postings: VecDeque<(Key, Posting)>,
 }
 
 #[derive(Default)]
@@ -73,7 +89,32 @@ impl<B: Backend> Scheduler<B> {
             changed: false,
             review_at: Duration::ZERO,
             replies: VecDeque::new(),
+            stock: Stock::default(),
+            postings: VecDeque::new(),
         }
+    }
+
+    /// Keeps blank engines for at most this share of the engine time in use. It may be called again with a new address.
+    pub fn keep_stock(&mut self, share: f64, desk: Desk) {
+        (self.stock.share, self.stock.desk) = (share, Some(desk));
+    }
+
+    /// A blank engine has come to the desk. False if it isn't wanted. If it leaves, report it as unaccounted for.
+    pub fn admit(&mut self, now: Duration, machine: Key) -> bool {
+        self.stock.advance(now);
+        self.backend.arrived(machine);
+        self.changed = true;
+        self.stock.on_reported(machine)
+    }
+
+    /// What to tell a blank engine.
+    pub fn poll_posting(&mut self) -> Option<(Key, Posting)> {
+        self.postings.pop_front()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let Stock { used_time, warm_time, .. } = self.stock;
+        Usage { runs: self.runs.len(), used: self.limits.held(), warm: self.stock.ready(), used_time, warm_time }
     }
 
     /// False if the session is another run's.
@@ -89,6 +130,7 @@ impl<B: Backend> Scheduler<B> {
         if self.runs.get(&session).and_then(|run| run.bootstrap.as_ref()).is_some_and(|known| *known != bootstrap) {
             return false;
         }
+        self.stock.advance(now);
         self.disconnect(now, session);
         let run = self.runs.entry(session).or_default();
         if let Some(since) = run.absent_since.take() {
@@ -103,18 +145,31 @@ impl<B: Backend> Scheduler<B> {
         for engine in unclaimed {
             self.release(Key { session, engine }, false);
         }
-        for Claim { engine, needs } in claims.into_iter().take(ENGINES_PER_RUN_MAX) {
+        for Claim { engine, needs, machine } in claims.into_iter().take(ENGINES_PER_RUN_MAX) {
             let key = Key { session, engine };
             if self.engine(key).is_none() {
                 // It may be alive where the back end can't see it yet, so it holds a place until it is released.
-                self.hold(key, needs, false);
+                let is_found = machine.is_some_and(|machine| self.adopt(key, machine, &needs));
+                self.hold(key, Engine { needs, confirmed: is_found, stopping: false, granted_at: None });
             }
+            self.stock.promise_again(key);
             match self.engine(key) {
                 Some(Engine { confirmed: true, .. }) => self.reply(session, Reply::Accepted { engine }),
                 _ => self.refuse(key, "the orchestrator has lost track of it".to_owned(), false),
             }
         }
         true
+    }
+
+    /// Takes a machine of an earlier stock back for its run. Says whether the back end has found it already.
+    fn adopt(&mut self, engine: Key, machine: Key, needs: &Needs) -> bool {
+        let is_of_a_run = self.runs.get(&machine.session).is_some_and(|run| run.bootstrap.is_some());
+        let is_found = self.engine(machine).is_some_and(|found| !found.stopping);
+        let is_adopted = !is_of_a_run && self.stock.adopt(engine, machine, needs.clone());
+        if is_adopted {
+            self.forget(machine);
+        }
+        is_adopted && is_found
     }
 
     /// Drops the run's requests. Its engines are kept for `reap_after`.
@@ -127,6 +182,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     pub fn request(&mut self, now: Duration, session: Session, request: Request) {
+        self.stock.advance(now);
         match request {
             Request::Start { engine, needs, priority } => self.enqueue(now, Key { session, engine }, needs, priority),
             Request::Prioritize { engine, priority } => {
@@ -137,13 +193,41 @@ impl<B: Backend> Scheduler<B> {
                 });
             }
             Request::Release { engine, unused } => self.release(Key { session, engine }, unused),
-            Request::Arrived { engine } => self.backend.arrived(Key { session, engine }),
+            Request::Arrived { engine } => {
+                let key = Key { session, engine };
+                if let Some((at, needs)) =
+                    self.engine(key).and_then(|it| Some((it.granted_at.take()?, it.needs.clone())))
+                {
+                    let machine = self.stock.note_arrival(key, &needs, now - at);
+                    self.backend.arrived(machine);
+                }
+            }
+            Request::Noted { engine } => {
+                let bootstrap = self.runs.get(&session).and_then(|run| run.bootstrap.clone()).unwrap_or_default();
+                let machine = self.stock.confirm(Key { session, engine });
+                self.postings.extend(machine.map(|machine| (machine, Posting { engine, bootstrap })));
+            }
             Request::Close => self.close(session, false),
             Request::Ping => self.reply(session, Reply::Pong),
         }
     }
 
     pub fn report(&mut self, now: Duration, report: Report) {
+        self.stock.advance(now);
+        self.stock.report(&mut self.backend, report);
+        self.hear_stock(now);
+    }
+
+    fn hear_stock(&mut self, now: Duration) {
+        while let Some(report) = self.stock.reports.pop_front() {
+            self.follow(now, report);
+        }
+        while let Some((Key { session, engine }, machine)) = self.stock.promises.pop_front() {
+            self.reply(session, Reply::Machine { engine, machine });
+        }
+    }
+
+    fn follow(&mut self, now: Duration, report: Report) {
         match report {
             Report::Found { key, needs } => self.found(now, key, needs),
             Report::Unaccounted { key, reason } => match self.engine(key) {
@@ -160,21 +244,26 @@ impl<B: Backend> Scheduler<B> {
                     self.reply(key.session, Reply::Exited { engine: key.engine, reason });
                 }
             }
-            Report::Gone { key } => {
-                if let Some(Some(engine)) = self.edit(key.session, |run| run.engines.remove(&key.engine)) {
-                    self.limits.give_back(&engine.needs);
-                    self.forget_if_closed(key.session);
-                }
-            }
+            Report::Gone { key } => self.forget(key),
             Report::Room => self.changed = true,
         }
     }
 
+    fn forget(&mut self, key: Key) {
+        if let Some(Some(engine)) = self.edit(key.session, |run| run.engines.remove(&key.engine)) {
+            self.limits.give_back(&engine.needs);
+            self.stock.note_gone(&engine.needs);
+            self.forget_if_closed(key.session);
+        }
+    }
+
     pub fn tick(&mut self, now: Duration) {
+        self.stock.advance(now);
         while let Some(&(since, session)) = self.absent.first().filter(|(since, _)| *since + self.reap_after <= now) {
             self.absent.remove(&(since, session));
             self.close(session, true);
         }
+        self.hear_stock(now);
         if self.changed && self.limits.next_start() <= now {
             self.dispatch(now);
         }
@@ -182,6 +271,8 @@ impl<B: Backend> Scheduler<B> {
             self.review_at = now + reclaim::REVIEW_PERIOD;
             self.reclaim(now);
         }
+        self.review_stock(now);
+        self.hear_stock(now);
     }
 
     pub fn poll(&mut self) -> Option<(Session, Reply)> {
@@ -192,7 +283,7 @@ impl<B: Backend> Scheduler<B> {
         let waiting = !self.queues.is_empty();
         let reap = self.absent.first().map(|(since, _)| *since + self.reap_after);
         let start = (waiting && self.changed).then(|| self.limits.next_start());
-        [reap, start, waiting.then_some(self.review_at)].into_iter().flatten().min()
+        [reap, start, self.stock.review_at, waiting.then_some(self.review_at)].into_iter().flatten().min()
     }
 
     /// Those that are starting, running or ending.
@@ -208,12 +299,18 @@ impl<B: Backend> Scheduler<B> {
         if let Some(reason) = self.limits.forbids(&needs) {
             return self.refuse(key, reason, true);
         }
-        if self.rng.f64() < self.refuse {
+        let Some(delay) = self.draw_delay() else {
             return self.refuse(key, "the orchestrator refuses a share of all requests (--refuse)".to_owned(), false);
-        }
-        let delay = Duration::from_secs_f64(self.delay.start + self.rng.f64() * (self.delay.end - self.delay.start));
+        };
         self.queues.entry(needs.clone()).or_default().unanswered.push(key);
         self.edit(key.session, |run| run.add_waiting(key.engine, Waiting { needs, priority, since: now, delay }));
+    }
+
+    /// What `--delay` and `--refuse` do to one start. `None` is a refusal.
+    fn draw_delay(&mut self) -> Option<Duration> {
+        let is_accepted = self.rng.f64() >= self.refuse;
+        is_accepted
+            .then(|| Duration::from_secs_f64(self.delay.start + self.rng.f64() * (self.delay.end - self.delay.start)))
     }
 
     /// Grants requests in the order of their ranks, until every kind is blocked.
@@ -247,8 +344,15 @@ impl<B: Backend> Scheduler<B> {
         let key = rank.key;
         let run = &self.runs[&key.session];
         let (bootstrap, born_ms) = (run.bootstrap.clone().unwrap_or_default(), run.born_ms);
-        let launch = Launch { key, needs: needs.clone(), bootstrap, delay: run.waiting(key.engine).delay };
-        match self.limits.full(needs).unwrap_or_else(|| self.backend.start(&launch, passed_over)) {
+        let launch = Launch { key, needs: needs.clone(), bootstrap, delay: run.waiting(key.engine).delay, desk: None };
+        let placement = match self.limits.full(needs, |among| self.stock.places_among(among)) {
+            _ if self.stock.take(key, needs) => Placement::Started,
+            Some(full) => full,
+            None => self.stock.start(&mut self.backend, &launch, passed_over),
+        };
+        match placement {
+            // The run isn't told of a shortage that is about to end.
+            Placement::Full { among, .. } if self.stock.give_way(&mut self.backend, &among) => return false,
             Placement::Full { reason, among } => {
                 self.block(needs, &reason, among);
                 return false;
@@ -256,7 +360,7 @@ impl<B: Backend> Scheduler<B> {
             Placement::Started => {
                 self.limits.note_start(now);
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
-                self.hold(key, launch.needs, true);
+                self.hold(key, Engine { needs: launch.needs, confirmed: true, stopping: false, granted_at: Some(now) });
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }
             // A run that is older than this orchestrator may have used machines that have yet to come back.
@@ -289,16 +393,17 @@ impl<B: Backend> Scheduler<B> {
             entry.insert(Run::default());
             self.disconnect(now, key.session);
         }
-        self.hold(key, needs, true);
+        self.hold(key, Engine { needs, confirmed: true, stopping: false, granted_at: None });
         // A run that is here has claimed all the engines that it wants.
         if self.runs.get(&key.session).is_some_and(|run| run.closed || run.absent_since.is_none()) {
             self.release(key, false);
         }
     }
 
-    fn hold(&mut self, key: Key, needs: Needs, confirmed: bool) {
-        self.limits.take(&needs);
-        self.edit(key.session, |run| run.engines.insert(key.engine, Engine { needs, confirmed, stopping: false }));
+    fn hold(&mut self, key: Key, engine: Engine) {
+        self.limits.take(&engine.needs);
+        self.stock.note_held(&engine.needs);
+        self.edit(key.session, |run| run.engines.insert(key.engine, engine));
     }
 
     fn release(&mut self, key: Key, at_once: bool) {
@@ -317,7 +422,7 @@ impl<B: Backend> Scheduler<B> {
 
     fn stop(&mut self, key: Key, at_once: bool) {
         let grace = self.runs.get(&key.session).and_then(|run| run.grace).unwrap_or(GRACE_DEFAULT);
-        self.backend.stop(key, if at_once { Duration::ZERO } else { grace });
+        self.stock.stop(&mut self.backend, key, if at_once { Duration::ZERO } else { grace });
     }
 
     fn close(&mut self, session: Session, at_once: bool) {

@@ -49,7 +49,7 @@ impl<B: Backend> Scheduler<B> {
     fn clear_a_machine(&mut self, Key { session, engine }: Key) {
         let run = &self.runs[&session];
         let needs = &run.waiting(engine).needs;
-        if run.is_shrinking() || self.limits.full(needs).is_some() {
+        if run.is_shrinking() || self.limits.full(needs, |_| 0).is_some() {
             return;
         }
         let engines: Vec<_> = self.backend.in_the_way(session, needs).into_iter().map(|key| key.engine).collect();

@@ -36,6 +36,8 @@ pub(super) struct Engine {
     /// Whether the back end knows of it.
     pub confirmed: bool,
     pub stopping: bool,
+    /// When it was granted, until it has arrived.
+    pub granted_at: Option<Duration>,
 }
 
 pub(super) struct Waiting {

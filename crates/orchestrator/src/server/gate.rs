@@ -2,15 +2,18 @@
 
 use super::Input;
 use super::lobby::Stranger;
+use crate::backend::Key;
 use crate::backend::hosts::Hosts;
+use crate::desk::{self, Desk, Wait};
 use crate::protocol::{Credentials, Hello, Reply, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
 use crate::ticket::BOOTSTRAP_BYTES_MAX;
 use crate::transport::{self, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, parse, within};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 /// A run that leaves more unread is disconnected, and catches up when it returns.
 const REPLIES_QUEUED_MAX: usize = 4 * ENGINES_PER_RUN_MAX;
@@ -23,10 +26,12 @@ pub(crate) struct Gate {
     pub tls: Option<tokio_rustls::TlsAcceptor>,
     /// Where hosts join, and the token that they give.
     pub hosts: Option<(Hosts, String)>,
+    pub desk: Option<Desk>,
 }
 
 enum Visitor<'a> {
     Run(Hello),
+    Blank(Key),
     Host(&'a Hosts, crate::backend::hosts::Join),
 }
 
@@ -37,10 +42,20 @@ impl Gate {
         stranger: Stranger,
         inputs: mpsc::Sender<Input>,
     ) -> io::Result<()> {
+        let reached_at = socket.local_addr()?;
         let (mut reader, mut writer, private) = within(STEP_TIME_MAX, self.open(socket)).await?;
         let line = within(STEP_TIME_MAX, stranger.greeting(&mut reader)).await?;
         match self.identify(&line, private) {
-            Ok(Visitor::Run(hello)) => serve_run(reader, writer, hello, inputs).await,
+            Ok(Visitor::Run(hello)) => serve_run(reader, writer, hello, reached_at, inputs).await,
+            Ok(Visitor::Blank(machine)) => {
+                let (sender, posting) = oneshot::channel();
+                _ = inputs.send(Input::Waiting(machine, sender)).await;
+                match desk::serve(reader, writer, posting).await {
+                    Err(error) if error.kind() != desk::UNWANTED => _ = inputs.send(Input::Left(machine, error)).await,
+                    _ => {}
+                }
+                Ok(())
+            }
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
             Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
         }
@@ -63,7 +78,10 @@ impl Gate {
             return deny("a connection from another machine must use TLS");
         }
         let Credentials { kind, version, token } = parse(line)?;
+        let blank = self.desk.as_ref().filter(|_| kind == "wait").map(|desk| parse(line).map(|it: Wait| (desk, it)));
+        let blank = blank.transpose()?.map(|(desk, wait)| (wait.machine, desk.token_for(wait.machine)));
         let (who, hosts, expected) = match (kind.as_str(), &self.hosts) {
+            _ if let Some((_, token)) = &blank => ("engine", None, token),
             ("hello", _) => ("run", None, &self.token),
             ("join", Some((hosts, token))) => ("host", Some(hosts), token),
             ("join", None) => return deny("the orchestrator takes no hosts: start it with `--backend hosts`"),
@@ -74,6 +92,9 @@ impl Gate {
         }
         if version != VERSION {
             return deny(&format!("the {who} is Offshoot {version}, but the orchestrator is Offshoot {VERSION}"));
+        }
+        if let Some((machine, _)) = blank {
+            return Ok(Visitor::Blank(machine));
         }
         if let Some(hosts) = hosts {
             return Ok(Visitor::Host(hosts, parse(line)?));
@@ -90,12 +111,13 @@ async fn serve_run(
     mut reader: Reader,
     mut writer: Writer,
     hello: Hello,
+    reached_at: SocketAddr,
     inputs: mpsc::Sender<Input>,
 ) -> io::Result<()> {
     let session = hello.session;
     let (sender, mut replies) = mpsc::channel(REPLIES_QUEUED_MAX);
     let connection = sender.downgrade();
-    _ = inputs.send(Input::Connected(Box::new(hello), sender)).await;
+    _ = inputs.send(Input::Connected(Box::new(hello), reached_at, sender)).await;
     let read = async {
         loop {
             let request = within(SILENCE_MAX, reader.receive()).await?;

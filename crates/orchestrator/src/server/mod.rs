@@ -3,16 +3,19 @@
 mod gate;
 mod lobby;
 
-use crate::backend::{Backend, Report};
+use crate::backend::{Backend, Key, Report};
 use crate::protocol::{Hello, Reply, Request, Session};
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Usage};
+use crate::{Desk, Posting};
 pub(crate) use gate::Gate;
 use lobby::Lobby;
 use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -24,7 +27,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const QUIET_ACCEPT_FAILURES_MAX: u64 = 10;
 
 enum Input {
-    Connected(Box<Hello>, mpsc::Sender<Reply>),
+    /// With this machine's address, as the run reached it.
+    Connected(Box<Hello>, SocketAddr, mpsc::Sender<Reply>),
+    /// A blank engine is at the desk.
+    Waiting(Key, oneshot::Sender<Posting>),
+    /// It went without a posting.
+    Left(Key, io::Error),
     /// With the connection that it came on. `None` is the end of that connection.
     Request(Session, mpsc::WeakSender<Reply>, Option<Request>),
 }
@@ -35,11 +43,16 @@ pub(crate) struct Server<B> {
     close_awaits_engines: bool,
     /// Each run's latest connection.
     connections: HashMap<Session, mpsc::Sender<Reply>>,
+    at_desk: HashMap<Key, oneshot::Sender<Posting>>,
+    /// The stock's share, and a desk that is at whatever address the latest run reached.
+    pub roaming_desk: Option<(f64, Desk)>,
+    pub usage: watch::Sender<Usage>,
 }
 
 impl<B: Backend> Server<B> {
     pub fn new(scheduler: Scheduler<B>, close_awaits_engines: bool) -> Self {
-        Self { scheduler, close_awaits_engines, connections: HashMap::new() }
+        let (connections, at_desk, roaming_desk, usage) = Default::default();
+        Self { scheduler, close_awaits_engines, connections, at_desk, roaming_desk, usage }
     }
 
     /// Never returns. Dropping it ends every connection.
@@ -85,12 +98,27 @@ impl<B: Backend> Server<B> {
             input_batch.drain(..).for_each(|input| self.handle(now, input));
             self.scheduler.tick(now);
             self.deliver(now);
+            self.usage.send_replace(self.scheduler.usage());
         }
     }
 
     fn handle(&mut self, now: Duration, input: Input) {
         match input {
-            Input::Connected(hello, replies) => {
+            Input::Waiting(machine, posting) => {
+                if self.scheduler.admit(now, machine) {
+                    self.at_desk.insert(machine, posting);
+                }
+            }
+            Input::Left(key, error) => {
+                self.at_desk.remove(&key);
+                let reason = format!("it was lost before it had its ticket: {error}");
+                self.scheduler.report(now, Report::Unaccounted { key, reason });
+            }
+            Input::Connected(hello, reached_at, replies) => {
+                if let Some((share, desk)) = &mut self.roaming_desk {
+                    desk.address = reached_at.to_string();
+                    self.scheduler.keep_stock(*share, desk.clone());
+                }
                 // What is owed to an earlier connection must not come before the welcome.
                 self.deliver(now);
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
@@ -119,6 +147,9 @@ impl<B: Backend> Server<B> {
     }
 
     fn deliver(&mut self, now: Duration) {
+        while let Some((machine, posting)) = self.scheduler.poll_posting() {
+            self.at_desk.remove(&machine).map(|engine| engine.send(posting));
+        }
         while let Some((session, reply)) = self.scheduler.poll() {
             let last = reply == Reply::Closed;
             if self.connections.get(&session).is_some_and(|replies| replies.try_send(reply).is_err() || last) {

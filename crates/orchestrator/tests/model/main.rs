@@ -3,6 +3,7 @@
 mod programs;
 mod run;
 mod scarcity;
+mod stock;
 mod trouble;
 mod waiting;
 mod world;

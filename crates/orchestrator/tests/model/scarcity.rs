@@ -26,9 +26,11 @@ fn random_world(seed: u64, runs: usize, policy: &Policy) -> World {
         ..with_capacity(least + [0, 0, 1, 3, 10][rng.usize(..5)])
     };
     let capacity = options.capacity.unwrap() as usize;
-    let mut world = programs.iter().fold(World::new(seed, options), |world, program| {
-        world.with_run(seconds(rng.f64() * rng.f64() * 10.0), program, policy)
-    });
+    let mut world = programs
+        .iter()
+        .fold(World::new(seed, options).with_stock([0.0, 0.15, 5.0][seed as usize % 3]), |world, program| {
+            world.with_run(seconds(rng.f64() * rng.f64() * 10.0), program, policy)
+        });
     world.run_until(|world| world.runs.len() == runs);
     for _ in 0..rng.usize(..4) {
         world.run_to(world.now() + seconds(rng.f64() * 30.0));

@@ -3,10 +3,10 @@
 use crate::run::{Each, Run};
 use offshoot_fleet::{EngineId, Order, Policy};
 use offshoot_graph::Needs;
-use offshoot_orchestrator::LocalOptions;
 use offshoot_orchestrator::backend::{Backend, Key, Launch, Placement, Report};
 use offshoot_orchestrator::protocol::{Reply, Request, Session};
 use offshoot_orchestrator::scheduler::Scheduler;
+use offshoot_orchestrator::{Desk, LocalOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -24,6 +24,10 @@ enum Event {
     Request(Session, Request),
     Reply(Session, Reply),
     Boot(Key),
+    /// A blank engine comes to the desk.
+    Report(Key),
+    /// It has its ticket, and reaches its root.
+    Arrive(Key),
     Gone(Key),
 }
 
@@ -62,7 +66,10 @@ impl Backend for Cloud {
         self.live.insert(launch.key, self.now);
         self.live_peak = self.live_peak.max(self.live.len());
         if self.swallows_until <= self.now {
-            self.after(launch.delay + PROCESS_TIME, Event::Boot(launch.key));
+            self.after(
+                launch.delay + PROCESS_TIME,
+                if launch.desk.is_some() { Event::Report } else { Event::Boot }(launch.key),
+            );
         }
         Placement::Started
     }
@@ -78,13 +85,24 @@ pub struct World {
     pub ended_at: BTreeMap<usize, Duration>,
     pub orders: u32,
     asked: BTreeSet<Key>,
+    /// The engine that each blank one was promised to be, and those that have been told so.
+    machines: BTreeMap<Key, Key>,
+    posted: BTreeSet<Key>,
     seed: u64,
 }
 
 impl World {
     pub fn new(seed: u64, options: LocalOptions) -> Self {
         let scheduler = Scheduler::new(&LocalOptions { seed: Some(seed), ..options }, Cloud::default());
-        Self { scheduler, runs: Vec::new(), ended_at: BTreeMap::new(), orders: 0, asked: BTreeSet::new(), seed }
+        let (runs, ended_at, orders, asked, machines, posted) = Default::default();
+        Self { scheduler, runs, ended_at, orders, asked, machines, posted, seed }
+    }
+
+    pub fn with_stock(mut self, share: f64) -> Self {
+        let mut desk = Desk::new(String::new()).unwrap();
+        desk.session = Session(u64::MAX);
+        self.scheduler.keep_stock(share, desk);
+        self
     }
 
     pub fn with_run(mut self, start: Duration, program: &Each, policy: &Policy) -> Self {
@@ -123,6 +141,17 @@ impl World {
 
     pub fn kill(&mut self, run: usize, engine: EngineId) {
         let key = Key { session: Session(run as u64), engine };
+        self.kill_machine(
+            self.machines.iter().find(|(_, engine)| **engine == key).map_or(key, |(machine, _)| *machine),
+        );
+    }
+
+    /// Whether it is starting, warm or at work.
+    pub fn kill_any(&mut self, rng: &mut fastrand::Rng) {
+        rng.choice(self.cloud().live.keys().copied()).into_iter().for_each(|key| self.kill_machine(key));
+    }
+
+    fn kill_machine(&mut self, key: Key) {
         self.scheduler.report(self.now(), Report::Exited { key, reason: "killed".into() });
         self.cloud().after(Duration::ZERO, Event::Gone(key));
     }
@@ -149,6 +178,11 @@ impl World {
         while let Some((session, reply)) = self.scheduler.poll() {
             self.cloud().after(LATENCY, Event::Reply(session, reply));
         }
+        while let Some((machine, posting)) = self.scheduler.poll_posting() {
+            let engine = self.machines[&machine];
+            assert!(engine.engine == posting.engine && self.posted.insert(machine), "a machine served two runs");
+            self.cloud().after(PROCESS_TIME, Event::Arrive(engine));
+        }
         woken.into_iter().for_each(|run| self.step_run(now, run));
         true
     }
@@ -169,14 +203,22 @@ impl World {
                 return Some(self.runs.len() - 1);
             }
             Event::Request(session, request) => self.scheduler.request(now, session, request),
+            Event::Reply(session, Reply::Machine { engine, machine }) => {
+                self.machines.insert(machine, Key { session, engine });
+                self.cloud().after(LATENCY, Event::Request(session, Request::Noted { engine }));
+            }
+            Event::Report(key) if self.cloud().live.contains_key(&key) => _ = self.scheduler.admit(now, key),
+            Event::Report(_) => {}
             Event::Reply(Session(run), reply) => {
                 self.runs.get_mut(run as usize)?.broker.notice(now, reply.into_notice()?);
                 return Some(run as usize);
             }
             Event::Boot(key) if !self.cloud().live.contains_key(&key) => {}
             Event::Boot(key) if now < self.cloud().crashes_until => self.kill(key.session.0 as usize, key.engine),
-            Event::Boot(Key { session: Session(run), engine }) => {
+            Event::Boot(Key { session: Session(run), engine })
+            | Event::Arrive(Key { session: Session(run), engine }) => {
                 self.runs[run as usize].broker.arrived(now, engine);
+                self.cloud().after(LATENCY, Event::Request(Session(run), Request::Arrived { engine }));
                 return Some(run as usize);
             }
             Event::Gone(key) => {

@@ -99,6 +99,7 @@ async fn a_need_that_no_host_has_ever_met_is_refused_for_good() {
         (join(&orchestrator, &stage, "--name a"), join(&orchestrator, &stage, "--name b --gpu-devices 0"));
     let mut run = orchestrator.run();
     run.start_eventually(1, gpus(1)).await;
+    stage.started(1).await;
     drop(gone);
     assert_refused(run.next_about(1).await, "went away", false);
     let is_final = |notice| matches!(notice, Notice::Refused { permanent: true, .. });

@@ -203,7 +203,7 @@ impl Queue {
         let (queued, running) = self.database.run(count).await?;
         self.metrics.queued.set(queued.into());
         self.metrics.running.set(running.into());
-        Ok(self.metrics.render())
+        Ok(self.metrics.render(self.engines.warm_seconds()))
     }
 
     /// The id must be that of a row.

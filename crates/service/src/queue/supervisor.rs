@@ -55,7 +55,7 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
         }
         let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
         let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.outcome.engine_seconds)).unzip();
-        this.queue.metrics.engine_seconds.inc_by(engine_seconds.unwrap_or_default());
+        this.queue.metrics.add_used_seconds(engine_seconds.unwrap_or_default());
         let lacked_room = this.lacked_room(ending.as_ref()).await;
         match verdict(&this.row, ending, &how, this.queue.options.resumes) {
             _ if lacked_room => this.wait_for_room().await,

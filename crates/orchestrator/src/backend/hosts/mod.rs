@@ -45,7 +45,7 @@ pub(crate) struct Join {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum ToHost {
-    Launch(Launch),
+    Launch(Box<Launch>),
     Stop { key: Key, grace: Duration },
     Pong,
 }
@@ -245,7 +245,7 @@ impl Backend for Hosts {
         let machine = table.machine_of(launch.key).expect("it was chosen");
         machine.add(launch.key, launch.needs.clone());
         machine.health.launched(launch.key, begins_at);
-        table.send(id, ToHost::Launch(launch.clone()));
+        table.send(id, ToHost::Launch(Box::new(launch.clone())));
         Placement::Started
     }
 
