@@ -82,3 +82,16 @@ zeros past the confirmed offset are cut, and only after a root died without an e
 A dead service's last roll could still list a cancelled run. Writing the roll before answering would race with the periodic
 writer, so a cancel takes the heir's note instead. At first it waited out the store's retries, which made a cancel take 28
 to 58 s during an outage. It now waits 3 s, and then says that it isn't confirmed.
+
+## Sharing it
+
+- **Uploads are parts of at most 4 MiB, named by their hash.** One streamed request would have needed its own limits on
+  size and time on both sides, and would start again after any break. Parts fit the limits of every other request, and
+  can be repeated like them.
+- **A submitter's secret is sent if the submitter has it, and is otherwise the service's own.** A separate option would be
+  plainer, but then the line that works for `run` would read another machine's variable in `submit`.
+- **A place goes to the team with the fewest running runs, and then to the one that has waited longest for one.** By the
+  oldest run alone, a service with one place would serve one team's hundred runs first.
+- **A full disk is found by writing half a MiB**, since free space says nothing of quotas or inodes.
+- **A log at its limit keeps each attempt's start and end.** Cutting it off would hide the cause of a later failure, and
+  rotating it would break the offsets by which it is followed.

@@ -45,6 +45,8 @@ pub struct Prepared {
     pub arguments: Vec<Value>,
     pub options: Options,
     pub briefing: Option<Briefing>,
+    /// The run is to end like this, and only its `finally` is to run.
+    pub ended: Option<Outcome>,
 }
 
 /// The same with all that it needs from this machine.
@@ -62,7 +64,7 @@ impl Prepared {
 
     /// Finds whatever would keep the root from starting. The run's local folder must exist.
     pub fn get_ready(self, state: &Path, resumed: bool) -> Result<Ready> {
-        let Self { record, program, arguments, options, briefing } = &self;
+        let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
         let secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;
         let cannot = |action: String| move |error| Error::invalid(format!("cannot {action}: {error}"));
@@ -83,7 +85,7 @@ impl Ready {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
         let Self { prepared, secrets, orchestrator, events } = self;
-        let Prepared { record, mut program, arguments, mut options, briefing } = prepared;
+        let Prepared { record, mut program, arguments, mut options, briefing, ended } = prepared;
         briefing.iter().for_each(|briefing| briefing.cap(&mut options));
         if options.keep_going {
             program.keep_going();
@@ -91,6 +93,7 @@ impl Ready {
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
+            ended,
             secrets,
             orchestrator,
             events,

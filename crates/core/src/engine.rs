@@ -1,7 +1,7 @@
 //! An engine: routes each input to the part that owns it, and what the parts give to one another and to the driver.
 
 use crate::checkpoints::CheckpointStore;
-use crate::coordinator::{Coordinator, Directive};
+use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::{self, Execution, Plans};
 use crate::validation::Validity;
 use crate::wire::{Body, FromRoot, ToRoot};
@@ -11,9 +11,6 @@ use offshoot_graph::{Needs, Program, Value};
 use offshoot_treatment::Registry;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
-
-/// How long after the grace period the last of a log may take to arrive.
-const LOG_DELIVERY_MAX: Time = Time::from_millis(500);
 
 /// What every engine starts with.
 pub struct Setup {
@@ -38,6 +35,8 @@ pub struct Run {
     /// The engines that the run is expected to need at once.
     pub forecast: Vec<(Needs, u32)>,
     pub seed: u64,
+    /// `main` is to end like this without starting, so that only `finally` runs.
+    pub ended: Option<Outcome>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -91,8 +90,7 @@ impl Engine {
             root,
             now,
             life: Life::Running,
-            // Nobody renews a lease once commands are stopped, so none outlasts one.
-            stop_patience: setup.settings.lease.min(setup.settings.grace + LOG_DELIVERY_MAX),
+            stop_patience: setup.settings.grace + LOG_DELIVERY_MAX,
             stopping_until: Time::MAX,
             execution: Execution::new(setup, root, plans, checkpoints, now),
             coordinator: None,
@@ -115,10 +113,10 @@ impl Engine {
         if self.life == Life::Over {
             return;
         }
-        if self.stop_deadline().is_some_and(|until| until <= self.now) {
+        if self.stopping_until <= self.now {
             self.execution.abandon_stopped_commands();
-            self.coordinator.iter_mut().for_each(|coordinator| coordinator.abandon_departures());
         }
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.abandon_late_departures());
         self.dispatch(input);
         self.route();
     }
@@ -142,8 +140,11 @@ impl Engine {
             Input::PageRead { page, pieces } => self.execution.streams_mut().on_page_read(page, pieces),
             Input::Leave => self.execution.placement_mut().leave(),
             Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
-            Input::Journalled { id, result: Ok(()) } => self.coordinator().on_saved(id),
-            Input::Journalled { result: Err(fault), .. } | Input::Fault(fault) => self.end(fault.into()),
+            Input::Journalled { id, result } => self.coordinator().on_journalled(id, result),
+            Input::Fault(fault) => match &mut self.coordinator {
+                Some(coordinator) => coordinator.interrupt(fault.into()),
+                None => self.end(fault.into()),
+            },
         }
     }
 
@@ -239,11 +240,16 @@ impl Engine {
         } else if matches!(self.life, Life::ShuttingDown(_)) {
             self.end_if_shut_down();
             return false;
-        } else if !self.execution.work() && !self.coordinator.as_mut().is_some_and(|it| it.follow_broker()) {
+        } else if !self.execution.work() && !self.coordinate() {
             self.execution.streams_mut().spill();
             return false;
         }
         true
+    }
+
+    fn coordinate(&mut self) -> bool {
+        let is_quiet = !self.execution.has_stopped_commands();
+        self.coordinator.as_mut().is_some_and(|it| it.follow_broker() || is_quiet && it.conclude_if_quiet())
     }
 
     /// Carries what each part has given to the part, or the driver, that it is for.
@@ -363,14 +369,15 @@ impl Engine {
     }
 
     fn stop_commands(&mut self) {
+        // Nobody renews a lease once commands are stopped, so none outlasts one.
         self.stopping_until = self.execution.placement().own_expiry().min(self.now + self.stop_patience);
         self.execution.stop_commands();
     }
 
-    /// When it stops waiting for stopped commands, here and on departing engines, if there are any.
+    /// When it next stops waiting for stopped commands, here and on departing engines, if there are any.
     fn stop_deadline(&self) -> Option<Time> {
-        let departures = self.coordinator.as_ref().is_some_and(|coordinator| coordinator.awaits_departures());
-        (departures || self.execution.has_stopped_commands()).then_some(self.stopping_until)
+        let departure = self.coordinator.as_ref().and_then(|coordinator| coordinator.departure_deadline());
+        departure.into_iter().chain(self.execution.has_stopped_commands().then_some(self.stopping_until)).min()
     }
 
     fn shut_down(&mut self, outcome: Option<Outcome>) {

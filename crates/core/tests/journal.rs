@@ -25,7 +25,15 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let me = Peer { id: 0, address: ([127, 0, 0, 1], 1).into() };
     let setup = Setup { me, pid: 1, settings, registry: Default::default(), scratch: Default::default() };
     let records = vec![record.into()];
-    let run = Run { program, arguments: vec![], secrets: Default::default(), records, forecast: vec![], seed: 0 };
+    let run = Run {
+        program,
+        arguments: vec![],
+        secrets: Default::default(),
+        records,
+        forecast: vec![],
+        seed: 0,
+        ended: None,
+    };
     Engine::root(setup, run, Time::ZERO)
 }
 

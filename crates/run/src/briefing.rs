@@ -3,6 +3,7 @@
 use crate::error::{Error, Result};
 use crate::turn::Turn;
 use crate::{Options, secrets};
+use offshoot_core::Outcome;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::{fs, io};
@@ -13,6 +14,8 @@ pub struct Briefing {
     /// The parameters of a new run, each as `NAME=VALUE`.
     pub arguments: Vec<String>,
     pub secrets: secrets::Sent,
+    /// The run is to end like this, and only its `finally` is to run.
+    pub ended: Option<Outcome>,
     /// If the run's state is in object storage.
     pub turn: Option<Turn>,
     /// The most that the operator allows, whatever the run's own options say.

@@ -14,6 +14,6 @@ pub mod turn;
 pub use briefing::Briefing;
 pub use error::Error;
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
-pub use outcome::Ending;
+pub use outcome::{Ending, is_interrupted};
 pub use record::Record;
 pub use sources::Sources;

@@ -46,6 +46,11 @@ impl Ending {
     }
 }
 
+/// Whether the last root that began here left no ending, and so may not have run `finally`. It must not be live.
+pub fn is_interrupted(state: &Path) -> bool {
+    folder::local(state).join(folder::LOG).exists() && Ending::last(state).is_none()
+}
+
 fn seconds(time: SystemTime) -> f64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as f64 / 1e6
 }

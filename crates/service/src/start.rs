@@ -13,6 +13,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 const WORKERS: usize = 2;
 const BLOCKING_THREADS_MAX: usize = 64;
@@ -28,7 +29,8 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         (options.data, _lock) = lock_data(&options.data)?;
         let tokens = load_tokens(&options)?;
         let (watcher, executable) = (watcher()?, executable()?);
-        let queue = Queue::start(options, watcher.clone(), executable.clone()).await?;
+        let registry = Arc::new(registry);
+        let queue = Queue::start(options, registry.clone(), watcher.clone(), executable.clone()).await?;
         ready(&listener.url());
         listener.serve(App::new(Runs::Queue(queue), tokens, registry, watcher, executable)).await
     })
@@ -41,7 +43,8 @@ pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str
         let (mut tokens, token) = (Tokens::default(), new_token()?);
         tokens.grant(Right::Read, &token);
         let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
-        let app = App::new(Runs::One { state: state.into(), folder }, tokens, registry, watcher()?, executable()?);
+        let app =
+            App::new(Runs::One { state: state.into(), folder }, tokens, registry.into(), watcher()?, executable()?);
         ready(&format!("{}/#token={token}", listener.url()));
         listener.serve(app).await
     })

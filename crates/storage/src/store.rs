@@ -202,6 +202,14 @@ impl Store {
         root.folder.quota.while_freeing(|| root.journal.compact(snapshot))
     }
 
+    /// Does all that could still fail a run that has succeeded, and leaves the store open.
+    pub fn confirm_success(&self) -> Result<(), Fault> {
+        let root = self.root()?;
+        root.stdout.drain(root, true)?;
+        self.check_outputs()?;
+        root.journal.sync()
+    }
+
     /// Ends the run, and wakes every step that waits. It first writes out what `stdout` has acknowledged: all of it
     /// after a success, and otherwise for as long as it is being read. An error means that stdout was closed first,
     /// or that another run has replaced an output, so that the run has failed after all. Only a success removes staged and stored data.

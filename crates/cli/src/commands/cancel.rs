@@ -1,15 +1,19 @@
 //! `offshoot cancel`: stops a live run.
 
+use super::resume;
+use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::state::StateArg;
-use offshoot_core::Request;
+use offshoot_core::{Outcome, Request, Status};
+use offshoot_run::Record;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// How long the run is given to end its engines and commands.
 const END_WAIT_MAX: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 
-/// Stop a run, and wait until it has ended. It can be resumed later
+/// Stop a run, and wait until it has ended. If its root has died, run its `finally`. It can be resumed later
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  offshoot cancel state")]
 pub struct Args {
@@ -17,12 +21,11 @@ pub struct Args {
     state: StateArg,
 }
 
-pub fn run(args: Args) -> Result {
+pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let state = args.state.existing()?;
     let unreachable = Error::failed_to("reach the run");
     if !offshoot_engine::is_live(state).map_err(&unreachable)? {
-        say!("the run is not running, so there is nothing to cancel");
-        return Ok(());
+        return wind_up(state, treatments);
     }
     // A root that is already ending gives no answer.
     let answer = offshoot_engine::ask_root(state, Request::Cancel).map_err(&unreachable)?;
@@ -41,4 +44,19 @@ pub fn run(args: Args) -> Result {
         std::thread::sleep(POLL);
     }
     Ok(())
+}
+
+/// Runs the `finally` that a dead root owes.
+fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
+    let has_finally =
+        || Ok::<_, Error>(Record::require(state)?.sources.compile(&treatments.detached())?.finally.is_some());
+    if !offshoot_run::is_interrupted(state) || !has_finally()? {
+        say!("the run is not running, so there is nothing to cancel");
+        return Ok(());
+    }
+    say!("the run's root has died. Its `finally` starts after one lease, when its engines have stopped");
+    let cancelled = Outcome::new(Status::Cancelled, "the run was cancelled");
+    let Outcome { message, .. } =
+        resume::resume(state, Default::default(), Vec::new(), None, Some(cancelled.clone()), treatments)?;
+    if message == cancelled.message { Ok(()) } else { Err(Error::failed(message)) }
 }

@@ -55,7 +55,7 @@ impl Command {
             Self::Resume(args) => resume::run(args, treatments),
             Self::Status(args) => status::run(args),
             Self::Logs(args) => logs::run(args),
-            Self::Cancel(args) => cancel::run(args),
+            Self::Cancel(args) => cancel::run(args, treatments),
             Self::HandOff(args) => hand_off::run(args),
             Self::Drain(args) => drain::run(args),
             Self::Check(args) => check::run(args, treatments),

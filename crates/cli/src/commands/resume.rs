@@ -6,7 +6,7 @@ use crate::launch::{Prepared, Served, conclude, reject};
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::{EventFile, Successor};
-use offshoot_run::{Ending, GivenOptions, Record};
+use offshoot_run::{Briefing, Ending, GivenOptions, Record};
 use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "The run keeps its program, parameters and options. An option that is given again replaces \
@@ -40,7 +40,13 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         let finish = |path: &Path| EventFile::open(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
-    let outcome = resume(state, args.options, args.again, &args.served, treatments)
+    let outcome = args
+        .served
+        .briefing()
+        .and_then(|briefing| {
+            let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
+            resume(state, args.options, args.again, briefing, ended, treatments)
+        })
         .map_err(|error| reject(events.or_else(|| stored_events_path(state)).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))?;
     conclude(outcome, state)
@@ -51,14 +57,15 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
     Record::read(state).ok()??.latest_options(state).ok()?.parse().ok()?.events
 }
 
-fn resume(
+/// With `ended`, the run ends like that, and only its `finally` runs.
+pub fn resume(
     state: &Path,
     given: GivenOptions,
     again: Vec<String>,
-    served: &Served,
+    briefing: Option<Briefing>,
+    ended: Option<Outcome>,
     treatments: Treatments<'_>,
 ) -> Result<Outcome> {
-    let briefing = served.briefing()?;
     let (successor, record) = Successor::new(state).map_err(Error::invalid)?;
     let program = record.sources.compile(&treatments.detached())?;
     let mut merged = record.latest_options(state)?;
@@ -67,8 +74,14 @@ fn resume(
     if options.keep_going != record.options.parse()?.keep_going {
         return Err(Error::invalid("`resume` can't change --keep-going, which decides what a run stores"));
     }
-    let prepared =
-        Prepared { arguments: record.bind_arguments(&program)?, record: record.clone(), program, options, briefing };
+    let prepared = Prepared {
+        arguments: record.bind_arguments(&program)?,
+        record: record.clone(),
+        program,
+        options,
+        briefing,
+        ended,
+    };
     let turn = prepared.turn().cloned();
     let ready = prepared.get_ready(state, true)?;
     if changed {

@@ -54,7 +54,7 @@ fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
     let record = Record { id, sources, arguments, options: args.options.clone(), working_directory };
-    Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing })
+    Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }
 
 /// After an error the state folder is as it was.

@@ -182,3 +182,46 @@ fn a_failure_with_a_huge_message_is_an_ending_and_not_a_death() {
     assert!(run["message"].as_str().unwrap().len() < 20_000);
     assert_eq!(service.text(&format!("/v1/runs/{id}/events")).matches("run_finished").count(), 1);
 }
+
+/// Gives a run that waits in `main`, and whose `finally` notes its status in `a.tidied` once `tidy` is released.
+fn submit_cleaning(service: &Service) -> String {
+    let finally = r#"treatment finally(gate: String, status: String) {
+        sh('''
+            echo >> "$GATE-tidy.starts"; while [ -e "$GATE-tidy.hold" ]; do sleep 0.05; done
+            echo "$STATUS" >> "$GATE.tidied"
+        ''', env: { GATE: gate, STATUS: status })
+    }"#;
+    let mut submission = service.submission("a");
+    submission["files"]["held.flow"] = format!("{}{finally}", crate::support::HELD).into();
+    submission["options"] = serde_json::json!({ "lease": "2s" });
+    service.write("a.hold", "");
+    service.write("a-tidy.hold", "");
+    let id = service.submit(&submission);
+    service.await_starts("a", 1);
+    id
+}
+
+#[test]
+fn a_cancel_that_a_restarted_service_repeats_does_not_stop_finally() {
+    let mut service = Service::new(&[]);
+    let id = submit_cleaning(&service);
+    service.order(&id, "cancel", 200);
+    service.await_starts("a-tidy", 1);
+    service.kill();
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    service.start(&[]);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    service.release("a-tidy");
+    service.expect(&id, "cancelled");
+    assert_eq!(service.read("a.tidied"), "cancelled\n");
+}
+
+#[test]
+fn a_run_that_is_given_up_after_its_root_was_killed_still_runs_finally() {
+    let service = Service::new(&["--resumes", "0"]);
+    let id = submit_cleaning(&service);
+    service.release("a-tidy");
+    kill_process(service.root_pid(&id)).unwrap();
+    assert_contains(&service.expect(&id, "failed")["message"], "root died again");
+    assert_eq!((&*service.read("a.tidied"), service.starts("a")), ("failed\n", 1));
+}

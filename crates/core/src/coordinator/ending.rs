@@ -1,11 +1,17 @@
 //! Ends a run: on time, and by way of the program's `finally` if it has one.
+//!
+//! `finally` is told how the run ends, so it starts only when nothing else can change that: the commands of `main` are
+//! gone, its outputs are out, and the run is still this root's. From then on, no failure but its own can stop it.
 
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Path, Territory};
 use crate::plan::PlanId;
-use crate::{EngineId, Outcome, Status};
+use crate::{Action, EngineId, JournalOrder, Outcome, Status, Time};
 use offshoot_graph::Value;
+use offshoot_treatment::Fault;
 
+/// How long after the grace period the last of a log may take to arrive.
+pub(crate) const LOG_DELIVERY_MAX: Time = Time::from_millis(500);
 const FINALLY_PLAN: PlanId = 1;
 /// No step of `main` has this number, so the checkpoints of `finally` are apart from its.
 const FINALLY_STEP: u64 = u32::MAX as u64;
@@ -14,7 +20,13 @@ pub(super) enum Stage {
     Main {
         has_finally: bool,
     },
-    /// `main` has ended like this.
+    /// `main` has ended like this, and `finally` comes next.
+    Stopping {
+        main: Outcome,
+        /// The id of the [`JournalOrder::Conclude`] that it waits for, once the commands are gone.
+        concluding: Option<u64>,
+        was_cancelled: bool,
+    },
     Finally(Outcome),
     Over,
 }
@@ -54,61 +66,151 @@ impl Coordinator {
         }
     }
 
+    /// Ends `main` or `finally`, for a cause within it.
     pub fn end_run(&mut self, outcome: Outcome) {
-        let outcome = match &self.stage {
-            Stage::Over => return,
-            Stage::Main { has_finally: true } => return self.begin_finally(outcome),
-            Stage::Finally(main) if outcome.status == Status::Succeeded => main.clone(),
-            Stage::Finally(main) if main.status != Status::Succeeded => Outcome {
-                message: format!("{}\n`finally` did not finish: {}", main.message, outcome.message),
-                ..main.clone()
-            },
-            Stage::Main { .. } | Stage::Finally(_) => outcome,
-        };
+        match &self.stage {
+            Stage::Over | Stage::Stopping { .. } => {}
+            Stage::Main { has_finally: true } => self.stop_for_finally(outcome),
+            Stage::Main { has_finally: false } => self.shut_down(outcome),
+            Stage::Finally(main) if outcome.status == Status::Succeeded => self.shut_down(main.clone()),
+            Stage::Finally(main) => self.shut_down(unfinished(main, outcome)),
+        }
+    }
+
+    /// Ends `main` for a cause outside it. That also spoils a success of which `finally` hasn't been told.
+    pub fn interrupt(&mut self, outcome: Outcome) {
+        match &mut self.stage {
+            Stage::Main { .. } => self.end_run(outcome),
+            Stage::Stopping { main, concluding, .. } if main.status == Status::Succeeded => {
+                (*main, *concluding) = (outcome, None);
+            }
+            _ => {}
+        }
+    }
+
+    /// An `impatient` cancel ends the run at once if it is the second, or finds `finally` running.
+    pub(super) fn cancel(&mut self, impatient: bool) {
+        let outcome = Outcome::new(Status::Cancelled, "the run was cancelled");
+        match &self.stage {
+            Stage::Finally(main) | Stage::Stopping { main, was_cancelled: true, .. } if impatient => {
+                self.shut_down(unfinished(main, outcome));
+            }
+            _ => self.interrupt(outcome),
+        }
+        if let Stage::Stopping { was_cancelled, .. } = &mut self.stage {
+            *was_cancelled = true;
+        }
+    }
+
+    pub fn on_journalled(&mut self, id: u64, result: Result<(), Fault>) {
+        let is_conclusion = matches!(self.stage, Stage::Stopping { concluding, .. } if concluding == Some(id));
+        // No later root needs the records of `finally`, so it carries on without a journal that has failed.
+        if result.is_ok() || matches!(self.stage, Stage::Finally(_)) {
+            self.on_saved(id);
+        }
+        if let Err(fault) = result {
+            self.interrupt(fault.into());
+        }
+        if is_conclusion && let Stage::Stopping { main, concluding: Some(_), .. } = &self.stage {
+            self.stage = Stage::Finally(main.clone());
+            self.deadline = self.now.checked_add(self.settings.finally_timeout);
+            self.start_main();
+        }
+    }
+
+    fn shut_down(&mut self, outcome: Outcome) {
         self.stage = Stage::Over;
         self.direct(Directive::FlushCheckpoints);
-        self.hear_out_unless_succeeded(outcome.status);
+        // The log is kept whole: the commands that are stopped are heard until they are gone.
+        let patience = self.settings.lease.min(self.settings.grace + LOG_DELIVERY_MAX);
+        if outcome.status != Status::Succeeded {
+            let at_work = self.members.iter().filter(|(_, member)| member.parent.is_some());
+            self.departing.extend(at_work.map(|(&engine, _)| (engine, Time::MAX)));
+        }
+        self.departing.values_mut().for_each(|until| *until = (*until).min(self.now + patience));
+        self.direct(Directive::StopCommands);
         self.dismiss_all();
         let (engine_seconds, bytes_redone) = (self.broker.engine_seconds(self.now), self.bytes_redone);
         self.direct(Directive::ShutDown(Outcome { engine_seconds, bytes_redone, ..outcome }));
     }
 
-    /// Keeps the log whole: the commands that are stopped are heard until they are gone. After a success there are
-    /// none.
-    fn hear_out_unless_succeeded(&mut self, status: Status) {
-        if status != Status::Succeeded {
-            let at_work = self.members.iter().filter(|(_, member)| member.parent.is_some());
-            self.departing.extend(at_work.map(|(&engine, _)| engine));
-            self.direct(Directive::StopCommands);
+    fn stop_for_finally(&mut self, main: Outcome) {
+        (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled: false }, None);
+        self.direct(Directive::StopCommands);
+        self.stop_main();
+    }
+
+    /// For a run whose `main` isn't to go on. The last root's engines may have a lease left.
+    pub(super) fn start_ended(&mut self, main: Outcome) {
+        if self.awaits_finally() {
+            (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled: false }, None);
+            self.expect_orphans();
+        } else {
+            self.shut_down(main);
         }
     }
 
-    pub fn awaits_departures(&self) -> bool {
-        !self.departing.is_empty()
+    fn awaits_finally(&self) -> bool {
+        matches!(self.stage, Stage::Main { has_finally: true } | Stage::Stopping { .. })
     }
 
-    pub fn abandon_departures(&mut self) {
-        std::mem::take(&mut self.departing).into_iter().for_each(|engine| self.direct(Directive::Forget(engine)));
+    /// Has `finally` wait for the commands of an engine that is let go. None outlasts its lease, which ends here.
+    pub(super) fn expect_departure(&mut self, engine: EngineId) {
+        if self.awaits_finally() {
+            self.departing.insert(engine, self.now + self.settings.lease);
+        }
+    }
+
+    /// The same for engines that are given up with their parent, and that nobody hears from again.
+    pub(super) fn expect_orphans(&mut self) {
+        if self.awaits_finally() {
+            self.orphans_until = Some(self.now + self.settings.lease);
+        }
+    }
+
+    /// When it next stops waiting for a departing engine, if there is any.
+    pub fn departure_deadline(&self) -> Option<Time> {
+        self.departing.values().copied().min()
+    }
+
+    pub fn abandon_late_departures(&mut self) {
+        let late = Vec::from_iter(self.departing.extract_if(.., |_, until| *until <= self.now));
+        late.into_iter().for_each(|(engine, _)| self.direct(Directive::Forget(engine)));
     }
 
     pub(super) fn on_commands_stopped(&mut self, engine: EngineId) {
-        if self.departing.remove(&engine) {
+        if self.departing.remove(&engine).is_some() {
             self.direct(Directive::Forget(engine));
         }
     }
 
-    /// Puts `finally` in the place of a `main` that has ended.
-    fn begin_finally(&mut self, outcome: Outcome) {
-        self.hear_out_unless_succeeded(outcome.status);
-        self.stop_main();
-        (self.stage, self.deadline) = (Stage::Finally(outcome), self.now.checked_add(self.settings.finally_timeout));
-        self.start_main();
+    /// Call it when the root has no stopped commands of its own left. Says whether it did anything.
+    pub fn conclude_if_quiet(&mut self) -> bool {
+        let Stage::Stopping { main, concluding: concluding @ None, .. } = &mut self.stage else { return false };
+        if !self.departing.is_empty() || self.orphans_until.is_some() {
+            return false;
+        }
+        let (id, succeeded) = (*concluding.insert(self.outbox.new_id()), main.status == Status::Succeeded);
+        self.outbox.act(Action::Journal(JournalOrder::Conclude { id, succeeded }));
+        true
     }
 
     pub(super) fn check_deadline(&mut self) {
+        self.orphans_until.take_if(|&mut until| until <= self.now);
         if self.deadline.take_if(|&mut deadline| deadline <= self.now).is_some() {
             let option = if let Stage::Finally(_) = self.stage { "--finally-timeout" } else { "--timeout" };
             self.end_run(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
         }
+    }
+}
+
+/// How a run ends if its `finally` is stopped by `cause`.
+fn unfinished(main: &Outcome, cause: Outcome) -> Outcome {
+    match main.status {
+        Status::Succeeded => cause,
+        _ => Outcome {
+            message: format!("{}\n`finally` did not finish: {}", main.message, cause.message),
+            ..main.clone()
+        },
     }
 }

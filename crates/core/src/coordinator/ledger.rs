@@ -70,9 +70,9 @@ impl Coordinator {
     }
 
     fn journal(&mut self, order: JournalOrder) {
-        let (JournalOrder::Append { record } | JournalOrder::Commit { record, .. } | JournalOrder::Compact { record }) =
-            &order;
-        self.ledger.added_bytes += record.len();
+        if let JournalOrder::Append { record } | JournalOrder::Commit { record, .. } = &order {
+            self.ledger.added_bytes += record.len();
+        }
         self.outbox.act(Action::Journal(order));
     }
 

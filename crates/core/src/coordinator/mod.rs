@@ -17,6 +17,7 @@ use crate::plan::PlanId;
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, Event, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
 use bytes::Bytes;
+pub(crate) use ending::LOG_DELIVERY_MAX;
 use ending::Stage;
 use ledger::Ledger;
 use offshoot_fleet::{Broker, EngineId};
@@ -24,7 +25,7 @@ use offshoot_graph::Value;
 use once::OnceCommands;
 use requests::Query;
 use roster::{Attempts, Member, quiet_time};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// What the rest of the root engine must do, in order.
 #[derive(Debug)]
@@ -71,8 +72,10 @@ pub(crate) struct Coordinator {
     stage: Stage,
     /// When the stage's time is up.
     deadline: Option<Time>,
-    /// Dismissed engines that have yet to say that their commands are gone.
-    departing: BTreeSet<EngineId>,
+    /// Dismissed engines that have yet to say that their commands are gone, and until when each is waited for.
+    departing: BTreeMap<EngineId, Time>,
+    /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
+    orphans_until: Option<Time>,
     ledger: Ledger,
     once: OnceCommands,
     /// Whom to tell what, once the journal or the log has saved something.
@@ -86,7 +89,7 @@ impl Coordinator {
     pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, CheckpointStore), String> {
         let (settings, me) = (setup.settings.clone(), setup.me);
         let mut broker = Broker::new(settings.policy.clone(), quiet_time(settings.lease), me.id, run.seed);
-        if !settings.single {
+        if !settings.single && run.ended.is_none() {
             broker.forecast(now, run.forecast);
         }
         let mut coordinator = Self {
@@ -105,7 +108,8 @@ impl Coordinator {
             log_attempts: BTreeMap::new(),
             arguments: run.arguments,
             secrets: run.secrets,
-            departing: BTreeSet::new(),
+            departing: BTreeMap::new(),
+            orphans_until: None,
             ledger: Ledger::default(),
             once: OnceCommands::default(),
             receipts: BTreeMap::new(),
@@ -114,7 +118,10 @@ impl Coordinator {
         };
         let checkpoints = coordinator.replay(&run.records)?;
         while coordinator.follow_broker() {}
-        coordinator.start_main();
+        match run.ended {
+            Some(outcome) => coordinator.start_ended(outcome),
+            None => coordinator.start_main(),
+        }
         Ok((coordinator, checkpoints))
     }
 
@@ -135,7 +142,13 @@ impl Coordinator {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.queries.values().map(|query| query.deadline).chain(self.broker.poll_timeout()).chain(self.deadline).min()
+        self.queries
+            .values()
+            .map(|query| query.deadline)
+            .chain(self.broker.poll_timeout())
+            .chain(self.deadline)
+            .chain(self.orphans_until)
+            .min()
     }
 
     pub fn tick(&mut self) {
@@ -146,7 +159,7 @@ impl Coordinator {
 
     pub fn is_fenced_off(&self, from: Peer, body: &Body) -> bool {
         let harmless = matches!(body, Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_)))
-            || self.departing.contains(&from.id) && body.concerns_log();
+            || self.departing.contains_key(&from.id) && body.concerns_log();
         !harmless && !self.members.contains_key(&from.id)
     }
 
@@ -211,7 +224,7 @@ impl Coordinator {
 
     pub fn on_saved(&mut self, id: u64) {
         if let Some((to, receipt)) = self.receipts.remove(&id)
-            && (self.members.contains_key(&to.id) || self.departing.contains(&to.id))
+            && (self.members.contains_key(&to.id) || self.departing.contains_key(&to.id))
         {
             self.tell(to, receipt);
         }

@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::wire::FromRoot;
-use crate::{Action, EngineId, EngineReport, Outcome, Part, Peer, Reply, Request, Status, Time, Wait};
+use crate::{Action, EngineId, EngineReport, Part, Peer, Reply, Request, Time, Wait};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -28,9 +28,9 @@ impl Coordinator {
                 self.reply(id, Reply::Refused("the run is ending".into()));
             }
             Request::Status => self.ask_everyone(id, None),
-            Request::Cancel => {
+            Request::Cancel | Request::CancelMain => {
                 self.reply(id, Reply::Done);
-                self.end_run(Outcome::new(Status::Cancelled, "the run was cancelled"));
+                self.cancel(request == Request::Cancel);
             }
             Request::HandOff(_) if self.settings.single => {
                 self.reply(id, Reply::Refused("the run was started with --single, so it has one engine".into()));

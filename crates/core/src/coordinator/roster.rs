@@ -165,6 +165,9 @@ impl Coordinator {
     /// Gives an engine up on the word of anyone but its parent, and tells its parent.
     pub(super) fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
         let parent = self.parent_of(engine);
+        if self.members.get(&engine).is_some_and(|member| !member.children.is_empty()) {
+            self.expect_orphans();
+        }
         self.give_up(engine, &reason);
         parent.into_iter().for_each(|to| self.tell(to, FromRoot::Revoked { engine, reason: reason.clone(), charged }));
     }
@@ -220,7 +223,10 @@ impl Coordinator {
                 None => Event::EngineFinished { engine },
             }));
         }
-        if self.departing.contains(&engine) {
+        if lost.is_none() && member.parent.is_some() {
+            self.expect_departure(engine);
+        }
+        if self.departing.contains_key(&engine) {
             return self.tell(member.peer, FromRoot::StopCommands);
         }
         self.tell(member.peer, FromRoot::Shutdown { orphaned: lost });

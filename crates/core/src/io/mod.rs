@@ -162,4 +162,7 @@ pub enum JournalOrder {
     Commit { id: u64, record: Vec<u8>, acks: Vec<Bytes> },
     /// Replaces every earlier record.
     Compact { record: Vec<u8> },
+    /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all
+    /// that could still fail it, such as writing out `stdout`. Later orders mustn't wait for that.
+    Conclude { id: u64, succeeded: bool },
 }

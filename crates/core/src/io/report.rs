@@ -101,7 +101,10 @@ impl From<Fault> for Outcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     Status,
+    /// It also stops `finally`, unless `main` is still to be stopped.
     Cancel,
+    /// It never stops `finally`, so it can be repeated.
+    CancelMain,
     /// Move the running subgraph of this name. It is answered once the move is under way.
     HandOff(String),
     /// It is answered once the move is under way.

@@ -21,13 +21,23 @@ struct Group {
 }
 
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one.
-pub fn write(store: &Store, queue: Receiver<JournalOrder>, answer: impl Fn(Vec<Input>) + Clone + Send + 'static) {
+/// `conclude` is given each [`JournalOrder::Conclude`], with the journal's health if the run has succeeded.
+pub fn write(
+    store: &Store,
+    queue: Receiver<JournalOrder>,
+    answer: impl Fn(Vec<Input>) + Clone + Send + 'static,
+    conclude: impl Fn(u64, Option<Result<(), Fault>>),
+) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     while let Some(order) = next.take().or_else(|| queue.recv().ok()) {
         let mut group = Group::default();
         health = match order {
             JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
             JournalOrder::Compact { record } => health.and_then(|()| store.compact(&record)),
+            JournalOrder::Conclude { id, succeeded } => {
+                conclude(id, succeeded.then(|| health.clone()));
+                continue;
+            }
             commit @ JournalOrder::Commit { .. } => {
                 next = group.gather([commit].into_iter().chain(queue.try_iter()));
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack[..]).collect();
@@ -79,7 +89,12 @@ mod tests {
         orders.into_iter().for_each(move |order| sender.send(order).unwrap());
         let result =
             |input| if let Input::Journalled { id, result } = input { Some((id, result.is_ok())) } else { None };
-        write(store, queue, move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap());
+        write(
+            store,
+            queue,
+            move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap(),
+            |_, _| (),
+        );
         answers.into_iter().collect()
     }
 

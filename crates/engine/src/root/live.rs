@@ -11,6 +11,8 @@ use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run, Setup, Status};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
+use offshoot_os::Stop;
+use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use std::io;
 use std::path::Path;
@@ -29,6 +31,7 @@ pub struct Live {
     writers: Writers,
     tenure: Watch,
     is_served: bool,
+    has_finally: bool,
 }
 
 /// The threads that write the run's record.
@@ -66,6 +69,7 @@ impl Live {
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
         let secrets = Vec::from_iter(launch.secrets.values().cloned());
+        let has_finally = program.finally.is_some();
         let run = Run {
             program,
             arguments,
@@ -73,6 +77,7 @@ impl Live {
             records: std::mem::take(&mut root.records),
             forecast,
             seed,
+            ended: launch.ended,
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
 
@@ -87,21 +92,23 @@ impl Live {
         offshoot_run::Ending::forget(&root.state);
         let ports = Ports::new(client, root.events.clone(), journal, log);
         Ok((
-            Self { driver, local, control, writers, tenure, is_served: launch.is_served },
+            Self { driver, local, control, writers, tenure, is_served: launch.is_served, has_finally },
             Wiring { core, network, runner, root: Some(ports) },
         ))
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers, tenure, is_served } = self;
+        let Self { driver, local, control, writers, tenure, is_served, has_finally } = self;
         let (signalled, store) = (driver.clone(), root.store());
-        root.process.on_stop_signal(move |_| {
+        root.process.on_stop_signal(move |stop| {
             if signalled.has_ended() {
                 // All that can still take long is a reader of stdout, and this gives up on it.
                 let store = store.clone();
                 tokio::task::spawn_blocking(move || store.finish(false));
             } else {
-                drop(signalled.ask(Request::Cancel));
+                // Neither a closed terminal nor a service means to stop `finally`.
+                let is_impatient = stop == Stop::Asked && !is_served;
+                drop(signalled.ask(if is_impatient { Request::Cancel } else { Request::CancelMain }));
             }
         });
 
@@ -133,7 +140,8 @@ impl Live {
         };
         if let (Status::Succeeded, Err(fault)) = (outcome.status, finished.and(logged)) {
             let Outcome { status, message, .. } = fault.into();
-            outcome = Outcome { status, message, ..outcome };
+            // All that bears on the outputs was settled before `finally` was told of the success.
+            if has_finally { crate::warn(message) } else { outcome = Outcome { status, message, ..outcome } }
         }
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
@@ -168,18 +176,14 @@ impl Writers {
         }
         let tenure = tenure.clone();
         let journal = spawn("journal", driver, move |driver| {
-            journal::write(&store, order_queue, move |inputs| {
-                // The core would answer a failure by starting `finally`.
-                let is_sound = |input: &Input| matches!(input, Input::Journalled { result: Ok(()), .. });
-                if inputs.iter().all(is_sound) || tenure.confirm() {
-                    driver.hand_in(inputs);
-                }
-            });
+            let answering = driver.clone();
+            let conclude = |id, health| conclude(&driver, &store, &tenure, id, health);
+            journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude);
         })?;
         let log = spawn("log", driver, move |driver| {
             let saved = |ids: Vec<u64>| driver.hand_in(ids.into_iter().map(|id| Input::Logged { id }));
-            let result = log_writer.run(printed_queue, echo, saved).map_err(|error| write_fault("log", &error));
-            result.inspect_err(|fault| driver.hand_in([Input::Fault(fault.clone())]))
+            let failed = |error: &io::Error| driver.hand_in([Input::Fault(write_fault("log", error))]);
+            log_writer.run(printed_queue, echo, saved, failed).map_err(|error| write_fault("log", &error))
         })?;
         let events = spawn("events", driver, move |driver| {
             events.write_to(files, |error| match driver.has_ended() {
@@ -188,6 +192,20 @@ impl Writers {
             });
         })?;
         Ok((Self { journal, log, events }, orders, printed))
+    }
+}
+
+/// Lets `finally` start. A success, which comes with the journal's `health`, may first wait for a reader of `stdout`.
+fn conclude(driver: &Driver, store: &Arc<Store>, tenure: &Watch, id: u64, health: Option<Result<(), Fault>>) {
+    let (store, tenure) = (store.clone(), tenure.clone());
+    let work = move |driver: Driver| {
+        let result = health.map_or(Ok(()), |health| health.and_then(|()| store.confirm_success()));
+        if tenure.confirm() {
+            driver.hand_in([Input::Journalled { id, result }]);
+        }
+    };
+    if spawn("conclude", driver, work.clone()).is_err() {
+        work(driver.clone());
     }
 }
 

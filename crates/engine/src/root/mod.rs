@@ -65,6 +65,8 @@ pub struct Launch {
     pub echo: Box<dyn std::io::Write + Send>,
     /// A service started this root, and acts on how it ends.
     pub is_served: bool,
+    /// The run is to end like this, and only its `finally` is to run.
+    pub ended: Option<Outcome>,
 }
 
 pub enum Orchestrator {

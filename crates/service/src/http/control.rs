@@ -31,7 +31,7 @@ pub async fn submit(
     headers: HeaderMap,
     Json(submission): Json<Submission>,
 ) -> Accepted {
-    accept(&app, holder, &headers, Request::Submit(submission, app.registry.clone())).await
+    accept(&app, holder, &headers, Request::Submit(submission)).await
 }
 
 /// Take over a run whose state is in object storage

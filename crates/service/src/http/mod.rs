@@ -59,12 +59,12 @@ pub struct App {
 type Shared = State<Arc<App>>;
 
 impl App {
-    pub fn new(runs: Runs, tokens: Tokens, registry: Registry, watcher: FileWatcher, executable: PathBuf) -> Self {
+    pub fn new(runs: Runs, tokens: Tokens, registry: Arc<Registry>, watcher: FileWatcher, executable: PathBuf) -> Self {
         let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
         Self {
             runs,
             tokens,
-            registry: registry.into(),
+            registry,
             watcher,
             executable,
             writes,

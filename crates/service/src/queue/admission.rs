@@ -14,11 +14,11 @@ const FILE_NAME_BYTES_MAX: usize = 255;
 /// Parameters end up in commands' arguments and variables, for each of which Linux allows 128 KiB.
 const WORDS_BYTES_MAX: usize = 100 << 10;
 
-pub fn check(submission: &Submission, registry: &Registry, queue: &Queue) -> Result {
+pub fn check(submission: &Submission, queue: &Queue) -> Result {
     check_names(submission).map_err(Error::Invalid)?;
     check_words(submission, &queue.options)?;
     queue.uploads.check(&submission.upload, queue.options.upload_max)?;
-    let program = compile(submission, registry)?;
+    let program = compile(submission, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     Ok(offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?)
 }

@@ -49,6 +49,7 @@ pub struct Queue {
     webhook: Option<Webhook>,
     database: Database,
     engines: Engines,
+    registry: Arc<Registry>,
     room: Room,
     watcher: FileWatcher,
     executable: PathBuf,
@@ -62,14 +63,18 @@ pub struct Queue {
 }
 
 pub enum Request {
-    /// With what checks it.
-    Submit(Submission, Arc<Registry>),
+    Submit(Submission),
     TakeOver(TakeOver),
 }
 
 impl Queue {
     /// Carries on where the last service stopped. The caller holds the lock on `options.data`, which is absolute.
-    pub async fn start(options: ServeOptions, watcher: FileWatcher, executable: PathBuf) -> Result<Arc<Self>> {
+    pub async fn start(
+        options: ServeOptions,
+        registry: Arc<Registry>,
+        watcher: FileWatcher,
+        executable: PathBuf,
+    ) -> Result<Arc<Self>> {
         let queue = Arc::new(Self {
             metrics: Metrics::new(),
             changes: Signals::default(),
@@ -79,6 +84,7 @@ impl Queue {
             webhook: Webhook::of(&options)?,
             room: Room::new(&options.data),
             options,
+            registry,
             watcher,
             executable,
             dispatch: Notify::new(),
@@ -129,7 +135,7 @@ impl Queue {
         }
         let queue = self.clone();
         blocking(move || match request {
-            Request::Submit(submission, registry) => admission::check(&submission, &registry, &queue),
+            Request::Submit(submission) => admission::check(&submission, &queue),
             Request::TakeOver(TakeOver { state }) => check_holds_run(&state),
         })
         .await?;
@@ -142,11 +148,11 @@ impl Queue {
     fn describe(&self, request: &Request, owner: Owner, key: Option<String>) -> Result<NewRun> {
         let id = random_hex(ID_BYTES)?;
         let (secrets, parts) = match request {
-            Request::Submit(submission, _) => (submission.secrets.clone(), submission.upload.clone()),
+            Request::Submit(submission) => (submission.secrets.clone(), submission.upload.clone()),
             Request::TakeOver(_) => Default::default(),
         };
         let (name, state_url, submission) = match request {
-            Request::Submit(submission, _) => (
+            Request::Submit(submission) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
                 self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
                 Some(

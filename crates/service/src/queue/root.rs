@@ -7,6 +7,7 @@ use crate::folder::RunFolder;
 use crate::model::Submission;
 use crate::options::WEBHOOK_VARIABLE;
 use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
+use offshoot_core::Outcome;
 use offshoot_run::Briefing;
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -18,6 +19,16 @@ use std::time::Duration;
 /// So the lock is also tried after pauses that double from the first to the second of these.
 const RECHECK_MIN: Duration = Duration::from_millis(10);
 const RECHECK_MAX: Duration = Duration::from_secs(if cfg!(target_os = "linux") { 60 } else { 1 });
+
+/// What a new root is for.
+pub enum Errand {
+    /// No root of this run has ever been started.
+    Begin,
+    /// Resume the run if anything of it was saved, and otherwise begin it.
+    CarryOn,
+    /// Run only `finally`, and end like this.
+    WindUp(Outcome),
+}
 
 pub enum Root {
     Child(tokio::process::Child),
@@ -41,8 +52,7 @@ impl Root {
         Ok(is_live.then(|| Self::Found { lock, closes: watcher.listen(&folder.root_lock()), pid }))
     }
 
-    /// Resumes the run if anything of it was saved. That needn't be asked for its very first root.
-    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, is_first: bool) -> Result<Self> {
+    pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, errand: Errand) -> Result<Self> {
         let run = &row.run;
         let (folder, state) = (queue.folder(&run.id), Path::new(&run.state));
         offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot("make the run's folder"))?;
@@ -56,8 +66,16 @@ impl Root {
         let mut briefing =
             Briefing { secrets, turn: succession::turn_of(row), memory_max, spool_max, ..Briefing::default() };
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
+        let is_new = match errand {
+            Errand::Begin => true,
+            Errand::CarryOn => submission.is_some() && !row.has_run && is_saved()?.is_none(),
+            Errand::WindUp(outcome) => {
+                briefing.ended = Some(outcome);
+                false
+            }
+        };
         match submission {
-            Some(submission) if is_first || (!row.has_run && is_saved()?.is_none()) => {
+            Some(submission) if is_new => {
                 // A root that died at once may have left names that a new run refuses.
                 offshoot_run::folder::remove_run(&folder.local_state);
                 if !submission.upload.is_empty() && !folder.work().exists() {

@@ -1,12 +1,12 @@
 //! Sees one run through from its place in the queue to its end, over as many roots as that takes.
 
-use super::root::Root;
+use super::root::{Errand, Root};
 use super::rows::{self, Row};
-use super::{Queue, persist, succession};
+use super::{Queue, compile, persist, succession};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
-use offshoot_core::{Request, Status};
+use offshoot_core::{Outcome, Request, Status};
 use offshoot_run::Ending;
 use offshoot_run::turn::TAKEN_OVER;
 use std::sync::Arc;
@@ -57,8 +57,10 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
         let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.outcome.engine_seconds)).unzip();
         this.queue.metrics.add_used_seconds(engine_seconds.unwrap_or_default());
         let lacked_room = this.lacked_room(ending.as_ref()).await;
+        let has_died = ending.is_none();
         match verdict(&this.row, ending, &how, this.queue.options.resumes) {
             _ if lacked_room => this.wait_for_room().await,
+            Some((status, message)) if has_died => return this.wind_up(status, message).await,
             Some((status, message)) => return this.finish(status, message, time).await,
             None if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
             None => this.mourn(&how, time).await,
@@ -108,7 +110,7 @@ impl Supervisor {
         };
         if let Some(root) = persist(find).await {
             drop(adoption);
-            return Ok(self.watch(root).await);
+            return Ok(self.watch(root, false).await);
         }
         if self.new_ending().await.is_none() {
             let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
@@ -121,29 +123,65 @@ impl Supervisor {
         if self.row.run.cancelling {
             return Ok("it was never started".into());
         }
-        let (queue, row, is_first) = (self.queue.clone(), self.row.clone(), std::mem::take(&mut self.is_first));
-        let turn = self.queue.starts.acquire().await;
-        let submission = queue.submission(&row.run.id).await?;
-        let root = blocking(move || Root::start(&queue, &row, submission, is_first)).await?;
-        drop(turn);
-        // The run's folder exists now, for those who follow its files.
-        self.queue.changes.raise(&self.row.run.id);
-        Ok(self.watch(root).await)
+        let errand = if std::mem::take(&mut self.is_first) { Errand::Begin } else { Errand::CarryOn };
+        let root = self.launch(errand).await?;
+        Ok(self.watch(root, false).await)
     }
 
-    async fn watch(&mut self, mut root: Root) -> String {
+    async fn launch(&self, errand: Errand) -> Result<Root> {
+        let (queue, row) = (self.queue.clone(), self.row.clone());
+        let _turn = self.queue.starts.acquire().await;
+        let submission = queue.submission(&row.run.id).await?;
+        let root = blocking(move || Root::start(&queue, &row, submission, errand)).await?;
+        // The run's folder exists now, for those who follow its files.
+        self.queue.changes.raise(&self.row.run.id);
+        Ok(root)
+    }
+
+    /// Ends a run whose root has died, with one more that runs only its `finally`.
+    async fn wind_up(mut self, status: Status, message: String) {
+        if !self.owes_finally().await {
+            return self.finish(status, message, None).await;
+        }
+        let how = match self.launch(Errand::WindUp(Outcome::new(status, &*message))).await {
+            Ok(root) => self.watch(root, true).await,
+            Err(error) => error.to_string(),
+        };
+        let ending = self.new_ending().await;
+        let time = ending.as_ref().map(|ending| ending.time);
+        let message = match ending.map(|ending| ending.outcome) {
+            Some(outcome) if outcome.status == status => outcome.message,
+            other => format!("{message}\n`finally` did not finish: {}", other.map_or(how, |outcome| outcome.message)),
+        };
+        self.finish(status, shortened(message), time).await;
+    }
+
+    /// It does unless it is known to have none, or to have run nothing since its last.
+    async fn owes_finally(&self) -> bool {
+        let (queue, folder) = (self.queue.clone(), self.folder.clone());
+        let submission = queue.submission(&self.row.run.id).await.ok().flatten();
+        let owes = blocking(move || {
+            let program = submission.and_then(|submission| compile(&submission, &queue.registry).ok());
+            let is_interrupted = offshoot_run::is_interrupted(&folder.local_state);
+            Ok(is_interrupted && program.is_none_or(|program| program.finally.is_some()))
+        });
+        owes.await.unwrap_or(true)
+    }
+
+    /// A root that `is_ending` anyway isn't told of a cancel.
+    async fn watch(&mut self, mut root: Root, is_ending: bool) -> String {
         if let Some(how) = self.unless_cancelled(root.wait()).await {
             return how;
         }
         // Unlike a request, a signal also reaches a root that is still starting.
-        let mut is_told = root.pid().is_some_and(|pid| offshoot_os::terminate_process(pid).is_ok());
+        let mut is_told = is_ending || root.pid().is_some_and(|pid| offshoot_os::terminate_process(pid).is_ok());
         let mut heard = Instant::now();
         loop {
             if let Ok(how) = timeout(CANCEL_REPEAT, root.wait()).await {
                 return how;
             }
             let state = self.folder.local_state.clone();
-            let request = if is_told { Request::Status } else { Request::Cancel };
+            let request = if is_told { Request::Status } else { Request::CancelMain };
             if let Ok(Ok(Some(_))) = blocking(move || Ok(offshoot_engine::ask_root(&state, request))).await {
                 (is_told, heard) = (true, Instant::now());
             } else if heard.elapsed() > CANCEL_SILENCE_MAX {

@@ -68,6 +68,7 @@ impl World<'_> {
             match order {
                 JournalOrder::Append { record } => journal.records.push(record),
                 JournalOrder::Compact { record } => (journal.records, journal.synced) = (vec![record], 1),
+                JournalOrder::Conclude { id, .. } => commit.ids.push(id),
                 JournalOrder::Commit { id, record, acks } => {
                     commit.ids.push(id);
                     commit.record.get_or_insert_default().extend(record);

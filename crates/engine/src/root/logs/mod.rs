@@ -27,7 +27,7 @@ mod tests {
         let (mut echo, saved) = (Vec::new(), std::cell::RefCell::new(Vec::new()));
         LogWriter::open(state, u64::MAX, false)
             .unwrap()
-            .run(queue, &mut echo, |ids| saved.borrow_mut().extend(ids))
+            .run(queue, &mut echo, |ids| saved.borrow_mut().extend(ids), |_| ())
             .unwrap();
         assert_eq!(saved.into_inner(), (0..entries.len() as u64).collect::<Vec<_>>());
         String::from_utf8(echo).unwrap()

@@ -62,8 +62,16 @@ impl LogWriter {
         Self { masks: Masks::new(SecretForms::new(secrets)), ..self }
     }
 
-    /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch.
-    pub fn run(mut self, queue: Receiver<Printed>, echo: impl Write, saved: impl Fn(Vec<u64>)) -> io::Result<()> {
+    /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch. After a
+    /// failure it only echoes, since the commands of `finally` wait for their answers too.
+    pub fn run(
+        mut self,
+        queue: Receiver<Printed>,
+        echo: impl Write,
+        saved: impl Fn(Vec<u64>),
+        failed: impl Fn(&io::Error),
+    ) -> io::Result<()> {
+        let mut health = Ok(());
         let (mut echo, mut wrote) = (Echo::new(echo), false);
         let mut is_over = false;
         while !is_over {
@@ -76,7 +84,7 @@ impl LogWriter {
             parts.retain(|part| !part.text.is_empty());
             let mut kept = Vec::new();
             parts.iter().for_each(|part| self.limit.admit(part, &mut kept));
-            self.save(&kept)?;
+            health = health.and_then(|()| self.save(&kept).inspect_err(&failed));
             wrote |= !parts.is_empty();
             echo.show(&entries(if self.limits_echo { &kept } else { &parts }));
             if !ids.is_empty() {
@@ -90,6 +98,7 @@ impl LogWriter {
             echo.show(&entries(&last));
         }
         echo.release();
+        health?;
         if wrote { self.save(&last).and_then(|()| self.file.sync_data()) } else { Ok(()) }
     }
 
