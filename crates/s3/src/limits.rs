@@ -4,8 +4,8 @@
 
 use backon::ExponentialBuilder;
 use http::StatusCode;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
 
 /// A request that makes no progress for this long is sent again. Each further try waits twice as long, in case the
 /// server is only slow.
@@ -28,15 +28,23 @@ pub const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
 /// How many requests for small objects one step has under way.
 pub const REQUESTS_MAX: usize = 32;
 
-static IS_ENDING: AtomicBool = AtomicBool::new(false);
+static PATIENCE_ENDS_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// From now on this process tries nothing again, and bears only a short silence.
 pub fn stop_waiting() {
-    IS_ENDING.store(true, Relaxed);
+    *PATIENCE_ENDS_AT.lock() = Some(Instant::now());
+}
+
+/// The same, but only for as long as `work` goes on beyond `time`.
+pub fn within<T>(time: Option<Duration>, work: impl FnOnce() -> T) -> T {
+    *PATIENCE_ENDS_AT.lock() = time.and_then(|time| Instant::now().checked_add(time));
+    let result = work();
+    *PATIENCE_ENDS_AT.lock() = None;
+    result
 }
 
 pub(crate) fn is_ending() -> bool {
-    IS_ENDING.load(Relaxed)
+    PATIENCE_ENDS_AT.lock().is_some_and(|end| Instant::now() >= end)
 }
 
 pub(crate) fn silence_max(wanted: Duration) -> Duration {

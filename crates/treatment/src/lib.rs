@@ -145,7 +145,8 @@ pub enum Fault {
     OverLimit(String),
     /// The run ends as `diverged`.
     Diverged(String),
-    /// Only from a start: what the state describes is no longer there, so an earlier state should be tried.
+    /// From a start: what the state describes is no longer there, so an earlier state should be tried. From a sink's
+    /// step: what it has staged is gone, so it should start again from its last state. It must not say that for ever.
     StaleState,
 }
 

@@ -242,6 +242,10 @@ impl Execution {
 
     fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
         let Stepped { treatment, taken, pieces } = match result {
+            Err(Fault::StaleState) if self.nodes[id].is_sink() && self.builtin(id).started => {
+                self.go_back(id, Going::ToReplay, |_| true);
+                return Ok(());
+            }
             Err(Fault::StaleState) => return self.try_earlier_checkpoint(id),
             result => result?,
         };

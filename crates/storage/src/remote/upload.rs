@@ -4,7 +4,7 @@
 //! state in the middle of a file. Nor is there one while a request is under way, since a state must be all that a new
 //! attempt needs.
 
-use super::batch::Staged;
+use super::batch::{Batch, Staged};
 use super::metadata::{describe, new_stamp};
 use super::part::{PARTS_MAX, Part};
 use super::registrar::{Question, ask};
@@ -17,9 +17,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_graph::{FileForm, FileHeader, FileKind, FileLayout, ObjectUrl, Piece, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Metadata, Object, Task, Upload};
+use offshoot_s3::{ErrorKind, Metadata, Object, Task, Upload};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
-use std::collections::VecDeque;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -29,6 +30,10 @@ const PARTS_AHEAD: u64 = 4;
 /// At the end of a file, it waits for all requests and so has a state again, if either of these has been reached.
 const UNSAVED_FILES_MAX: usize = 512;
 const UNSAVED_TIME_MAX: Duration = Duration::from_millis(500);
+/// A sink that ends sooner than this doesn't ask whether the store still has its uploads.
+const UNCHECKED_TIME_MAX: Duration = Duration::from_secs(1);
+/// How often one engine makes a sink's uploads again.
+const LOSSES_MAX: u32 = 3;
 
 pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     let url = start.args[0].as_bytes();
@@ -61,6 +66,7 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
         parts: 0,
         filling: None,
         requests: VecDeque::new(),
+        started_at: Instant::now(),
         saved_at: None,
         is_done: false,
     }))
@@ -68,7 +74,7 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
 
 /// A state is stale if the store has lost an upload that it names, so that an earlier one makes that again.
 fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Result<()> {
-    if state.is_first() {
+    if state.uploads == Batch::default() {
         return Ok(());
     }
     let acknowledged = || ask(store.clone(), Question::Acknowledged(state.first().into()));
@@ -102,6 +108,7 @@ struct Uploader {
     layout: FileLayout,
     filling: Option<Part>,
     requests: VecDeque<Request>,
+    started_at: Instant,
     saved_at: Option<Instant>,
     is_done: bool,
 }
@@ -190,7 +197,10 @@ impl Uploader {
         let object = self.target.with_key(&self.unsaved[index].key)?;
         let begin = begin(self.store.clone(), object, self.open.clone().unwrap_or_default());
         let (bytes, memory_bytes, capacity) = (part.len, part.memory_bytes(), part.capacity);
-        let send = async move |upload: Upload| Ok((upload.id.clone(), part.send(&upload).await?));
+        let send = async move |upload: Upload| match part.send(&upload).await {
+            Err(error) if error.kind == ErrorKind::UploadLost => Err(Fault::StaleState),
+            etag => Ok((upload.id, etag?)),
+        };
         let task = match self.unsaved[index].upload(&self.target)? {
             Some(upload) => Task::spawn(send(upload))?,
             // Only later parts need the id, so a file of one part doesn't wait for it.
@@ -241,6 +251,26 @@ impl Uploader {
         Ok(())
     }
 
+    fn end(&mut self) -> Result<()> {
+        self.close().and_then(|()| self.settle())?;
+        // The root would find a loss too, but could then only fail the run.
+        if self.started_at.elapsed() < UNCHECKED_TIME_MAX {
+            return Ok(());
+        }
+        check_staged(&self.store, &self.target, &self.state)
+    }
+
+    /// Passes on a lost upload as a stale state, unless the store keeps losing this sink's uploads.
+    fn try_again(&self, fault: Fault) -> Result<()> {
+        static LOSSES: Mutex<BTreeMap<u64, u32>> = Mutex::new(BTreeMap::new());
+        let is_once_too_often =
+            || *LOSSES.lock().entry(self.state.id).and_modify(|n| *n += 1).or_insert(1) > LOSSES_MAX;
+        if fault == Fault::StaleState && is_once_too_often() {
+            return fail(format!("can't write `{}`: its uploads have expired or been aborted each time", self.target));
+        }
+        Err(fault)
+    }
+
     fn take(&mut self, piece: Piece) -> Result<()> {
         match &piece {
             Piece::FileStart(header) => self.open_in_tree(FileHeader::decode(header))?,
@@ -277,8 +307,8 @@ impl Treatment for Uploader {
             self.open(&self.target.clone(), None);
         }
         match input {
-            Input::Piece(piece) => return self.take(piece),
-            Input::End => self.close().and_then(|()| self.settle())?,
+            Input::Piece(piece) => return self.take(piece).or_else(|fault| self.try_again(fault)),
+            Input::End => self.end().or_else(|fault| self.try_again(fault))?,
             Input::Room => {}
         }
         out.value(&Value::Int(self.state.received.len as i64));

@@ -230,9 +230,13 @@ fn a_completion_that_breaks_after_its_status_is_repeated() {
 }
 
 #[test]
-fn an_upload_that_is_aborted_while_it_is_sent_says_so() {
-    with_replies([("POST", upload_begins()), ("PUT", error(404, "NoSuchUpload"))], || {
-        assert_fails(Engine::detached().stage("write", 1, "s3://test/a", &data(b"a")), "expired or been aborted");
+fn an_upload_that_is_aborted_while_it_is_sent_is_begun_again_but_not_for_ever() {
+    let answer =
+        |request: &str, _| if request.starts_with("POST") { upload_begins() } else { error(404, "NoSuchUpload") };
+    with_script(answer, || {
+        let stage = || Engine::detached().stage("write", 1, "s3://test/a", &data(b"a"));
+        (0..3).for_each(|_| assert_fails(stage(), "StaleState"));
+        assert_fails(stage(), "expired or been aborted");
     });
 }
 

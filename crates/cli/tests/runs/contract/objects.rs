@@ -85,17 +85,18 @@ fn uploads_that_the_store_has_lost_are_made_again() {
             let mut run = folder.start_body(&body.replace("PREFIX", prefix), "");
             run.until_held("end", 1);
             run.until("it has staged", |_| uploads(prefix, false) + keys(prefix).len() > 50);
-            let state = if is_root_killed {
+            if is_root_killed {
                 let (state, _) = run.crash();
                 assert!(uploads(prefix, true) > 0);
                 folder.release("end");
-                state
+                folder.resume(&state, "").succeeds();
             } else {
+                // A sink that is younger than this leaves the question to the root.
+                std::thread::sleep(std::time::Duration::from_secs(1));
                 assert!(uploads(prefix, true) > 0);
                 folder.release("end");
-                run.exits().state
-            };
-            folder.ask(&format!("resume {state}"));
+                run.succeeds();
+            }
             assert_eq!((keys(prefix).len(), get(&format!("{prefix}/early49"))), (52, Some(b"49".into())));
             assert!(get(&format!("{prefix}/big")).unwrap().ends_with(b"\n50\n"));
         }
@@ -124,7 +125,7 @@ fn a_run_replaces_another_runs_object_but_fails_if_its_own_is_replaced() {
         folder.ask("run winner.flow text=winner early=shared gate=winner");
         folder.release("overtaken");
         overtaken.ends("failed").assert_says("another run has replaced `s3://test/rivals/shared`");
-        assert_eq!(folder.resume(&stopped, "").exits().assert_says("another run has replaced").status, "failed");
+        folder.resume(&stopped, "").ends("failed").assert_says("another run has replaced");
         folder.resume(&apart, "").succeeds();
         assert_eq!(get("rivals/late").unwrap(), b"apart");
     });
@@ -166,7 +167,7 @@ fn a_resume_notices_an_object_that_has_changed_though_it_has_read_it_all() {
         let (state, _) = run.crash();
         put("edited", b"new");
         folder.release("end");
-        assert_eq!(folder.resume(&state, "").exits().assert_says("`s3://test/edited` has changed").status, "failed");
+        folder.resume(&state, "").ends("failed").assert_says("`s3://test/edited` has changed");
     });
 }
 

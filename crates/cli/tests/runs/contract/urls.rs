@@ -48,7 +48,7 @@ fn a_resume_never_joins_two_versions_of_a_url() {
         let (state, _) = run.crash();
         *page.lock().unwrap() = (new.into(), "version 2".into());
         folder.release("end");
-        assert_eq!(folder.resume(&state, "").exits().assert_says("/page` has changed").status, "failed");
+        folder.resume(&state, "").ends("failed").assert_says("/page` has changed");
         assert!(!folder.has("second"));
     }
 }
