@@ -9,7 +9,7 @@ use crate::encoding::key_of;
 use crate::error::Result;
 use crate::journal::{self, Entry};
 use crate::root::Root;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Object};
 use std::collections::BTreeSet;
@@ -71,9 +71,10 @@ pub fn sweep(root: &Root) {
         if has_lost_some {
             _ = folder.abort_uploads(is_ours).await;
         }
-        let hidden = folder.list_tree(&hidden_start(root.run_id)).take_while(|it| std::future::ready(it.is_ok()));
-        let pages = hidden.filter_map(async |it| it.ok().map(Listed::into_object)).chunks(REMOVALS_MAX);
-        pages.for_each(|page| folder.remove_all(page)).await;
+        let mut pages = folder.list_tree(&hidden_start(root.run_id)).try_chunks(REMOVALS_MAX);
+        while let Some(Ok(page)) = pages.next().await {
+            folder.remove_all(page.into_iter().map(Listed::into_object)).await;
+        }
     };
     if !folders.is_empty() {
         let folders = stream::iter(folders.iter().filter_map(|folder| Object::parse(folder).ok()));
