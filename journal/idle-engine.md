@@ -27,4 +27,5 @@ The list had no hashes, so it outlasted a rebuild, but it aged as inlining chang
 
 It cost 1,170 lines, a tracer and a linker script for one target, and had to be made again after every large change.
 What it saved was about 3 MiB of code pages, which all engines on a machine share and which the kernel has cached
-anyway. An engine's own memory is the same without it. The last commit that has it is `e4f34fd`, in `crates/cli/layout`.
+anyway. Without it, and with 16 codegen units, an idle engine had 11.1 MiB resident against the release's 8.8, of which
+1.1 and 0.9 were its own. The last commit that has it is `e4f34fd`, in `crates/cli/layout`.

@@ -13,7 +13,7 @@ use super::wait;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::sources::files::{self, Listing, Match, Position};
-use crate::sources::pattern::{Pattern, is_optional};
+use crate::sources::pattern::{Pattern, escaped, is_optional};
 use crate::store::Store;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -61,7 +61,14 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
         // A store that can't be listed fails again, and says so.
         folder.is_ok_and(|folder| wait(async { Ok(folder.list_level("").next().await) }).is_ok_and(|it| it.is_some()))
     };
-    let as_given = Pattern::among(text.to_owned().into(), [], holds_any)?;
+    // The last part may be a folder's own name too.
+    let is_bracketed = text.rsplit('/').next().is_some_and(|last| last.contains('['));
+    let text = &if is_bracketed && holds_any(text.as_bytes()) {
+        String::from_utf8_lossy(&escaped(text.as_bytes())).into_owned()
+    } else {
+        text.into()
+    };
+    let as_given = Pattern::among(text.clone().into(), [], holds_any)?;
     let excluded: Vec<_> = excluded.iter().map(|text| as_given.spell_out(text)).collect();
     let text = &*String::from_utf8_lossy(&as_given.spell_out(text.as_bytes())).into_owned();
     let pattern = Pattern::new(text.to_owned().into(), excluded.clone())?;

@@ -21,7 +21,9 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
     let Some(part) = parts.get(at).filter(|part| *part != "**") else { return folder.list_tree("") };
     let start = &part[..part.find(['*', '?', '[', '\\']).unwrap_or(part.len())];
     let (is_last, is_literal) = (at + 1 == parts.len(), start == part);
-    if is_literal && !is_last {
+    // A `**` may stand for nothing.
+    let takes_objects = parts[at + 1..].iter().all(|later| later == "**");
+    if is_literal && !takes_objects {
         return folder.below(part).map_or_else(|_| stream::empty().boxed(), |it| search_in(it, parts.clone(), at + 1));
     }
     // A last part that only has escapes names a folder too, and takes what is below it.
@@ -35,7 +37,7 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
         };
         let found = match entry {
             Listed::Folder(inner) if takes_folders && name_fits(&inner) => search_in(inner, parts.clone(), at + 1),
-            Listed::Object { .. } if is_last => stream::iter([Ok(entry)]).boxed(),
+            Listed::Object { .. } if takes_objects => stream::iter([Ok(entry)]).boxed(),
             _ => stream::empty().boxed(),
         };
         // The first pages of several folders are asked for at once.

@@ -75,7 +75,7 @@ impl Pattern {
     }
 }
 
-fn escaped(path: &[u8]) -> Vec<u8> {
+pub fn escaped(path: &[u8]) -> Vec<u8> {
     path.iter().flat_map(|&byte| is_special(byte).then_some(b'\\').into_iter().chain([byte])).collect()
 }
 

@@ -3,7 +3,7 @@
 use crate::harness::*;
 use crate::seaweed::{block_on, client, get, keys, put, with_bucket};
 use object_store::multipart::MultipartStore;
-use offshoot_graph::FileKind;
+use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_storage::outputs;
 use offshoot_treatment::{Input, Want};
 use std::fs;
@@ -164,5 +164,36 @@ fn parts_that_memory_cannot_hold_are_sent_from_files() {
             root.save("write", place, &format!("s3://test/{key}"), &data(&content)).unwrap();
             assert!(get(&key).unwrap() == content);
         }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_glob_finds_the_same_in_a_bucket_as_on_a_disk() {
+    let names = ["a-1", "a.txt", "a/b", "a/b.txt", "a/c/e.txt", "a[1]/b", "a0/b", "a0/c/e", "b*/x", "é/b", "é x+.txt"];
+    let parts = ["*", "**", "a", "a*", "a?", "[ab]*", "b", "c", "*.txt", "é*", "b\\*", "."];
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        for name in names {
+            let path = base.path().join("same").join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, name).unwrap();
+            put(&format!("same/{name}"), name.as_bytes());
+        }
+        let (root, mut random, mut found) = (Engine::create(base.path()), fastrand::Rng::with_seed(1), 0);
+        for _ in 0..200 {
+            let glob: String =
+                (0..random.usize(1..4)).map(|_| format!("/{}", parts[random.usize(..parts.len())])).collect();
+            let glob = if random.u8(..10) == 0 { format!("/a[1]{}", ["", &glob][random.usize(..2)]) } else { glob };
+            let [local, remote] = ["same", "s3://test/same"].map(|top| {
+                let files = root.read("read_files", &[&format!("{top}{glob}")]);
+                let path =
+                    |piece| if let Piece::FileStart(it) = piece { Some(FileHeader::decode(&it).path) } else { None };
+                files.into_iter().flatten().filter_map(path).collect::<Vec<_>>()
+            });
+            assert_eq!(remote, local, "{glob}");
+            found += usize::from(!local.is_empty());
+        }
+        assert!(found > 50);
     });
 }
