@@ -133,9 +133,12 @@ impl Root {
     pub fn create(state: &Path, record: &Record, turn: Option<&Turn>) -> Result<Self, String> {
         let (process, events) = (start_process()?, Events::default());
         let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
-        turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
+        // The run's own clock hasn't started, so a silent store could hold it past its timeout.
         let store =
-            Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())?;
+            offshoot_s3::limits::within(record.options.parse().ok().and_then(|options| options.timeout), || {
+                turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
+                Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())
+            })?;
         Ok(Self { process, state: make_local_folder(state)?, store, events, own_events: None, records: Vec::new() })
     }
 
