@@ -13,6 +13,9 @@ language, and aren't listed here.
 A treatment over `Stream<T>` also takes a `Stream<Byte>`, whose items are its bytes, and a `Stream<File>`. A lambda sees
 a file's `path`, `kind`, `mode` and `executable`, but not its `data`: use `each` for that.
 
+Every sink also takes `after: [blocks]`, as a command does. Its output is staged at once, and appears only when these
+have arrived. If one fails, it never does.
+
 One value, such as a line or a collected list, may take only a share of the engine's memory limit. A larger one ends the
 run as `over_limit`. Arithmetic that overflows or divides by zero fails the run. What sorting and `tar` keep on disk
 doesn't count against `--spool`. If it fills the disk, the run ends as `over_limit`.

@@ -43,6 +43,11 @@ impl Failure {
         Type::Record(fields.map(|(name, ty)| (name.into(), ty)).into())
     }
 
+    pub fn from_value(value: &Value) -> Self {
+        let [exit_code, message, name] = &value.as_slice()[..3] else { unreachable!("it has three fields") };
+        Self::new(&name.to_text(), &message.to_text(), exit_code.as_slice().first().map(Value::as_int))
+    }
+
     pub fn to_value(&self) -> Value {
         let exit_code = Value::List(self.exit_code.into_iter().map(Value::Int).collect());
         Value::Record([exit_code, Value::string(&*self.message), Value::string(&*self.name)].into())

@@ -34,6 +34,10 @@ impl Treatment for Catching {
         if let Self::Running(treatment) = self { treatment.save() } else { None }
     }
 
+    fn saves_between_items(&self) -> bool {
+        matches!(self, Self::Running(treatment) if treatment.saves_between_items())
+    }
+
     fn failing(&self) -> Option<Failing> {
         if let Self::Failed(message) = self { Some(Failing::Own(message.clone())) } else { None }
     }

@@ -41,6 +41,7 @@ hidden! {
     Store "_store"
     Stored "_stored"
     Unless "_unless"
+    Until "_until"
     WholeFiles "_whole_files"
     Widen "_widen"
 }

@@ -55,7 +55,7 @@ pub enum Failing {
     Caught { level: u16 },
     /// The run will end as `failed`, with this message.
     Uncaught(String),
-    /// It is the first to fail inside a `try`, which is told this message. Only [`catching`] gives it.
+    /// It has failed itself, with this message, which a `try` around it is told. Only [`catching`] gives it.
     Own(String),
 }
 

@@ -56,6 +56,14 @@ pub(crate) const ALL: &[Entry] = &[
         start: |start| forward(start, Rule::Unless),
     },
     Entry {
+        signature: "_until<T>(connections: Stream<T>...) -> Stream<T>",
+        doc: "Forwards the first connection, and ends once the others have.",
+        cost: Cost::Light,
+        fails: Fails::Never,
+        takes: Takes::Declared,
+        start: |start| forward(start, Rule::Until),
+    },
+    Entry {
         signature: "_enter<T>(items: Stream<T>) -> Stream<T>",
         doc: "Forwards a connection into a `try`, which must not catch its failure.",
         cost: Cost::Light,
@@ -106,6 +114,7 @@ impl Treatment for Describe {
 enum Rule {
     Gather { kept: usize },
     Unless,
+    Until,
     Enter,
     Salvage,
     Recover { block: bool },
@@ -155,6 +164,7 @@ impl Treatment for Forward {
             (Input::End, _) => self.end_input(out),
             (Input::Room, _) => {}
             (_, Rule::Gather { kept }) if self.place.input >= kept => {}
+            (_, Rule::Until) if self.place.input > 0 => {}
             (_, Rule::Unless) if self.place.input + 1 == self.inputs => self.failing = Some(0),
             (Input::Piece(Piece::Data(value)), Rule::Recover { block: true }) => self.held = Some(value),
             (Input::Piece(piece), Rule::Recover { .. }) if !matches!(piece, Piece::Data(_)) => {
@@ -182,7 +192,7 @@ impl Treatment for Forward {
             }
             (Rule::Recover { .. }, _) => self.failing = Some(level - 1),
             (Rule::Enter, _) => self.failing = Some(level + 1),
-            (Rule::Gather { .. } | Rule::Unless, _) => return false,
+            (Rule::Gather { .. } | Rule::Unless | Rule::Until, _) => return false,
         }
         true
     }

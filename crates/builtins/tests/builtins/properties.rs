@@ -39,6 +39,7 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
         builtin("_copy", [input], same()),
         builtin("_enter", [input], same()),
         builtin("_recover", [input], same()),
+        builtin("_until", [input, other], same()),
         builtin("_salvage", [input], same()),
         builtin("_unless", [input, other], same()),
         builtin("_failures", [input, input, other], same()).arg(int(2)),

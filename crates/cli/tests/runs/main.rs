@@ -37,6 +37,7 @@ mod contract {
     mod secrets;
     mod steps;
     mod streams;
+    mod timing;
     mod trees;
     mod urls;
 }

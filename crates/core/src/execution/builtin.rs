@@ -5,10 +5,11 @@ use super::{NodeId, State};
 use crate::checkpoints::{self, Checkpoint, Cut, End, Pos};
 use crate::execution::Execution;
 use crate::io::{Stepped, Unstarted, Work};
+use crate::plan::Contents;
 use crate::streams::{Next, ReaderId};
-use crate::{Action, Job, JobDone, Time, Wait};
+use crate::{Action, Job, JobDone, Outcome, Status, Time, Wait};
 use offshoot_graph::{Failure, Piece, Value, item};
-use offshoot_treatment::{Cost, Failing, Fault, Input, Output, Role, Treatment, Want};
+use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Output, Role, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,11 @@ pub(crate) struct BuiltinRun {
 }
 
 impl BuiltinRun {
+    /// The input without which it can't go on.
+    pub(super) fn awaited_input(&self) -> Option<usize> {
+        if let Want::Input(port) = self.treatment.as_ref()?.wants() { Some(port) } else { None }
+    }
+
     /// What its job waits for, if it has one.
     pub(super) fn job_wait(&self) -> Option<Wait> {
         self.job.map(|_| match self.role {
@@ -117,7 +123,11 @@ impl Execution {
             return Ok(false);
         }
         // While a `try` waits to hear from it, it goes on: how far it got before its readers stopped is down to timing.
-        if started && !is_sink && self.nodes[id].outs.iter().all(|&out| self.streams.is_unwanted(out)) {
+        if started
+            && !is_sink
+            && self.nodes[id].outs.iter().all(|&out| self.streams.is_unwanted(out))
+            && !self.gives_risky_block(id)
+        {
             self.finish(id, End::Short, Default::default(), Cut::new());
             return Ok(false);
         }
@@ -167,6 +177,18 @@ impl Execution {
         Ok(inline)
     }
 
+    /// Whether it holds a sink's end back for its `after`. Only a group's last cut includes such a step.
+    fn is_until(&self, id: NodeId) -> bool {
+        Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Until)
+    }
+
+    /// A block that could fail is always computed.
+    fn gives_risky_block(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let risks = node.plan.wires[node.step().node.outputs[0] as usize].risks;
+        self.streams.is_block(node.outs[0]) && risks.has(Contents::REJECTS)
+    }
+
     fn finish_builtin(&mut self, id: NodeId) {
         let is_sink = self.nodes[id].is_sink();
         let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");
@@ -182,6 +204,10 @@ impl Execution {
             }
             Some(Failing::Caught { level }) => self.skip(id, End::Caught(level)),
             Some(Failing::Uncaught(why)) => self.fail_step(id, Failure::new(&self.node_name(id), &why, None), false),
+            Some(Failing::Own(why)) if self.nodes[id].outs.len() == 1 => {
+                let in_stream = !self.streams.is_block(self.nodes[id].outs[0]);
+                self.hold(id, Outcome::of(&self.node_name(id), Status::Failed, &why), in_stream);
+            }
             Some(Failing::Own(why)) => {
                 let failure = Failure::new(&self.node_name(id), &why, None).to_value();
                 self.streams.produce(self.nodes[id].outs[1], [Piece::Data(item::to_bytes(&failure))]);
@@ -191,16 +217,23 @@ impl Execution {
     }
 
     /// A live sink may have shown some of a caught stream already. It shows all of it, so that timing doesn't matter.
+    /// If that is nothing, an old file stays.
     fn is_cut_short(&mut self, id: NodeId, reader: ReaderId) -> bool {
         match self.streams.pos(reader).end {
             End::Caught(_) | End::Refused if self.nodes[id].plan.is_copier => false,
-            End::Caught(_) => self.builtin(id).role != Role::Sink { live: true },
+            End::Caught(_) => {
+                self.builtin(id).role != Role::Sink { live: true } || self.streams.pos(reader).offset == 0
+            }
             end => end.is_failure(),
         }
     }
 
     /// The input that it wants has ended in a failure.
     fn give_failure(&mut self, id: NodeId, end: End) {
+        if self.is_until(id) {
+            // Or a sink that shows what came before a failure would show it.
+            self.streams.roll_back(self.nodes[id].outs[0], Pos::START);
+        }
         let (treatment, mut out) = (self.builtin(id).treatment.as_mut().expect("it isn't in a job"), Output::new(1));
         match end {
             End::Caught(level) if treatment.take_failure(level, &mut out) => {
@@ -314,7 +347,9 @@ impl Execution {
     /// Checkpoints where an item of an `each` ended, and passes the barrier on.
     fn checkpoint_at_barrier(&mut self, id: NodeId) -> bool {
         self.builtin(id).missed_barrier = false;
-        if self.checkpoint_builtin(id, true) {
+        if self.is_until(id) {
+            self.checkpoint_builtin(id, false);
+        } else if self.checkpoint_builtin(id, true) {
             self.streams.checkpoint_barrier(self.nodes[id].outs[0]);
         } else {
             self.builtin(id).missed_barrier = true;

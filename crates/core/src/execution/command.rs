@@ -22,6 +22,8 @@ const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stder
 enum Feed {
     Ready,
     Busy,
+    /// The command takes no more, but what comes is still looked at, since it may end in a failure.
+    Draining,
     Over,
 }
 
@@ -34,6 +36,12 @@ enum Stage {
     AwaitingInput,
     Claiming,
     Started,
+}
+
+enum Exit {
+    Own(CommandOutcome),
+    /// Its readers had all stopped.
+    Stopped,
 }
 
 pub(crate) struct CommandRun {
@@ -56,6 +64,8 @@ pub(crate) struct CommandRun {
     /// The end of the current step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
     spawned_at: Time,
+    /// How it ended, while an input is still draining.
+    exit: Option<Exit>,
 }
 
 impl CommandRun {
@@ -109,6 +119,7 @@ impl Execution {
             logging: false,
             last_logged: Vec::new(),
             spawned_at: self.now,
+            exit: None,
         };
         self.commands.insert(run.id, id);
         self.nodes[id].state = State::Command(Box::new(run));
@@ -253,11 +264,17 @@ impl Execution {
         if !self.command(id).is_spawned() {
             return;
         }
+        if self.command(id).exit.is_some() {
+            return self.end_once_drained(id);
+        }
         let read =
             STREAMS.map(|output| self.is_read(id, output).then_some((output, self.nodes[id].outs[output as usize])));
         if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.streams.is_unwanted(out)) {
-            let end = |port| if port == CommandOutput::Failures as usize { End::Full } else { End::Short };
-            return self.finish_ports(id, end, Bytes::new(), Cut::new());
+            let command = self.command(id).id;
+            self.commands.remove(&command);
+            self.order(id, CommandOrder::Kill);
+            self.command(id).exit = Some(Exit::Stopped);
+            return self.end_once_drained(id);
         }
         for (output, out) in read.into_iter().flatten() {
             let room = if self.command(id).reading[output as usize] { 0 } else { self.streams.room(out) };
@@ -270,8 +287,66 @@ impl Execution {
         self.claim_if_due(id);
     }
 
+    /// Whether timing would decide the result if the command stopped reading this input here.
+    fn must_drain(&mut self, id: NodeId, input: usize) -> bool {
+        let (is_caught, node) = (self.command(id).on_failure == OnFailure::Catch, &self.nodes[id]);
+        let risks = node.plan.wires[node.step().node.inputs[input] as usize].risks;
+        let may_break_off = risks.has(Contents::BREAKS_OFF) && !risks.has(Contents::UNCHECKED);
+        let may_not_begin = risks.has(Contents::STILLBORN) && self.streams.pos(node.inputs()[input]).offset == 0;
+        risks.has(Contents::SEARCH) || (is_caught && (may_break_off || may_not_begin))
+    }
+
+    fn drain(&mut self, id: NodeId, input: usize) {
+        let reader = self.nodes[id].inputs()[input];
+        while self.must_drain(id, input) {
+            let from = self.streams.pos(reader);
+            match self.streams.peek(reader, u64::MAX) {
+                Next::Wait => return,
+                Next::Barrier => continue,
+                Next::Pieces(pieces) => self.streams.advance(reader, pieces[pieces.len() - 1].1),
+                Next::End => {}
+            }
+            self.pass_news(id, reader, from);
+            match self.streams.pos(reader).end {
+                End::NotYet => {}
+                end if end.is_failure() => return self.skip_command(id, end),
+                _ => break,
+            }
+        }
+        self.command(id).feeds[input] = Feed::Over;
+        self.streams.stop(reader);
+    }
+
+    fn end_once_drained(&mut self, id: NodeId) {
+        for input in 0..self.nodes[id].inputs().len() {
+            if matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] != Feed::Over) {
+                self.drain(id, input);
+            }
+        }
+        let State::Command(run) = &mut self.nodes[id].state else { return };
+        match run.exit.take_if(|_| run.feeds.iter().all(|&feed| feed == Feed::Over)) {
+            None => {}
+            Some(Exit::Own(outcome)) => self.on_exit(id, outcome),
+            Some(Exit::Stopped) => {
+                let end = |port| if port == CommandOutput::Failures as usize { End::Full } else { End::Short };
+                self.finish_ports(id, end, Bytes::new(), Cut::new());
+            }
+        }
+    }
+
+    /// How much it had printed when its input failed is down to timing, so that is taken back.
+    fn skip_command(&mut self, id: NodeId, end: End) {
+        if self.command(id).on_failure == OnFailure::Catch {
+            self.nodes[id].outs.clone().into_iter().for_each(|out| self.streams.roll_back(out, Pos::START));
+        }
+        self.skip(id, end);
+    }
+
     fn feed(&mut self, id: NodeId, input: usize) {
         let reader = self.nodes[id].inputs()[input];
+        if matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] == Feed::Draining) {
+            return self.drain(id, input);
+        }
         while matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] == Feed::Ready) {
             let from = self.streams.pos(reader);
             let (feed, order) = match self.streams.peek(reader, 4 * self.limits.chunk_bytes_max) {
@@ -288,7 +363,7 @@ impl Execution {
             };
             self.pass_news(id, reader, from);
             if self.streams.pos(reader).end.is_failure() {
-                return self.skip(id, self.streams.pos(reader).end);
+                return self.skip_command(id, self.streams.pos(reader).end);
             }
             self.command(id).feeds[input] = feed;
             self.order(id, order);
@@ -307,8 +382,8 @@ impl Execution {
                 self.streams.advance(reader, self.streams.pos(reader));
             }
             CommandEvent::Closed { input } => {
-                self.command(id).feeds[input] = Feed::Over;
-                self.streams.stop(self.nodes[id].inputs()[input]);
+                self.command(id).feeds[input] = Feed::Draining;
+                self.drain(id, input);
             }
             CommandEvent::Output { output, pieces } => {
                 self.command(id).reading[output as usize] = false;
@@ -330,7 +405,12 @@ impl Execution {
             }
             CommandEvent::Finished(outcome) => {
                 self.commands.remove(&command);
-                return self.on_exit(id, outcome);
+                use CommandOutcome::{Accepted, Failed, Rejected, TimedOut};
+                if !matches!(outcome, Accepted(_) | Rejected(_) | TimedOut(_) | Failed(_)) {
+                    return self.on_exit(id, outcome);
+                }
+                self.command(id).exit = Some(Exit::Own(outcome));
+                return self.end_once_drained(id);
             }
         }
         self.wake(id);

@@ -6,6 +6,7 @@
 
 mod joining;
 mod splitting;
+mod stopping;
 
 use super::{FrameId, NodeId, State};
 use crate::checkpoints::{Checkpoint, Cut, End, Pos, Uncaught, Update};
@@ -15,7 +16,7 @@ use crate::plan::{Contents, PlanId};
 use crate::streams::{ReaderId, StreamId};
 use crate::{Outcome, Status};
 use bytes::Bytes;
-use offshoot_graph::Value;
+use offshoot_graph::{Failure, Value};
 use std::collections::VecDeque;
 
 /// Faults seldom cause this many in a row. An item that can't finish in the spool's quota would go on for ever.
@@ -36,8 +37,10 @@ pub(crate) struct Each {
     filling: Option<StreamId>,
     /// Whether no more items will start.
     exhausted: bool,
-    /// Whether every reader has stopped, so that it only lets running commands end.
+    /// Whether every reader has stopped, so that it only lets the items that count end.
     stopping: bool,
+    /// The head when it began to stop. The outputs hold nothing of later items.
+    stopped_at: u64,
     /// Where the head item's outputs begin.
     head_outs: Vec<Pos>,
     /// Readers that keep the outer connections whole for items that have yet to start.
@@ -54,6 +57,9 @@ pub(crate) struct Each {
     uncaught: Uncaught,
     /// Whether the stream of items failed inside the last item's body.
     cut_short: bool,
+    /// With `stop_early`: whether a reader needs the head item, and how that has failed.
+    head_is_needed: bool,
+    head_failure: Option<Failure>,
 }
 
 impl Each {
@@ -77,6 +83,8 @@ struct Join {
     reader: ReaderId,
     /// Barriers inside the item: the position in its output, and in the joined output.
     barriers: Vec<(Pos, Pos)>,
+    /// Whether some of it was passed over while the node was stopping.
+    has_gap: bool,
 }
 
 impl Execution {
@@ -116,6 +124,7 @@ impl Execution {
             filling: None,
             exhausted: false,
             stopping: false,
+            stopped_at: head,
             head_outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
             keepers,
             sinks: Cut::new(),
@@ -124,6 +133,8 @@ impl Execution {
             ends: vec![End::Full; node.outs.len()],
             uncaught: Uncaught::default(),
             cut_short: false,
+            head_is_needed: false,
+            head_failure: None,
         }));
         self.run_each(id);
     }
@@ -144,18 +155,7 @@ impl Execution {
     }
 
     pub(super) fn run_each(&mut self, id: NodeId) {
-        let node = &self.nodes[id];
-        let contents = node.step().contents;
-        let unwanted = !node.outs.is_empty() && node.outs.iter().all(|&out| self.streams.is_unwanted(out));
-        if unwanted && !contents.has(Contents::SINK) && !contents.has(Contents::ONCE) && !self.each(id).stopping {
-            self.checkpoint_each(id);
-            self.each(id).stopping = true;
-            if !contents.has(Contents::COMMAND) && !self.nodes[id].step().nondeterministic {
-                return self.finish(id, End::Short, Bytes::new(), Cut::new());
-            }
-            self.stop_joining(id);
-        }
-        if !self.join_items(id) {
+        if !self.stop_if_unwanted(id) || !self.join_items(id) {
             return;
         }
         self.split_items(id);
@@ -172,7 +172,9 @@ impl Execution {
         let each = self.each(id);
         let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
         self.nodes[id].uncaught = std::mem::take(&mut each.uncaught);
-        self.finish_ports(id, |port| if stopped { End::Short } else { ends[port].max(read) }, Bytes::new(), sinks);
+        let results = self.results(id).len();
+        let end = |port: usize| if stopped && port < results { End::Short } else { ends[port].max(read) };
+        self.finish_ports(id, end, Bytes::new(), sinks);
     }
 
     pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Checkpoint>) {
@@ -347,6 +349,9 @@ impl Execution {
         (each.exhausted, each.front) = (false, each.front.min(number));
         if !dropped.is_empty() {
             (each.filling, each.cut_short) = (None, false);
+        }
+        if number == each.head {
+            (each.head_is_needed, each.head_failure) = (false, None);
         }
         let head_outs = if number == each.head { each.head_outs.clone() } else { Vec::new() };
         self.streams.seek(reader, dropped.front().map_or(read, |item| item.start));

@@ -65,6 +65,8 @@ pub(super) struct Frame {
     pub copies: BTreeMap<WireId, Copy>,
     /// When it was last due to be looked at for spare copies.
     pub copies_due: Option<Time>,
+    /// Why its values couldn't be worked out, where that may not count.
+    pub failed: Option<Box<crate::Outcome>>,
     pub done: bool,
     queued: bool,
 }
@@ -102,6 +104,7 @@ impl Execution {
             unfinished: plan.standing,
             copies: BTreeMap::new(),
             copies_due: None,
+            failed: None,
             done: false,
             queued: false,
         });
@@ -115,7 +118,9 @@ impl Execution {
             self.frames[id].streams.push(stream);
         }
         if let Err(fault) = self.evaluate_values(id) {
-            self.fail(super::node::outcome(&self.frame_name(id), fault));
+            let may_not_count = plan.is_optional && !plan.steps.is_empty() && matches!(fault, Fault::Failed(_));
+            let outcome = super::node::outcome(&self.frame_name(id), fault);
+            if may_not_count { self.frames[id].failed = Some(outcome.into()) } else { self.fail(outcome) }
         }
         let path = (!self.checkpoints.is_empty())
             .then(|| self.frame_path(id))

@@ -11,6 +11,7 @@ mod agenda;
 mod builtin;
 mod command;
 mod copies;
+mod demand;
 mod each;
 mod evaluator;
 mod failing;
@@ -121,6 +122,7 @@ pub(crate) struct Execution {
     /// Gates whose sinks have staged everything, and when to say what holds them up.
     held_gates: VecDeque<(Time, NodeId)>,
     flush: Flush,
+    askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
     has_worked: bool,
 
@@ -161,6 +163,7 @@ impl Execution {
             lingering: VecDeque::new(),
             held_gates: VecDeque::new(),
             flush: Flush::default(),
+            askers: demand::Askers::default(),
             has_worked: false,
             main: FrameId::default(),
             staged: BTreeMap::new(),

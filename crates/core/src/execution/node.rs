@@ -25,6 +25,8 @@ pub(super) enum State {
     Command(Box<CommandRun>),
     Scope(Box<Scope>),
     Each(Box<Each>),
+    /// It has failed, but that may not count.
+    Holding(Box<super::demand::Held>),
     /// Its outputs have ended. These go into its last checkpoint, once its inputs have ended too.
     Finished {
         state: Bytes,
@@ -140,7 +142,7 @@ impl Execution {
             State::Command(run) => self.halt_command(&run),
             State::Scope(scope) => self.halt_scope(id, *scope),
             State::Each(each) => self.halt_each(id, *each),
-            State::Waiting | State::Builtin(_) | State::Finished { .. } => {}
+            State::Waiting | State::Builtin(_) | State::Holding(_) | State::Finished { .. } => {}
         }
     }
 
@@ -175,16 +177,19 @@ impl Execution {
             Some(State::Builtin(_)) => self.run_builtin(id)?,
             Some(State::Command(_)) => self.run_command(id),
             Some(State::Each(_)) => self.run_each(id),
+            Some(State::Holding(_)) => self.review_held(id),
             Some(State::Finished { .. }) => self.conclude(id),
             Some(State::Scope(_)) | None => {}
         }
         Ok(())
     }
 
-    /// Ends the run if the node failed.
+    /// Ends the run if the node failed, and that counts.
     pub(super) fn check(&mut self, id: NodeId, result: Result<(), Fault>) {
-        if let Err(fault) = result {
-            self.fail(outcome(&self.node_name(id), fault));
+        match result {
+            Ok(()) => {}
+            Err(fault @ Fault::Failed(_)) => self.hold(id, outcome(&self.node_name(id), fault), false),
+            Err(fault) => self.fail(outcome(&self.node_name(id), fault)),
         }
     }
 
@@ -202,6 +207,10 @@ impl Execution {
             return Ok(());
         }
         let node = &self.nodes[id];
+        if let Some(outcome) = self.frames[node.frame].failed.clone() {
+            self.hold(id, *outcome, false);
+            return Ok(());
+        }
         if node.values.len() != node.blocks_ended {
             return Err(Fault::Failed("what it was given makes no sense: a block without its one value".into()));
         }

@@ -16,6 +16,7 @@ impl Execution {
 
     pub fn tick(&mut self) {
         self.review_stalls();
+        self.wake_askers();
         self.flush_on_time();
         self.consider_due_copies();
         self.explain_held_gates();
@@ -23,7 +24,10 @@ impl Execution {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let (lingering, gate) = (self.lingering.front().map(|it| it.0), self.held_gates.front().map(|it| it.0));
-        [self.streams.poll_timeout(), self.flush.poll_timeout(), lingering, gate].into_iter().flatten().min()
+        [self.streams.poll_timeout(), self.flush.poll_timeout(), lingering, gate, self.askers.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn has_work(&self) -> bool {
@@ -109,6 +113,8 @@ impl Execution {
             | Diverged(stream)
             | Overflowed(stream)
                 if !self.streams.contains(stream) => {}
+            Asked(stream, _) if !self.streams.contains(stream) => {}
+            Asked(stream, insists) => self.on_asked(stream, insists),
             Writable(stream) => {
                 if let Producer::Node(node) | Producer::Item(node, _) = self.producers[stream] {
                     self.wake_producer(node);

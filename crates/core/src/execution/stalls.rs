@@ -17,6 +17,7 @@ impl Execution {
 
     fn starves_another(&self, id: StreamId) -> bool {
         match self.producers[id] {
+            _ if self.is_in_the_way(id) => true,
             Producer::Node(node) if !self.streams.is_inbound(id) => {
                 self.nodes[node].outs.iter().any(|&out| self.streams.is_awaited(out))
             }

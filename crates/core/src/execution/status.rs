@@ -96,7 +96,7 @@ impl Execution {
                 Some(wait) => wait,
                 None if waiting(Waiting::Disk) => Wait::Disk,
                 None if waiting(Waiting::Data) => Wait::Input,
-                None if matches!(node.state, State::Waiting) => Wait::Reader,
+                None if matches!(node.state, State::Waiting | State::Holding(_)) => Wait::Reader,
                 None => Wait::Nothing,
             },
         })

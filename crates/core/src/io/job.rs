@@ -4,7 +4,7 @@ use crate::execution::NodeId;
 use crate::plan::Plan;
 use bytes::Bytes;
 use offshoot_graph::{Op, Piece, Shape, Value};
-use offshoot_treatment::{Builtin, Fault, Input, Output, Start, Treatment, Want, catching};
+use offshoot_treatment::{Builtin, Fails, Fault, Input, Output, Start, Treatment, Want, catching};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -96,7 +96,8 @@ impl Unstarted {
             value_bytes_max: self.value_bytes_max,
             scratch: &self.scratch,
         });
-        if node.outputs.len() > 1 { catching(treatment) } else { treatment }
+        // What came before a failure is passed on, whether a `try` catches it or it waits to be needed.
+        if matches!(self.start.fails, Fails::OnInput | Fails::InLambdas) { catching(treatment) } else { treatment }
     }
 }
 

@@ -2,12 +2,12 @@
 
 use super::bodies;
 use offshoot_graph::CommandOption::{Once, Repeatable, Retries};
-use offshoot_graph::{Graph, OnFailure, Op, Place};
-use offshoot_treatment::{Registry, Role};
+use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
+use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Contents(u16);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Contents(u32);
 
 impl Contents {
     pub const COMMAND: Self = Self(1);
@@ -25,12 +25,30 @@ impl Contents {
     /// Something that may read its input a second time while its engine lives on.
     pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
 
+    pub const FAIL: Self = Self(1 << 16);
+    /// What has an `each` run every item, however little is read.
+    pub const EFFECTS: Self = Self(Self::COMMAND.0 | Self::SINK.0 | Self::FAIL.0);
+    /// A step that may fail on its input, where nothing catches that.
+    pub const REJECTS: Self = Self(1 << 17);
+    /// A step whose output may end anywhere in a failure that is caught.
+    pub const BREAKS_OFF: Self = Self(1 << 18);
+    /// One whose output may do so only before it has begun.
+    pub const STILLBORN: Self = Self(1 << 19);
+    /// A command that may be stopped once its readers have, and so needn't end by itself.
+    pub const UNCHECKED: Self = Self(1 << 20);
+    /// An `each` with `stop_early`.
+    pub const SEARCH: Self = Self(1 << 21);
+
     /// Whether it holds any of `kinds`.
     pub fn has(self, kinds: Self) -> bool {
         self.0 & kinds.0 != 0
     }
 
-    fn with(self, kinds: Self, present: bool) -> Self {
+    pub(super) fn only(self, kinds: Self) -> Self {
+        Self(self.0 & kinds.0)
+    }
+
+    pub(super) fn with(self, kinds: Self, present: bool) -> Self {
         if present { Self(self.0 | kinds.0) } else { self }
     }
 }
@@ -54,7 +72,7 @@ impl<'a> Inventory<'a> {
         }
         let mut stale: std::collections::BTreeSet<usize> = (0..graphs.len()).collect();
         while let Some(id) = stale.pop_first() {
-            let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op));
+            let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op).with(inventory.risks(node), true));
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
             if std::mem::replace(&mut inventory.graphs[id], contents) != contents {
                 stale.extend(&callers[id]);
@@ -73,6 +91,23 @@ impl<'a> Inventory<'a> {
         self.registry.get(name).map_or(Role::Pure, |builtin| builtin.role)
     }
 
+    /// The node's own part in its outputs' [`super::Wire::risks`].
+    pub fn risks(&self, node: &Node) -> Contents {
+        let is_early = Hidden::of(&node.op).is_some_and(|hidden| hidden.is_trial() || hidden == Hidden::Failure);
+        let rejects = matches!(self.registry.fails(&node.op), Fails::OnInput | Fails::InLambdas);
+        match &node.op {
+            Op::Command(command) => Contents::default()
+                .with(Contents::BREAKS_OFF, command.on_failure == OnFailure::Catch)
+                .with(Contents::UNCHECKED, command.may_be_unchecked()),
+            Op::Each { stop_early, .. } => Contents::REJECTS
+                .with(Contents::SEARCH, stop_early.is_some())
+                .with(Contents::BREAKS_OFF, self.of(&node.op).has(Contents::STILLBORN)),
+            _ if is_early => Contents::STILLBORN,
+            _ if rejects && node.outputs.len() > 1 => Contents::BREAKS_OFF,
+            _ => Contents::default().with(Contents::REJECTS, rejects),
+        }
+    }
+
     pub fn of(&self, op: &Op) -> Contents {
         let inside = bodies(op).fold(Contents::default(), |all, body| all.with(self.graphs[body as usize], true));
         match op {
@@ -88,6 +123,9 @@ impl<'a> Inventory<'a> {
                 inside.with(Contents::HAND_OFF, !self.single)
             }
             Op::Each { .. } => inside.with(Contents::EACH, true),
+            // Nothing of it may be acknowledged before its end.
+            _ if Hidden::of(op) == Some(Hidden::Until) => Contents::UNREPEATABLE,
+            _ if matches!(Hidden::of(op), Some(Hidden::Fail | Hidden::Failure)) => Contents::FAIL,
             _ => match self.role(op) {
                 Role::Sink { live } => Contents::SINK.with(Contents::LIVE_SINK, live),
                 Role::Pure | Role::Source => inside,

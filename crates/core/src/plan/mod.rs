@@ -7,6 +7,7 @@
 mod contents;
 mod groups;
 mod rewrite;
+mod risks;
 mod settling;
 mod specialise;
 
@@ -43,6 +44,8 @@ pub(crate) struct Plan {
     pub input_readers: Vec<Terminal>,
     /// The producer of each output.
     pub output_producers: Vec<Terminal>,
+    /// Whether it is inside an item that its `each` may stop once nobody needs it.
+    pub is_optional: bool,
     /// Of its number and all the rest. Only the root makes plans, so one that matches needs no other check.
     pub digest: u64,
 }
@@ -63,6 +66,8 @@ pub(crate) struct Wire {
     pub retained: bool,
     /// Whether it may go round this engine when both of its ends are elsewhere.
     pub direct: bool,
+    /// The kinds of step upstream that bear on how it may fail.
+    pub risks: Contents,
     /// If it is nondeterministic, and produced in this plan.
     pub copying: Option<Copying>,
 }
@@ -158,7 +163,7 @@ impl Step {
 impl Plan {
     pub fn compute_digest(&self, id: PlanId) -> u64 {
         let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, .. } = self;
-        let traits = (self.standing, self.blanket, self.has_gates, self.is_copier);
+        let traits = (self.standing, self.blanket, self.has_gates, self.is_copier, self.is_optional);
         digest_of(&(id, values, wires, inputs, outputs, steps, traits, groups, input_readers, output_producers))
     }
 

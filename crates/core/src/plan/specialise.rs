@@ -2,9 +2,9 @@
 
 use super::contents::Inventory;
 use super::rewrite::Draft;
-use super::{Contents, Duty, Plan, PlanId, Step, Wire, groups, reads, settling};
+use super::{Contents, Duty, Plan, PlanId, Step, Wire, groups, reads, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
-use offshoot_treatment::{Registry, Role};
+use offshoot_treatment::{Hidden, Registry, Role};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,6 +17,9 @@ struct Context {
     blanket: bool,
     nondeterministic_inputs: Vec<bool>,
     itemised_inputs: Vec<bool>,
+    input_risks: Vec<Contents>,
+    /// See [`Plan::is_optional`].
+    is_optional: bool,
     /// `None` for an output that nobody reads.
     outputs: Vec<Option<Use>>,
     is_copier: bool,
@@ -100,6 +103,7 @@ impl Planner<'_> {
                 costly: false,
                 retained: false,
                 copying: None,
+                risks: Contents::default(),
             }
         };
         let mut wires: Vec<Wire> = wires.into_iter().zip(&demands).map(wire).collect();
@@ -108,8 +112,9 @@ impl Planner<'_> {
             .zip(&context.nondeterministic_inputs)
             .for_each(|(wire, &nondeterministic)| wire.nondeterministic = nondeterministic);
         wires.iter_mut().zip(&context.itemised_inputs).for_each(|(wire, &itemised)| wire.itemised = itemised);
+        wires.iter_mut().zip(&context.input_risks).for_each(|(wire, &risks)| wire.risks = risks);
         let mut steps: Vec<Step> =
-            nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context.blanket)).collect();
+            nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context)).collect();
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
@@ -122,6 +127,7 @@ impl Planner<'_> {
             blanket: context.blanket,
             has_gates: false,
             is_copier: context.is_copier,
+            is_optional: context.is_optional,
             groups: vec![],
             input_readers: vec![],
             output_producers: vec![],
@@ -190,6 +196,15 @@ impl Planner<'_> {
             let stored = contents.has(Contents::ONCE) || feeds_once(&node, &demands);
             if matches!(node.op, Op::Command(_)) && contents.has(Contents::UNREPEATABLE) && stored {
                 draft.push_stored(node, &counts, variables);
+            } else if stored && Hidden::of(&node.op) == Some(Hidden::Until) {
+                // All that a `once` command reads must be the same on every attempt, so this sink starts late instead.
+                let (inputs, blocks) = node.inputs.split_at(1);
+                draft.graph.nodes.push(Node {
+                    op: Hidden::Copy.op(),
+                    blocks: blocks.into(),
+                    inputs: inputs.into(),
+                    ..node
+                });
             } else {
                 draft.graph.nodes.push(node);
             }
@@ -239,8 +254,9 @@ impl Planner<'_> {
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
-    fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], blanket: bool) -> Step {
-        let contents = self.inventory.of(&node.op);
+    fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], outer: &Context) -> Step {
+        let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
+        let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires);
         let composite = super::bodies(&node.op).next().is_some();
         let nondeterministic_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].nondeterministic);
         let nondeterministic_in = blanket || reads(&node).any(|wire| wires[wire as usize].nondeterministic);
@@ -253,7 +269,7 @@ impl Planner<'_> {
         for &id in &node.outputs {
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.nondeterministic = wire.read && (varies || demand.nondeterministic_outside);
-            wire.itemised = wire.nondeterministic && itemised;
+            (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);
             // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile);
@@ -275,11 +291,15 @@ impl Planner<'_> {
             let (nondeterministic_inputs, itemised_inputs) =
                 inputs.map(|wire| (wire.nondeterministic, wire.itemised)).unzip();
             let args = node.args.len() as u32;
+            let stops = |stop_early: Option<_>| stop_early.is_some() || !contents.has(Contents::EFFECTS);
             let context = Context {
                 args,
                 blanket: blanket || nondeterministic_blocks,
                 nondeterministic_inputs,
                 itemised_inputs,
+                input_risks: node.inputs.iter().map(|&wire| wires[wire as usize].risks).collect(),
+                is_optional: outer.is_optional
+                    || matches!(node.op, Op::Each { stop_early, .. } if stops(stop_early) && !node.outputs.is_empty()),
                 outputs: uses,
                 is_copier: false,
             };
@@ -313,6 +333,7 @@ impl Planner<'_> {
                 if *wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
                     context.nondeterministic_inputs.remove(0);
                     context.itemised_inputs.remove(0);
+                    context.input_risks.remove(0);
                 }
                 *body = self.id(*body, context);
             }

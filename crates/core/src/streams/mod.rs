@@ -65,6 +65,8 @@ pub(crate) enum Event {
     Unannounced(StreamId),
     /// The sender's stream has ended, so its consumer may have all of it.
     Delivering(ReaderId),
+    /// The producer of an inbound stream wants an [`Streams::answer`], and may insist on it.
+    Asked(StreamId, bool),
     /// A repeatable producer gave other data than before.
     Diverged(StreamId),
     /// The spool dropped data that can't be made again.

@@ -283,6 +283,26 @@ impl Streams {
             && self.counted_readers(id).any(|reader| stream.is_block() || reader.waiting == Waiting::Data)
     }
 
+    /// Those that count and haven't stopped, or `None` if the stream has no reader that counts.
+    pub fn live_readers(&self, id: StreamId) -> Option<Vec<ReaderId>> {
+        let is_live = |reader: &ReaderId| matches!(self.readers[*reader].mode, Mode::Active | Mode::Unsought);
+        self.counted_readers(id).next().map(|_| self.streams[id].readers.iter().copied().filter(is_live).collect())
+    }
+
+    /// Whether the reader has taken all that there is.
+    pub fn is_drained(&self, id: ReaderId) -> bool {
+        let reader = &self.readers[id];
+        reader.mode == Mode::Active && reader.pos.offset >= self.streams[reader.stream].head.offset
+    }
+
+    /// Whether a reader can't have its place checked until more is produced, since an earlier attempt gave it more.
+    pub fn has_reader_ahead(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        let is_checked = |reader: &Reader| reader.mode == Mode::Active || stream.nondeterministic;
+        self.counted_readers(id)
+            .any(|reader| reader.check != Check::Good && is_checked(reader) && reader.pos.rank() > stream.head.rank())
+    }
+
     pub fn has_unsought(&self, id: StreamId) -> bool {
         self.counted_readers(id).any(|reader| reader.mode == Mode::Unsought)
     }

@@ -3,7 +3,7 @@
 use super::{Check, Event, Mode, Reader, StreamId, Streams};
 use crate::checkpoints::{End, Pos, validate_files};
 use crate::validation::{Validity, require};
-use crate::wire::{Batch, Body, Credit, Downstream, Source, Upstream};
+use crate::wire::{Batch, Body, Credit, Downstream, Need, Source, Upstream};
 use crate::{Peer, Time};
 use std::collections::BTreeMap;
 
@@ -108,6 +108,7 @@ impl Streams {
             window,
             stopped: self.wants_only_the_end(id),
             stuck: stream.stall.stuck,
+            need: Need::Unsure,
             sent: self.now,
         }
     }
@@ -132,10 +133,21 @@ impl Streams {
         }
     }
 
+    /// Tells the producer of an inbound stream what its readers need of it, as it stands.
+    pub fn answer(&mut self, id: StreamId, need: Need) {
+        let (received, sent) = (self.streams[id].head, self.now);
+        let Some(channel) = self.inbound_channel(id).filter(|_| need != Need::Unsure) else { return };
+        let credit = Credit { received, need, sent, ..channel.granted };
+        let (to, message) =
+            (channel.producer, Upstream::Credit { sender: channel.sender, channel: channel.id, credit });
+        self.outbox.send(to, Body::Upstream(message));
+    }
+
     pub fn on_downstream(&mut self, channel: u64, news: Downstream) {
         let Some(&id) = self.channels.get(&channel) else { return };
         match news {
             Downstream::RollBack(offset) => self.take_rollback(id, offset),
+            Downstream::Ask { insists } => self.events.push_back(Event::Asked(id, insists)),
             Downstream::Batch(batch) => {
                 let waited = self.now.saturating_sub(batch.echo);
                 let channel = self.inbound_channel(id).expect("it has a channel");

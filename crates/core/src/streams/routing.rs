@@ -77,7 +77,7 @@ impl Streams {
             return Source::Ended { ending: Ending { pos: stream.head, pieces: Some(pieces) }, settled };
         }
         // A block is likely to fit in a message once it exists, and a scope that hasn't started may be bypassed.
-        if unplaced || (stream.is_block() && !stream.head.ended()) { Source::Unknown } else { here }
+        if unplaced || (stream.is_block() && !stream.head.ended() && !sender.asks) { Source::Unknown } else { here }
     }
 
     /// The sender's offer with a fresh token, if it has changed. An `unplaced` producer may yet start on another

@@ -2,7 +2,7 @@
 
 use super::{Check, Mode, Next, ReaderId, Streams};
 use crate::Peer;
-use crate::wire::{Batch, Body, Credit, Downstream, Source, Upstream};
+use crate::wire::{Batch, Body, Credit, Downstream, Need, Source, Upstream};
 
 #[derive(Debug)]
 pub(super) struct Sender {
@@ -12,6 +12,8 @@ pub(super) struct Sender {
     /// The highest that has been seen.
     token: Vec<u64>,
     pub(super) channel: Option<Channel>,
+    /// Whether it has a question for its consumer, which takes a channel.
+    pub(super) asks: bool,
 }
 
 #[derive(Debug)]
@@ -30,7 +32,7 @@ impl Streams {
     /// Turns a reader into a sender.
     pub fn open_sender(&mut self, reader: ReaderId) {
         let id = self.outbox.new_id();
-        let sender = Sender { id, announced: Source::Unknown, token: Vec::new(), channel: None };
+        let sender = Sender { id, announced: Source::Unknown, token: Vec::new(), channel: None, asks: false };
         self.senders.insert(id, reader);
         self.readers[reader].sender = Some(Box::new(sender));
         self.set_mode(reader, Mode::Unsought);
@@ -151,6 +153,26 @@ impl Streams {
             channel.confirming = pos.offset;
         }
         (pos != from || batch.barrier || batch.confirm).then_some(batch)
+    }
+
+    /// What a sender's consumer has said that it needs. If that is nothing yet, it is asked.
+    pub fn ask(&mut self, id: ReaderId, insists: bool) -> Need {
+        let head = self.streams[self.readers[id].stream].head;
+        let Some(&mut Channel { consumer, id: channel, credit, .. }) = self.channel(id) else {
+            if !std::mem::replace(&mut self.readers[id].sender.as_mut().expect("it is a sender").asks, true) {
+                self.touch(self.readers[id].stream);
+            }
+            return Need::Unsure;
+        };
+        if credit.need == Need::All || (credit.need == Need::Next && credit.received == head) {
+            return credit.need;
+        }
+        self.outbox.send(consumer, Body::Downstream { channel, news: Downstream::Ask { insists } });
+        Need::Unsure
+    }
+
+    pub fn is_sender(&self, id: ReaderId) -> bool {
+        self.readers[id].sender.is_some()
     }
 
     pub(super) fn roll_back_sender(&mut self, id: ReaderId, offset: u64) {

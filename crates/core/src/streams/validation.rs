@@ -43,6 +43,7 @@ impl Streams {
         require(channel.producer.id == from.id, "data on another engine's channel")?;
         match news {
             Downstream::Batch(batch) => self.validate_batch(id, channel, batch),
+            Downstream::Ask { .. } => Ok(()),
             &Downstream::RollBack(offset) => require(offset <= OFFSET_MAX, "an impossible position"),
         }
     }

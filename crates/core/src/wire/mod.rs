@@ -77,6 +77,8 @@ pub(crate) struct Credit {
     pub stopped: bool,
     /// The consumer is waiting for some other input.
     pub stuck: bool,
+    /// Answers a [`Downstream::Ask`], for what would follow `received`.
+    pub need: Need,
     /// On the consumer's clock.
     pub sent: Time,
 }
@@ -86,6 +88,21 @@ pub(crate) enum Downstream {
     Batch(Batch),
     /// What came from this offset on is no longer so. It closes the channel.
     RollBack(u64),
+    /// The producer goes no further unless that is needed. It asks until it is told so, or is stopped.
+    Ask {
+        /// Nothing more will come without an answer.
+        insists: bool,
+    },
+}
+
+/// How much more of a stream its readers are sure to need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Need {
+    #[default]
+    Unsure,
+    /// They have used all that there is, and can't do without what comes next.
+    Next,
+    All,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

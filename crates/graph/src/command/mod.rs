@@ -47,6 +47,11 @@ impl Command {
         self.options.contains_key(&option)
     }
 
+    /// Whether it may accept every status.
+    pub fn may_be_unchecked(&self) -> bool {
+        self.options.get(&CommandOption::Check).is_some_and(|check| !matches!(check, Expr::List(_)))
+    }
+
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
         [&self.argv].into_iter().chain(self.options.values())
     }

@@ -13,6 +13,7 @@ use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span, suggest};
 use crate::syntax::ast;
 use offshoot_graph::{Expr, Function, Op, Place, Value};
+use offshoot_treatment::{Hidden, Role};
 use std::rc::Rc;
 
 /// The calls that the compiler itself defines.
@@ -58,6 +59,9 @@ impl Checker<'_> {
             };
         }
         let mut arguments = given(call, piped.input);
+        let is_sink = !redefined && self.registry.get(name).is_some_and(|it| matches!(it.role, Role::Sink { .. }));
+        let is_after = |argument: &Given| is_sink && argument.name.is_some_and(|name| &*name.text == "after");
+        let after = arguments.iter().position(is_after).map(|place| self.after(arguments.remove(place)));
         self.check_arguments(&mut arguments);
         let only = if let [only] = arguments.as_slice() { only.operand().cloned() } else { None };
         match (name, only.filter(|_| !redefined).map(Operand::first_part)) {
@@ -79,7 +83,16 @@ impl Checker<'_> {
         if let Callee::Treatment(treatment) = callee {
             self.note_call(treatment, call.span);
         }
-        let checked = self.check_call(call, callee, &signature, arguments)?;
+        let mut checked = self.check_call(call, callee, &signature, arguments)?;
+        if let (Some(blocks), Some(Operand::Stream(item, data))) = (after, checked.operands.first_mut()) {
+            // Its end is what lets the output appear.
+            let inputs = [vec![*data], blocks?].concat();
+            *data = self.emit(node("", Hidden::Until.op(), Vec::new(), inputs), &Ty::stream(item.clone())).symbol()?;
+            // Without this further argument, it would start with an empty file.
+            checked
+                .operands
+                .extend((name == "append").then_some(Operand::Value(Ty::Bool, Expr::Const(Value::Bool(true)))));
+        }
         self.emit_call(call, callee, checked, piped.place)
     }
 

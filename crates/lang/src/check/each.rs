@@ -39,9 +39,6 @@ impl Checker<'_> {
         let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
         let inner =
             Ports { args: [&outer.args[..], &value].concat(), inputs: [&file_body[..], &outer.inputs].concat() };
-        if stop_early == Some(true) {
-            return self.fail(Diagnostic::at(call.span, "engines can't run `stop_early` yet"));
-        }
         let owner = match (stop_early?, keep_going?) {
             (true, _) => Owner::Search,
             (false, true) => Owner::KeepGoing,

@@ -15,8 +15,16 @@ const MAKERS: [&str; 2] = ["read_files", "untar"];
 const CHANGED: [&str; 3] = ["gzip", "write_files", "_missing_read_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
 const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
-const FORWARDERS: [Hidden; 7] =
-    [Hidden::Copy, Hidden::Enter, Hidden::Item, Hidden::Recover, Hidden::Salvage, Hidden::Unless, Hidden::WholeFiles];
+const FORWARDERS: [Hidden; 8] = [
+    Hidden::Copy,
+    Hidden::Enter,
+    Hidden::Item,
+    Hidden::Recover,
+    Hidden::Salvage,
+    Hidden::Unless,
+    Hidden::Until,
+    Hidden::WholeFiles,
+];
 
 #[derive(Clone, Copy, PartialEq)]
 struct Need {

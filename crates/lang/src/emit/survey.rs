@@ -122,7 +122,8 @@ impl<'a> Survey<'a> {
     fn tears(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         match &node.op {
-            Op::Command(_) => false,
+            // These take back all that they gave.
+            op if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Until) => false,
             Op::Builtin { .. } => node
                 .inputs
                 .iter()

@@ -19,7 +19,7 @@ pub struct Effort {
 
 impl Effort {
     pub fn check(&self, outcome: &Outcome, reference: &Reference) -> Result<(), Failure> {
-        if self.disturbed || self.is_resumed || !self.rejections.is_empty() {
+        if self.disturbed || self.is_resumed || !self.rejections.is_empty() || reference.takes_back {
             return Ok(());
         }
         self.check_commands(reference)?;

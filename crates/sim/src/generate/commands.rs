@@ -74,7 +74,7 @@ impl Generator {
     }
 
     fn script(&mut self, scope: &Scope, ports: &Ports, input_size: u64) -> Script {
-        let once = self.sometimes(Feature::Once, 20);
+        let once = !scope.is_search && self.sometimes(Feature::Once, 20);
         let unrepeatable = once || self.sometimes(Feature::Unrepeatable, 65);
         let prelude = self.dice.range(0..=if ports.stdin { 8 } else { self.input_bytes_max });
         let stops = input_size > 3 * self.input_bytes_max || self.sometimes(Feature::Stops, 15);

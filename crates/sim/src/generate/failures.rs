@@ -2,7 +2,7 @@
 
 use super::scope::{Kind, Scope, Var};
 use super::steps::BLOCK_BYTES;
-use super::{Generator, REFUSAL};
+use super::{Feature, Generator, REFUSAL};
 use offshoot_graph::OnFailure;
 
 impl Generator {
@@ -51,6 +51,10 @@ impl Generator {
     /// A `try` around one command, whose outputs are read even if it fails.
     pub(super) fn salvage(&mut self, scope: &mut Scope) {
         let mut inner = Scope { on_failure: OnFailure::Catch, ..scope.inner() };
+        if self.sometimes(Feature::Races, 60) {
+            // What it reads may then fail, after it has printed or even exited.
+            self.command(&mut inner);
+        }
         let (command, parts) = self.command_parts(&mut inner);
         if scope.allows_sinks() && scope.depth == 0 && self.dice.percent(30) {
             let sink = self.sink_call(&inner);

@@ -8,6 +8,7 @@ mod commands;
 mod failures;
 mod nesting;
 mod scope;
+mod searches;
 mod steps;
 
 use crate::dice::Dice;
@@ -18,6 +19,9 @@ use std::collections::BTreeSet;
 
 /// The message of a `fail` that nothing catches.
 pub const REFUSAL: &str = "refused by the program";
+
+/// Is in the message of a failure that no reader comes to.
+pub const UNNEEDED: &str = "unneeded";
 
 /// Something that a program may use. Sources, sinks, forks and simple built-ins are always allowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -57,6 +61,9 @@ pub enum Feature {
     Try,
     /// `keep_going`, with commands that fail until the run is resumed
     KeepGoing,
+    /// What timing mustn't decide: failures that no reader needs, `stop_early`, `after` on sinks, and commands whose
+    /// input fails
+    Races,
 }
 
 #[derive(Clone, Debug)]
@@ -100,7 +107,11 @@ impl Generated {
 
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut dice = Dice::new(seed, "program");
-    let mut features = dice.subset(&recipe.features);
+    // It is drawn apart, so that a recipe without it gives the programs that seeds were recorded with.
+    let mut features = dice.subset(&recipe.features.iter().copied().filter(|&it| it != Feature::Races).collect());
+    if recipe.features.contains(&Feature::Races) && Dice::new(seed, "races").percent(40) {
+        features.insert(Feature::Races);
+    }
     // Without cuts, most faults have nothing to hit.
     if recipe.features.contains(&Feature::Engines) && dice.percent(85) {
         features.insert(Feature::Engines);

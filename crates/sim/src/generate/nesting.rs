@@ -39,7 +39,7 @@ impl Generator {
 
     fn treatment_scope(caller: &Scope, copies: u64, vars: Vec<Var>) -> Scope {
         let (copies, depth, on_failure) = (caller.copies * copies, caller.depth + 1, caller.on_failure);
-        Scope { vars, at: "{at}".into(), copies, depth, on_failure, ..Scope::main() }
+        Scope { vars, at: "{at}".into(), copies, depth, on_failure, is_search: caller.is_search, ..Scope::main() }
     }
 
     pub(super) fn call(&mut self, scope: &mut Scope) {
@@ -134,7 +134,7 @@ impl Generator {
         let (item, count) = (self.name("i"), self.dice.range(1..=(ITEMS_MAX * 2 / scope.copies).clamp(2, ITEMS_MAX)));
         let (items, mut inner) = self.items(scope, &item, count);
         let keep_going = self.sometimes(Feature::KeepGoing, 50);
-        if keep_going {
+        if keep_going && !scope.is_search {
             inner.on_failure = inner.on_failure.max(OnFailure::KeepGoing);
         }
         let place = self.place(&inner);

@@ -57,6 +57,8 @@ pub struct Scope {
     /// Whether a pool may stand here.
     pub in_each: bool,
     pub on_failure: OnFailure,
+    /// Whether it is inside an `each` with `stop_early`.
+    pub is_search: bool,
 }
 
 impl Scope {
@@ -71,6 +73,7 @@ impl Scope {
             depth: 0,
             in_each: false,
             on_failure: OnFailure::EndRun,
+            is_search: false,
         }
     }
 
@@ -80,7 +83,7 @@ impl Scope {
 
     /// Inside a `try`, timing decides how far a skipped command gets, so the oracle couldn't say what a sink holds.
     pub fn allows_sinks(&self) -> bool {
-        self.on_failure != OnFailure::Catch
+        self.on_failure != OnFailure::Catch && !self.is_search
     }
 
     /// Takes note of what an inner scope has read.

@@ -13,7 +13,7 @@ impl Generator {
     pub(super) fn step(&mut self, scope: &mut Scope) {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
-        let steps: [(bool, usize, Step); 19] = [
+        let steps: [(bool, usize, Step); 21] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
@@ -21,6 +21,8 @@ impl Generator {
             (self.has(Feature::Joins), 3, Self::concat),
             (self.has(Feature::Joins), 1, Self::zip),
             (self.has(Feature::Stops), 2, Self::stop),
+            (self.has(Feature::Races) && !scope.is_search, 2, Self::overrun),
+            (nest && self.has(Feature::Races), 2, Self::search),
             (self.has(Feature::Blocks), 3, Self::block),
             (self.has(Feature::Gzip), 1, Self::gzip),
             (self.has(Feature::Files), 1, |this, scope| this.make(scope, Kind::Files)),
@@ -91,7 +93,11 @@ impl Generator {
 
     fn sink(&mut self, scope: &mut Scope) {
         let data = self.read(scope, Kind::Bytes);
-        let call = format!("{} | {}{}", data.name, self.sink_call(scope), self.place(scope));
+        let mut sink = self.sink_call(scope);
+        if self.sometimes(Feature::Races, 40) {
+            sink.insert_str(sink.len() - 1, &format!(", after: [{}]", self.read(scope, Kind::Int).name));
+        }
+        let call = format!("{} | {sink}{}", data.name, self.place(scope));
         if self.sometimes(Feature::Blocks, 40) {
             self.bind(scope, Kind::Int, BLOCK_BYTES, &call);
         } else {

@@ -1,13 +1,14 @@
 //! Runs a program one node at a time, over whole streams. It knows nothing of engines, offsets or limits.
 
 use super::{Choice, Ending, History};
+use crate::generate::UNNEEDED;
 use crate::scenario::{BUILTINS, Scenario};
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
 use offshoot_graph::{
     Command, Expr, Failure, FileHeader, Graph, GraphId, Node, OnFailure, Op, Piece, Place, Shape, Type, Value, item,
 };
-use offshoot_treatment::{Failing, Input, Output, Start, Want, catching};
+use offshoot_treatment::{Failing, Fails, Hidden, Input, Output, Start, Want, catching};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -50,6 +51,8 @@ pub struct Reference {
     pub abandoned: Vec<String>,
     /// Whether it reaches a `fail` that nothing catches.
     pub refused: bool,
+    /// Whether a caught command's input fails. It takes back what it printed, which restarts its readers as a retry does.
+    pub takes_back: bool,
     /// Checked commands that had to run, and have no accepted attempt on their input.
     pub untested: Vec<String>,
     /// Commands that depend on no command which had an attempt rejected.
@@ -82,7 +85,7 @@ struct Interpreter<'a> {
 }
 
 impl Interpreter<'_> {
-    /// It is `certain` to run unless it is in an item of an `each` whose readers might stop first.
+    /// It is `certain` to run unless it is in an item of an `each` with `stop_early`.
     fn graph(&mut self, id: GraphId, mut variables: Vec<Value>, inputs: Vec<Stream>, certain: bool) -> Outputs {
         let graph = &self.scenario.program.graphs[id as usize];
         for value in &graph.values {
@@ -155,13 +158,24 @@ impl Interpreter<'_> {
                 let chosen = if eval(condition, variables)?.as_bool() { then } else { otherwise };
                 self.graph(*chosen, args, inputs, certain)
             }
-            Op::Each { body, .. } => {
+            Op::Each { body, stop_early, .. } => {
                 let mut joined = vec![(Vec::new(), None); node.outputs.len()];
                 let mut retried = false;
                 for (item, data) in entries(&graph.wires[node.inputs[0] as usize], &inputs[0]) {
                     let args = args.iter().cloned().chain([item]).collect();
                     let inputs = data.into_iter().chain(inputs[1..].iter().cloned()).collect();
-                    let results = self.graph(*body, args, inputs, certain && node.outputs.is_empty())?;
+                    let results = self.graph(*body, args, inputs, certain && stop_early.is_none());
+                    // No program needs an item that fails in these ways, so what would come to one is wrong anyway.
+                    let has_failed = |results: &Vec<Stream>| results.last().is_some_and(|last| !last.pieces.is_empty());
+                    let results = match results {
+                        Ok(results) if !(stop_early.is_some() && has_failed(&results)) => results,
+                        Err(why) if !why.contains(UNNEEDED) => return Err(why),
+                        _ => {
+                            let count = joined.len() - usize::from(stop_early.is_some());
+                            joined[..count].iter_mut().for_each(|(_, caught)| *caught = Some(UNCAUGHT));
+                            break;
+                        }
+                    };
                     for ((pieces, caught), result) in joined.iter_mut().zip(results) {
                         pieces.extend(result.iter().filter(|_| caught.is_none()).cloned());
                         *caught = result.caught.max(*caught);
@@ -193,7 +207,9 @@ impl Interpreter<'_> {
         if name == "write" || name == "append" {
             let content = data(&inputs[0]).flat_map(|data| data.iter().copied()).collect::<Vec<u8>>();
             let (path, count) = (args[0].to_text(), Value::Int(content.len() as i64));
-            self.reference.abandoned.extend((name == "write" && inputs[0].caught.is_some()).then(|| path.clone()));
+            self.reference
+                .abandoned
+                .extend(((name == "write" || content.is_empty()) && inputs[0].caught.is_some()).then(|| path.clone()));
             let result = Stream { caught: inputs[0].caught, ..block(&count) };
             let earlier = self.reference.outputs.insert(path.clone(), content);
             return earlier.map_or(Ok(result), |_| Err(format!("{path} is written twice")));
@@ -214,7 +230,9 @@ impl Interpreter<'_> {
         let failed = |fault| format!("{name}: {fault:?}");
         let builtin = BUILTINS.get(name).ok_or_else(|| format!("no built-in is called {name}"))?;
         let treatment = (builtin.start)(start);
-        let mut treatment = if node.outputs.len() > 1 { catching(treatment) } else { treatment }.map_err(failed)?;
+        let mut treatment =
+            if matches!(builtin.fails, Fails::OnInput | Fails::InLambdas) { catching(treatment) } else { treatment }
+                .map_err(failed)?;
         let mut readers: Vec<_> = inputs.iter().map(|stream| stream.iter().cloned()).collect();
         let mut out = Output::new(1 << 16);
         loop {
@@ -223,12 +241,17 @@ impl Interpreter<'_> {
                     (Some(piece), _) => Input::Piece(piece),
                     (None, None) => Input::End,
                     (None, Some(level)) if treatment.take_failure(level, &mut out) => continue,
+                    (None, Some(level)) if name == Hidden::Until.name() => return Ok(Stream::failed(level)),
                     (None, caught) => return Ok(Stream { caught, ..out.pieces.into() }),
                 },
                 Want::Room => Input::Room,
                 Want::Nothing => match treatment.failing() {
                     None => return Ok(out.pieces.into()),
                     Some(Failing::Caught { level }) => return Ok(Stream { caught: Some(level), ..out.pieces.into() }),
+                    Some(Failing::Own(why)) if node.outputs.len() == 1 => {
+                        let failed = Stream { caught: Some(UNCAUGHT), ..out.pieces.into() };
+                        return if why.contains(UNNEEDED) { Ok(failed) } else { Err(format!("{name}: {why}")) };
+                    }
                     Some(Failing::Own(why)) => {
                         *own_failure = Some(why);
                         return Ok(Stream { caught: Some(0), ..out.pieces.into() });
@@ -247,6 +270,9 @@ impl Interpreter<'_> {
 
     fn command(&mut self, command: &Command, variables: &[Value], inputs: &[Stream], certain: bool) -> Outputs {
         if let Some(level) = inputs.iter().filter_map(|input| input.caught).max() {
+            let takes_back = command.on_failure == OnFailure::Catch;
+            (self.reference.takes_back, self.retried) =
+                (self.reference.takes_back || takes_back, self.retried || takes_back);
             return Ok(vec![Stream::failed(level); 5]);
         }
         let spec = command.specify(|expr| offshoot_graph::eval(expr, variables, VALUE_BYTES_MAX));

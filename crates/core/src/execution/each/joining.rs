@@ -18,7 +18,7 @@ impl Execution {
     /// Says whether the node is still running afterwards.
     pub(super) fn join_items(&mut self, id: NodeId) -> bool {
         let ports = self.nodes[id].outs.len();
-        while !self.each(id).items.is_empty() {
+        while !self.each(id).items.is_empty() && self.may_join_head(id) {
             let joined = (0..ports).filter(|&port| self.join_output(id, port)).count() == ports;
             let each = self.each(id);
             if !joined || each.items[0].done.is_none() || (each.items.len() == 1 && each.filling.is_some()) {
@@ -30,6 +30,9 @@ impl Execution {
                 self.go_back(id, Going::ToRollBack, |_| false);
                 return false;
             }
+            if !self.end_search_if_failed(id) {
+                return false;
+            }
         }
         true
     }
@@ -38,7 +41,11 @@ impl Execution {
     fn note_failures(&mut self, id: NodeId) {
         let each = self.each(id);
         let checkpoint = each.items[0].done.as_ref().expect("it is done");
-        if checkpoint.uncaught.is_none() && !each.cut_short && !checkpoint.outs.iter().any(|pos| pos.end.is_failure()) {
+        if each.head_failure.is_none()
+            && checkpoint.uncaught.is_none()
+            && !each.cut_short
+            && !checkpoint.outs.iter().any(|pos| pos.end.is_failure())
+        {
             return;
         }
         let (uncaught, outs) = (checkpoint.uncaught.clone(), checkpoint.outs.clone());
@@ -48,6 +55,7 @@ impl Execution {
         for (end, pos) in each.ends.iter_mut().zip(outs).filter(|(_, pos)| pos.end.is_failure()) {
             *end = pos.end.max(*end);
         }
+        self.fail_search(id);
     }
 
     /// Says whether all of this output of the head item has been joined.
@@ -55,12 +63,24 @@ impl Execution {
         let (reader, out) = (self.head_join(id, port).reader, self.nodes[id].outs[port]);
         if let Some(offset) = self.streams.rollback(reader) {
             self.roll_back_join(id, port, offset);
+            // Its readers may want it again, so they have their say before more is passed over.
+            if self.each(id).stopping {
+                self.wake(id);
+                return false;
+            }
         }
+        let is_result = port < self.results(id).len();
         if self.each(id).stopping {
+            self.head_join(id, port).has_gap |= is_result;
+        } else if self.head_join(id, port).has_gap {
+            self.roll_back_join(id, port, 0);
+        }
+        if self.is_let_go(id, port) {
             self.streams.stop(reader);
             return self.streams.finish_reading(reader);
         }
-        let dropping = self.each(id).ends[port].is_failure();
+        let each = self.each(id);
+        let dropping = each.ends[port].is_failure() || (each.stopping && is_result);
         loop {
             let (from, room) = (self.streams.pos(reader), if dropping { u64::MAX } else { self.streams.room(out) });
             let next = self.streams.peek(reader, room);
@@ -79,6 +99,9 @@ impl Execution {
                 }
                 Next::Pieces(pieces) => {
                     self.streams.advance(reader, pieces[pieces.len() - 1].1);
+                    if !is_result {
+                        self.note_needed_failure(id, &pieces[0].0);
+                    }
                     self.streams.produce(out, pieces.into_iter().map(|(piece, _)| piece).filter(|_| !dropping));
                 }
             }
@@ -89,16 +112,14 @@ impl Execution {
     fn roll_back_join(&mut self, id: NodeId, port: usize, offset: u64) {
         let item_start = (Pos::START, self.each(id).head_outs[port]);
         let join = self.head_join(id, port);
+        join.has_gap = false;
         join.barriers.retain(|(inside, _)| inside.offset <= offset);
         let (reader, (inside, joined)) = (join.reader, join.barriers.last().copied().unwrap_or(item_start));
         self.streams.seek(reader, inside);
+        if port == self.results(id).len() {
+            self.each(id).head_failure = None;
+        }
         self.streams.roll_back(self.nodes[id].outs[port], joined);
-    }
-
-    pub(super) fn stop_joining(&mut self, id: NodeId) {
-        let joins = self.each(id).items.iter().flat_map(|item| &item.joins);
-        let readers: Vec<ReaderId> = joins.map(|join| join.reader).collect();
-        readers.into_iter().for_each(|reader| self.streams.stop(reader));
     }
 
     /// Drops a joined item. Says whether it saw the same outer connections as those before it.
@@ -110,6 +131,7 @@ impl Execution {
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
         let each = self.each(id);
         (each.head, each.head_outs, each.rereads) = (each.head + 1, head_outs, 0);
+        each.head_is_needed = false;
         each.sinks.extend(checkpoint.inner);
         if !each.stopping {
             (0..self.nodes[id].outs.len()).for_each(|port| self.streams.checkpoint_barrier(self.nodes[id].outs[port]));

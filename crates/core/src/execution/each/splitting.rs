@@ -39,7 +39,7 @@ impl Execution {
 
     fn has_place(&mut self, id: NodeId) -> bool {
         let crowded = self.item_nodes >= (self.limits.buffer_bytes / BUFFER_BYTES_A_NODE).max(ITEM_NODES_MIN);
-        let each = self.each(id);
+        let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
         let (items, running, width) = (each.items.len() as u64, each.running, each.width);
         items == 0
             || (running < width && !crowded && (items < width.saturating_mul(BACKLOG_WIDTHS) || !self.is_held_back(id)))
@@ -51,8 +51,8 @@ impl Execution {
     }
 
     fn next_item(&mut self, id: NodeId) -> bool {
-        let each = self.each(id);
-        each.exhausted |= each.stopping;
+        let (runs_all, each) = (self.runs_every_item(id), self.each(id));
+        each.exhausted |= each.stopping && !runs_all;
         if each.exhausted {
             return false;
         }
@@ -110,7 +110,7 @@ impl Execution {
             self.streams.set_eager(output, eager);
             let reader = self.add_reader(output, Consumer::Node(id));
             self.streams.seek(reader, Pos::START);
-            Join { reader, barriers: Vec::new() }
+            Join { reader, barriers: Vec::new(), has_gap: false }
         };
         let joins = outputs.iter().map(join).collect();
         let read = self.streams.pos(self.items_reader(id));
@@ -119,6 +119,9 @@ impl Execution {
         each.items.push_back(Item { start, frame, body, joins, done: None });
         each.running += 1;
         each.filling = body;
+        if each.stopping {
+            self.stop_joining(id, number);
+        }
         if !waits {
             self.wake(id);
         }
@@ -135,7 +138,7 @@ impl Execution {
     /// the next item would wait behind this one's body.
     fn fill_body(&mut self, id: NodeId, body: StreamId) -> bool {
         let reader = self.items_reader(id);
-        let eager = self.has_place(id) && !self.each(id).stopping;
+        let eager = self.has_place(id) && (!self.each(id).stopping || self.runs_every_item(id));
         self.streams.set_eager(body, eager);
         let (from, room) = (self.streams.pos(reader), self.streams.room(body));
         let pieces = match self.streams.peek(reader, room) {
