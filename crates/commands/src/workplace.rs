@@ -18,6 +18,7 @@ const LOCK: &str = "offshoot.lock";
 pub struct Workplace {
     pub folder: PathBuf,
     lock: File,
+    lock_path: PathBuf,
     /// The first tag of the last guard that was noted.
     noted: Option<u64>,
 }
@@ -34,20 +35,14 @@ impl Workplace {
                 created => break created.map(|()| folder)?,
             }
         };
-        // The file gets its name only once it is locked.
-        let unnamed = folder.join("new");
-        let locked = File::create_new(&unnamed).and_then(|lock| {
-            // Where there are no locks, nobody else can take this one either.
-            _ = lock.try_lock();
-            fs::rename(&unnamed, folder.join(LOCK)).map(|()| lock)
-        });
-        let lock = locked.inspect_err(|_| _ = remove_tree(&folder))?;
-        Ok(Self { folder, lock, noted: None })
+        let opened = offshoot_filetree::mark_own(&folder).and_then(|()| open_lock(&folder));
+        let (lock, lock_path) = opened.inspect_err(|_| _ = remove_tree(&folder))?;
+        Ok(Self { folder, lock, lock_path, noted: None })
     }
 
     /// False once a guard that failed, or a cleaner of temporary files, has removed it.
     pub fn stands(&self) -> bool {
-        is_own(&self.folder) && self.folder.join(LOCK).exists()
+        is_own(&self.folder) && self.lock_path.exists()
     }
 
     /// Gives whether the guard is new here.
@@ -59,6 +54,16 @@ impl Workplace {
         self.noted = Some(first_tag);
         Ok(true)
     }
+}
+
+/// The file gets the name that others look for only once it is locked. If it can't be, they leave the folder alone.
+fn open_lock(folder: &Path) -> io::Result<(File, PathBuf)> {
+    let (first, last) = (folder.join("unlocked"), folder.join(LOCK));
+    let file = File::create_new(&first)?;
+    if file.try_lock().is_err() {
+        return Ok((file, first));
+    }
+    fs::rename(&first, &last).map(|()| (file, last))
 }
 
 fn is_own(folder: &Path) -> bool {

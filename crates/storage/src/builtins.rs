@@ -45,6 +45,12 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         "Replays what `_store` has kept under `key`.",
     ),
     (
+        "_follow<T>(key: String) -> Stream<T>",
+        sources::stored::follow,
+        Fails::Never,
+        "Gives what `_store` keeps under `key`, as it is acknowledged.",
+    ),
+    (
         "_missing_read<T>(path: String) -> Stream<T>",
         sources::missing::file,
         Fails::Never,

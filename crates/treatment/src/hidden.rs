@@ -30,6 +30,7 @@ hidden! {
     Fail "_fail"
     Failure "_failure"
     Failures "_failures"
+    Follow "_follow"
     Item "_item"
     MissingRead "_missing_read"
     MissingReadFiles "_missing_read_files"

@@ -105,6 +105,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
                 attempt.resources.on_disk(move || names.iter().for_each(|name| NamedPipe::remove(name))).await;
                 shortage.wait(&error).await?;
             }
+            Err(error) if !folder.root.exists() => return Err(trouble("its folder has been removed", error)),
             Err(error) => {
                 let program = argv[0].clone();
                 return Err(not_started(&attempt.resources.on_disk(move || explain(&program, &work, &error)).await));

@@ -89,6 +89,7 @@ impl<'a> Territory<'a> {
             Op::Each { .. } if !checkpoint.done => {
                 checkpoint.state[..].try_into().is_ok_and(|joined| u64::from_le_bytes(joined) <= OFFSET_MAX)
             }
+            Op::Command(_) if step.contents.has(crate::plan::Contents::LIVE) => checkpoint.state.is_empty(),
             _ => checkpoint.done && checkpoint.state.is_empty(),
         };
         require(fits, "a checkpoint that its step couldn't have made")

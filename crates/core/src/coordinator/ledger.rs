@@ -120,7 +120,7 @@ impl Coordinator {
         if is_progress {
             self.ledger.restarts = 0;
         }
-        commit.cut.iter().for_each(|(path, _)| self.on_stored(path));
+        commit.cut.iter().filter(|(_, checkpoint)| checkpoint.done).for_each(|(path, _)| self.on_stored(path));
         let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());
         let acks = sinks.map(|(_, checkpoint)| checkpoint.state.clone()).collect();
         let entries = commit.updates().map(Entry::Update).collect();

@@ -24,7 +24,7 @@ impl Coordinator {
             ToRoot::Claim { path, .. } => {
                 let (_, step) = self.territory_of(path).step(path)?;
                 require(
-                    matches!(&step.node.op, Op::Command(command) if command.has(offshoot_graph::CommandOption::Once)),
+                    matches!(step.node.op, Op::Command(_)) && step.contents.has(crate::plan::Contents::ONCE),
                     "a claim that needs none",
                 )
             }

@@ -69,6 +69,10 @@ pub(crate) struct CommandRun {
 }
 
 impl CommandRun {
+    pub(super) fn has_started(&self) -> bool {
+        matches!(self.stage, Stage::Started)
+    }
+
     fn is_spawned(&self) -> bool {
         !matches!(self.stage, Stage::AwaitingSecrets(_))
     }
@@ -95,12 +99,15 @@ impl Execution {
     }
 
     pub(super) fn begin_command(&mut self, id: NodeId, command: &Command, values: &Evaluator) -> Result<(), Fault> {
+        if self.is_live(id) && self.drop_unacknowledged_output(id) {
+            return Ok(());
+        }
         let mut spec = command.specify(|expr| eval(expr, &values.variables, values.value_bytes_max))?;
         spec.read = STREAMS.map(|output| self.is_read(id, output));
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = spec.retries;
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
-        spec.held = spec.once;
+        spec.held = spec.once || spec.live;
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
@@ -160,9 +167,10 @@ impl Execution {
     }
 
     fn spawn(&mut self, id: NodeId) {
-        if self.nodes[id].step().contents.has(Contents::UNREPEATABLE) {
-            (0..self.nodes[id].outs.len())
-                .for_each(|port| self.streams.roll_back(self.nodes[id].outs[port], Pos::START));
+        if self.nodes[id].step().contents.has(Contents::UNREPEATABLE) || self.is_live(id) {
+            let node = &self.nodes[id];
+            let start = |port: usize| node.checkpoints.last().map_or(Pos::START, |checkpoint| checkpoint.outs[port]);
+            node.outs.iter().enumerate().for_each(|(port, &out)| self.streams.roll_back(out, start(port)));
         }
         self.seek_inputs(id);
         let run = self.command(id);
@@ -205,6 +213,7 @@ impl Execution {
         if let Some(id) = self.claiming(command) {
             self.note_start(id);
             self.order(id, CommandOrder::Go);
+            self.wake_followers(id);
         }
     }
 
@@ -336,6 +345,10 @@ impl Execution {
 
     /// How much it had printed when its input failed is down to timing, so that is taken back.
     fn skip_command(&mut self, id: NodeId, end: End) {
+        if self.is_live(id) && self.command(id).has_started() {
+            // Its readers have some of its output, and so can't be skipped.
+            return self.fail_command(id, "its input failed", None);
+        }
         if self.command(id).on_failure == OnFailure::Catch {
             self.nodes[id].outs.clone().into_iter().for_each(|out| self.streams.roll_back(out, Pos::START));
         }
@@ -387,7 +400,12 @@ impl Execution {
             }
             CommandEvent::Output { output, pieces } => {
                 self.command(id).reading[output as usize] = false;
-                self.streams.produce(self.nodes[id].outs[output as usize], pieces);
+                let out = self.nodes[id].outs[output as usize];
+                if self.is_live(id) {
+                    self.produce_live(id, out, pieces, output == CommandOutput::Files);
+                } else {
+                    self.streams.produce(out, pieces);
+                }
             }
             CommandEvent::Log(text) => {
                 let run = self.command(id);
@@ -450,7 +468,7 @@ impl Execution {
     fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
         let is_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let (name, run) = (self.node_name(id), self.command(id));
-        let is_spent = is_once && matches!(run.stage, Stage::Started) && run.on_failure != OnFailure::Catch;
+        let is_spent = is_once && run.has_started() && run.on_failure != OnFailure::Catch;
         let advice = if is_spent {
             format!(". To run it another time, `resume` needs `--again '{name}'`")
         } else {
@@ -458,11 +476,12 @@ impl Execution {
         };
         let message = &format!("{message}{advice}");
         let failure = Failure::new(&self.step_name(id), message, exit_code);
+        let is_followed = self.is_live(id) && self.command(id).has_started();
         match self.command(id).on_failure {
-            OnFailure::EndRun => {
+            OnFailure::KeepGoing if !is_followed => self.fail_step(id, failure, true),
+            OnFailure::EndRun | OnFailure::KeepGoing => {
                 self.fail(Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
             }
-            OnFailure::KeepGoing => self.fail_step(id, failure, true),
             OnFailure::Catch => {
                 let failure = failure.with_log(&self.command(id).last_logged);
                 self.give_last(id, CommandOutput::Failures, &failure.to_value());

@@ -20,6 +20,7 @@ mod frame;
 mod groups;
 mod guests;
 mod hand_offs;
+mod live;
 mod names;
 mod node;
 mod recovery;

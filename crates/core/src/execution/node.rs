@@ -194,7 +194,11 @@ impl Execution {
     }
 
     fn begin(&mut self, id: NodeId) -> Result<(), Fault> {
-        if !self.is_past_gate(id) || !self.read_blocks(id) || self.holds_gate(id) || self.drop_foreign_checkpoints(id) {
+        if !(self.is_past_gate(id) || self.follows_running_command(id))
+            || !self.read_blocks(id)
+            || self.holds_gate(id)
+            || self.drop_foreign_checkpoints(id)
+        {
             return Ok(());
         }
         let node = &self.nodes[id];

@@ -1,7 +1,7 @@
 //! What a step or a graph holds, at any depth.
 
 use super::bodies;
-use offshoot_graph::CommandOption::{Once, Repeatable, Retries};
+use offshoot_graph::CommandOption::{Live, Once, Repeatable, Retries};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ impl Contents {
     /// A command whose failure leaves the rest of the run going.
     pub const KEEPS_GOING: Self = Self(128);
     pub const EACH: Self = Self(256);
+    /// A `live` command. It is also `ONCE`, but not `UNREPEATABLE`: all that comes out of its store is acknowledged.
+    pub const LIVE: Self = Self(1 << 13);
     /// A `once` command that doesn't start before some of its piped input has come.
     pub const CLAIMED_ON_INPUT: Self = Self(1 << 14);
     /// Something that may read its input a second time while its engine lives on.
@@ -111,6 +113,9 @@ impl<'a> Inventory<'a> {
     pub fn of(&self, op: &Op) -> Contents {
         let inside = bodies(op).fold(Contents::default(), |all, body| all.with(self.graphs[body as usize], true));
         match op {
+            Op::Command(command) if command.has(Live) => {
+                Contents::COMMAND.with(Contents::ONCE, true).with(Contents::LIVE, true)
+            }
             Op::Command(command) => Contents::COMMAND
                 .with(Contents::UNREPEATABLE, !command.has(Repeatable) || command.has(Once))
                 // Its failure is then part of its output, and one attempt may fail where the next doesn't.

@@ -67,8 +67,8 @@ impl Draft {
     }
 
     /// Adds a command whose outputs go to the root's store, and are read from there once they are acknowledged.
-    /// `variables` counts the graph's variables.
-    pub fn push_stored(&mut self, mut command: Node, counts: &[u32], variables: u32) {
+    /// Those of a live one are followed as they grow. `variables` counts the graph's variables.
+    pub fn push_stored(&mut self, mut command: Node, counts: &[u32], variables: u32, is_live: bool) {
         let (label, at) = (command.label.clone(), self.graph.nodes.len());
         let mut stored = Vec::new();
         for (port, wire) in command.outputs.iter_mut().enumerate() {
@@ -88,7 +88,10 @@ impl Draft {
             if counts[seen as usize] > 0 {
                 self.gates.push((self.graph.nodes.len(), at));
                 self.graph.nodes.push(keyed(key, node(&label, Op::Value, &[], &[ready])));
-                self.graph.nodes.push(keyed(ready, node(&label, builtin("_stored"), &[], &[seen])));
+                self.graph.nodes.push(keyed(
+                    ready,
+                    node(&label, builtin(if is_live { "_follow" } else { "_stored" }), &[], &[seen]),
+                ));
             }
         }
     }

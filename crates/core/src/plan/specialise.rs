@@ -194,8 +194,9 @@ impl Planner<'_> {
         for node in std::mem::take(&mut draft.graph.nodes) {
             let contents = self.inventory.of(&node.op);
             let stored = contents.has(Contents::ONCE) || feeds_once(&node, &demands);
-            if matches!(node.op, Op::Command(_)) && contents.has(Contents::UNREPEATABLE) && stored {
-                draft.push_stored(node, &counts, variables);
+            let is_live = contents.has(Contents::LIVE);
+            if matches!(node.op, Op::Command(_)) && (is_live || contents.has(Contents::UNREPEATABLE)) && stored {
+                draft.push_stored(node, &counts, variables, is_live);
             } else if stored && Hidden::of(&node.op) == Some(Hidden::Until) {
                 // All that a `once` command reads must be the same on every attempt, so this sink starts late instead.
                 let (inputs, blocks) = node.inputs.split_at(1);
@@ -261,7 +262,8 @@ impl Planner<'_> {
         let nondeterministic_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].nondeterministic);
         let nondeterministic_in = blanket || reads(&node).any(|wire| wires[wire as usize].nondeterministic);
         let stored = feeds_once(&node, demands);
-        let varies = nondeterministic_in || (contents.has(Contents::UNREPEATABLE) && !(composite && stored));
+        let is_live = contents.has(Contents::LIVE) && !composite;
+        let varies = nondeterministic_in || is_live || (contents.has(Contents::UNREPEATABLE) && !(composite && stored));
         let costly_in = node.inputs.iter().any(|&wire| wires[wire as usize].costly);
         let costly = contents.has(Contents::COMMAND) || (costly_in && !contents.has(Contents::HAND_OFF));
         let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);

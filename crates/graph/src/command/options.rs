@@ -121,4 +121,6 @@ options! {
         "`true` logs `stdout` even if it is read. `stderr` is always logged."
     KeepOptional keep_optional: Globs, keyed: true,
         "Like `keep`, but these may match nothing."
+    Live live: Flag, keyed: false, not_with(Retries, "never runs twice"), not_with(Repeatable, "is never run again"),
+        "`true` for a camera or a server. Its output is saved, and can be acknowledged, while it runs. Otherwise like `once`."
 }

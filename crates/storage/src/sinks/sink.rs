@@ -50,6 +50,14 @@ impl Sinks {
         self.stored.get(id)
     }
 
+    /// How much of a stored stream is acknowledged, and whether that is all of it.
+    pub fn stored_so_far(root: &Root, id: u64) -> Result<(u64, bool)> {
+        let sinks = root.sinks.lock();
+        let (whole, open) = (sinks.stored_len(id)?, sinks.open.get(&id).cloned());
+        drop(sinks);
+        Ok(whole.map_or_else(|| (open.map_or(0, |sink| sink.lock().published.log.len), false), |len| (len, true)))
+    }
+
     pub fn settle(&mut self, state: &SinkState) {
         self.open.remove(&state.id);
         self.settled.insert(state.id, state.digest());

@@ -1,12 +1,17 @@
-//! `_stored`: replays what `_store` has kept.
+//! `_stored` replays what `_store` has kept, and `_follow` does so while that still grows.
 
 use crate::encoding::{decode_state, encode};
 use crate::error::{Result, fail};
+use crate::sinks::Sinks;
 use crate::sinks::stored::{id, read_piece};
 use crate::staging::Segments;
 use crate::store::Store;
 use offshoot_treatment::{Input, Output, Start, Treatment, Want};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How often a stream that may grow is looked at. Its commits are several times further apart.
+const FOLLOW_PERIOD: Duration = Duration::from_millis(50);
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (root, id) = (store.root()?, id(start.args[0].as_bytes()));
@@ -14,21 +19,42 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         return fail(format!("the output of `{}` is wanted before it has been stored", start.args[0].to_text()));
     };
     let offset = decode_state(start.state)?.unwrap_or(0);
-    Ok(Box::new(Replay { segments: Segments::new(root, id), offset, len }))
+    Ok(Box::new(Replay { segments: Segments::new(root, id), offset, len, growing: None }))
+}
+
+pub fn follow(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let (id, offset) = (id(start.args[0].as_bytes()), decode_state(start.state)?.unwrap_or(0));
+    Ok(Box::new(Replay {
+        segments: Segments::new(store.root()?, id),
+        offset,
+        len: 0,
+        growing: Some((store.clone(), id)),
+    }))
 }
 
 struct Replay {
     segments: Segments,
     offset: u64,
     len: u64,
+    /// Where to ask for its length, until that is final.
+    growing: Option<(Arc<Store>, u64)>,
 }
 
 impl Treatment for Replay {
     fn wants(&self) -> Want {
-        if self.offset < self.len { Want::Room } else { Want::Nothing }
+        if self.offset < self.len || self.growing.is_some() { Want::Room } else { Want::Nothing }
     }
 
     fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
+        if let Some((store, id)) = &self.growing {
+            let (len, is_whole) = Sinks::stored_so_far(store.root()?, *id)?;
+            self.len = len;
+            if is_whole {
+                self.growing = None;
+            } else if self.offset >= len {
+                std::thread::sleep(FOLLOW_PERIOD);
+            }
+        }
         let end = self.len.min(self.offset.saturating_add(out.room() as u64));
         while self.offset < end {
             let (piece, next) = read_piece(&mut self.segments, self.offset)?;

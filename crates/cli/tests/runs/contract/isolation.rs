@@ -84,9 +84,10 @@ fn a_run_listens_on_loopback_and_ignores_clients_without_its_keys() {
 #[test]
 fn commands_run_outside_the_project_and_leave_nothing() {
     let folder = Folder::new();
+    let neighbour = tempfile::Builder::new().prefix("osh-").tempdir_in(offshoot_os::disk_temp_dir()).unwrap();
     let ended = folder.start_body("concat(sh('''pwd'''), sh('''pwd''') on engine()) | stdout()", "").succeeds();
     let places: Vec<_> = ended.text().lines().map(std::path::Path::new).collect();
-    assert_eq!(places.len(), 2);
+    assert!(places.len() == 2 && neighbour.path().exists());
     for place in places {
         assert!(!place.starts_with(folder.root()) && place.as_os_str().len() <= 32);
         let made = place.strip_prefix(offshoot_os::disk_temp_dir()).unwrap().iter().next().unwrap();

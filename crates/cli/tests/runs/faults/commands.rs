@@ -304,3 +304,53 @@ fn a_redone_command_may_choose_the_other_branch_for_the_same_path() {
         assert_eq!(folder.text("out"), "other");
     }
 }
+
+#[test]
+fn live_output_is_acknowledged_while_the_command_runs_and_outlives_its_reader() {
+    let folder = Folder::new();
+    let body = r#"let camera = sh('''seq 100000; hold first; echo end; touch kept''', keep: ["kept"], live: true) on engine()
+        let reader = camera | xor(0) on engine()
+        reader | append("out")
+        camera.files | write_files("files")
+        "{camera.status}" | bytes() | write("status")"#;
+    let printed: String = (1..=100_000).map(|n| format!("{n}\n")).collect();
+    let mut run = folder.start_body(body, "");
+    run.until("the output is shown", |_| folder.has("out") && folder.text("out") == printed);
+    let reader = run.engine("reader/xor", 1);
+    run.lose(&reader);
+    folder.release("first");
+    run.succeeds();
+    assert!(folder.text("out") == printed + "end\n" && folder.has("files/kept"));
+    assert_eq!((folder.tally("first"), &*folder.text("status")), (1, "0"));
+}
+
+#[test]
+fn a_live_command_that_is_lost_appends_when_it_is_let_run_again() {
+    for place in ["", "on engine()"] {
+        let folder = Folder::new();
+        let body = format!(r#"sh('''echo take; hold go; echo end''', live: true) {place} | append("out")"#);
+        let mut run = folder.start_body(&body, "");
+        run.until_held("go", 1);
+        run.until("the output is shown", |_| folder.has("out") && folder.text("out") == "take\n");
+        let (state, _) = run.crash();
+        folder.resume(&state, "").ends("failed").assert_says("--again 'sh'");
+        let mut run = folder.resume(&state, "--again sh");
+        run.until("more is shown", |_| folder.text("out") == "take\ntake\n");
+        folder.release("go");
+        run.succeeds();
+        assert_eq!(folder.text("out"), "take\ntake\nend\n");
+    }
+}
+
+#[test]
+fn live_commands_feed_one_another_and_a_try_catches_their_failure() {
+    let folder = Folder::new();
+    let body = r#"let watched = try { sh('''echo a; hold go; echo b; exit 3''', live: true) }
+        watched.stdout | exec(["cat"], live: true) on engine() | append("out")
+        "{watched.ok}" | bytes() | write("ok")"#;
+    let mut run = folder.start_body(body, "");
+    run.until("the output is shown", |_| folder.has("out") && folder.text("out") == "a\n");
+    folder.release("go");
+    run.succeeds();
+    assert_eq!([folder.text("out"), folder.text("ok")], ["a\nb\n", "false"]);
+}

@@ -1,0 +1,67 @@
+//! What sets a `live` command apart from a `once` one.
+//!
+//! Both give their outputs only to the root's store. A live one also checkpoints after everything that it gives, so that
+//! it and its stores have cuts to commit while it runs, and its readers follow those. A checkpoint doesn't let the
+//! process carry on, though: another attempt needs the user's word, reads its inputs from their start, and appends.
+
+use super::recovery::Going;
+use super::{NodeId, State};
+use crate::checkpoints::{Checkpoint, Pos};
+use crate::execution::Execution;
+use crate::plan::Contents;
+use crate::streams::StreamId;
+use bytes::Bytes;
+use offshoot_graph::Piece;
+
+impl Execution {
+    /// For a command's node.
+    pub(super) fn is_live(&self, id: NodeId) -> bool {
+        self.nodes[id].step().contents.has(Contents::LIVE)
+    }
+
+    /// Whether the node waits for a live command that has started.
+    pub(super) fn follows_running_command(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let awaited = node.step().after.map(|step| self.frames[node.frame].nodes[step as usize]);
+        awaited.is_some_and(|it| {
+            self.is_live(it) && matches!(&self.nodes[it].state, State::Command(run) if run.has_started())
+        })
+    }
+
+    pub(super) fn wake_followers(&mut self, id: NodeId) {
+        let (node, frame) = (&self.nodes[id], self.nodes[id].frame);
+        let steps = node.plan.steps.iter().zip(self.frames[frame].nodes.clone());
+        let followers = Vec::from_iter(steps.filter(|(step, _)| step.after == Some(node.index as u32)).map(|it| it.1));
+        followers.into_iter().for_each(|follower| self.wake(follower));
+    }
+
+    /// Goes back to what is acknowledged, and gives whether it had to. Its stores might otherwise ask for less than a
+    /// later checkpoint has, once it has started and can't go back.
+    pub(super) fn drop_unacknowledged_output(&mut self, id: NodeId) -> bool {
+        let acknowledged = self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.progress());
+        let is_ahead = self.nodes[id].checkpoints.last().is_some_and(|last| last.progress() > acknowledged);
+        if is_ahead {
+            self.go_back(id, Going::ToRollBack, |checkpoint| checkpoint.progress() <= acknowledged);
+        }
+        is_ahead
+    }
+
+    /// `files` is checkpointed only between files, so that another attempt never appends to half of one.
+    pub(super) fn produce_live(&mut self, id: NodeId, out: StreamId, mut pieces: Vec<Piece>, is_files: bool) {
+        let whole = pieces.iter().rposition(|piece| !is_files || *piece == Piece::FileEnd).map_or(0, |at| at + 1);
+        let rest = pieces.split_off(whole);
+        if !pieces.is_empty() {
+            self.streams.produce(out, pieces);
+            let node = &self.nodes[id];
+            let mut outs = node.checkpoints.last().map_or(vec![Pos::START; node.outs.len()], |last| last.outs.clone());
+            outs[node.port_of(out)] = self.streams.head(out);
+            let mut checkpoint = Checkpoint { aligned: true, outs, ..self.checkpoint_here(id, Bytes::new()) };
+            checkpoint.ins[node.step().node.blocks.len()..].fill(Pos::START);
+            self.add_checkpoint(id, checkpoint);
+            self.streams.checkpoint_barrier(out);
+        }
+        if !rest.is_empty() {
+            self.streams.produce(out, rest);
+        }
+    }
+}
