@@ -2,7 +2,7 @@
 
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
-use offshoot_filetree::{Body, Glob, TreeReader, locate};
+use offshoot_filetree::{Body, Entry, Glob, TreeReader, locate};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileForm, FileHeader, Piece};
 use std::fs::File;
 use std::io;
@@ -15,10 +15,13 @@ pub struct Keep {
     all: Glob,
     /// Each glob that must match, with the exclusions.
     required: Vec<(Bytes, Glob)>,
+    /// What these match has been sent already.
+    emitted: Vec<Glob>,
 }
 
 struct Kept {
     reader: TreeReader,
+    left_out: Vec<Glob>,
     /// The file that is next, or under way. It is found ahead, so that the end is known without a request.
     current: Option<Current>,
 }
@@ -33,20 +36,24 @@ struct Current {
 }
 
 impl Keep {
-    pub fn new(spec: &CommandSpec) -> Step<Self> {
+    pub fn new(spec: &CommandSpec, emitted: Vec<Glob>) -> Step<Self> {
         let given = || spec.keep.iter().chain(&spec.keep_optional);
         let excludes = |glob: &&Bytes| glob.starts_with(b"!");
         let required = spec.keep.iter().filter(|glob| !excludes(glob) && spec.kept_form != FileForm::First);
         let alone = |glob: &Bytes| Ok((glob.clone(), Glob::confined(given().filter(excludes).chain([glob]))?));
         let keep = || {
-            Ok(Self { all: Glob::confined(given())?, required: required.map(alone).collect::<Result<_, String>>()? })
+            Ok(Self {
+                all: Glob::confined(given())?,
+                required: required.map(alone).collect::<Result<_, String>>()?,
+                emitted,
+            })
         };
         keep().map_err(CommandOutcome::Failed)
     }
 
     /// Follows a command's exit. It sends nothing unless every required glob matches or the command has failed.
-    pub async fn collect(self, attempt: &Attempt, work: PathBuf, result: &Step<i64>, reads: Reads) -> Step<()> {
-        let (spec, Self { all, required }) = (&attempt.spec, self);
+    pub async fn collect(self, attempt: &Attempt, work: PathBuf, result: &Step<i64>, reads: &mut Reads) -> Step<()> {
+        let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
         let has_succeeded = result.as_ref().is_ok_and(|&status| status == 0 || spec.check.is_some());
         if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
             let work = work.clone();
@@ -56,7 +63,7 @@ impl Keep {
         if !spec.read[CommandOutput::Files as usize] || spec.keep.is_empty() && spec.keep_optional.is_empty() {
             return Ok(());
         }
-        send(attempt, TreeReader::new(all.walk(work, None), spec.kept_form, fastrand::u64(1..)), reads).await
+        send(attempt, TreeReader::new(all.walk(work, None), spec.kept_form, fastrand::u64(1..)), emitted, reads).await
     }
 }
 
@@ -78,8 +85,8 @@ fn unmatched(required: &[(Bytes, Glob)], work: &Path) -> io::Result<Option<Strin
         .then(|| format!("it left no file that matches {} of its `keep`. {hint}", names.join(" or "))))
 }
 
-async fn send(attempt: &Attempt, reader: TreeReader, mut reads: Reads) -> Step<()> {
-    let mut kept = Kept { reader, current: None };
+pub async fn send(attempt: &Attempt, reader: TreeReader, left_out: Vec<Glob>, reads: &mut Reads) -> Step<()> {
+    let mut kept = Kept { reader, left_out, current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -94,7 +101,10 @@ async fn send(attempt: &Attempt, reader: TreeReader, mut reads: Reads) -> Step<(
 impl Kept {
     fn find_next(&mut self) -> io::Result<()> {
         self.current = None;
-        let Some(entry) = self.reader.next().transpose()? else { return Ok(()) };
+        let is_left_out = |entry: &Entry| self.left_out.iter().any(|glob| glob.matches(&entry.header.path));
+        let Some(entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
+            return Ok(());
+        };
         let mut current =
             Current { start: vec![entry.header.to_piece()], header: entry.header, file: None, sent: 0, length: 0 };
         match entry.body {

@@ -4,6 +4,7 @@
 //! no buffer while it waits.
 
 mod diagnosis;
+mod emit;
 mod folder;
 mod input;
 mod keep;
@@ -157,12 +158,14 @@ impl Attempt {
     }
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
-        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, file_reads] } = inbox;
-        let keep = keep::Keep::new(&self.spec)?;
+        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads] } = inbox;
+        let emitted = emit::Pattern::all(&self.spec.emit).map_err(CommandOutcome::Failed)?;
+        let keep = keep::Keep::new(&self.spec, emitted.iter().map(|pattern| pattern.glob.clone()).collect())?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         if self.spec.files {
             folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
+        let emitter = if emitted.is_empty() { None } else { Some(emit::Emitter::start(self, folder, emitted).await?) };
         if self.spec.held {
             self.emit(CommandEvent::Ready);
             tokio::select! {
@@ -171,7 +174,47 @@ impl Attempt {
             }
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
-        let (mut result, mut tasks) = self.run_step(folder, 0, &argvs[0], feeds, &reads).await?;
+        let (ended, unwanted) = (SetOnce::new(), SetOnce::new());
+        let run = async {
+            let ran = self.run_steps(folder, &argvs, feeds, &reads).await;
+            let succeeded = matches!(ran, Ok((Ok(status), _)) if status == 0 || self.spec.check.is_some());
+            ended.set(succeeded && !self.abandoned.initialized()).ok();
+            if !ran.as_ref().is_ok_and(|(result, _)| self.wants_outputs(result)) {
+                unwanted.set(()).ok();
+            }
+            ran
+        };
+        let emit = async {
+            let Some(emitter) = emitter else { return Ok(()) };
+            let emitted = tokio::select! {
+                biased;
+                emitted = emitter.run(self, &ended, &mut file_reads) => emitted,
+                _ = unwanted.wait() => Ok(()),
+            };
+            emitted.inspect_err(|_| _ = self.abandoned.set(()))
+        };
+        let (ran, emitted) = tokio::join!(run, emit);
+        let (mut result, tasks) = ran.map_err(|outcome| emitted.clone().err().unwrap_or(outcome))?;
+        result = emitted.and(result);
+        if self.wants_outputs(&result)
+            && let Err(outcome) = keep.collect(self, folder.work(), &result, &mut file_reads).await
+        {
+            self.abandoned.set(()).ok();
+            result = Err(outcome);
+        }
+        let moved = drain(tasks).await;
+        result.and_then(|status| moved.map(|()| status))
+    }
+
+    /// Gives the result of the last step that ran, and the tasks that still carry its output.
+    async fn run_steps(
+        self: &Arc<Self>,
+        folder: &Folder,
+        argvs: &[Vec<Bytes>],
+        feeds: Vec<Feeds>,
+        reads: &[Arc<Mutex<Reads>>; 2],
+    ) -> Step<(Step<i64>, PipeTasks)> {
+        let (mut result, mut tasks) = self.run_step(folder, 0, &argvs[0], feeds, reads).await?;
         for (step, argv) in argvs.iter().enumerate().skip(1) {
             let Ok(status) = result else { break };
             drain(tasks).await?;
@@ -179,16 +222,9 @@ impl Attempt {
                 return Err(KILLED);
             }
             self.emit(CommandEvent::NextStep(status));
-            (result, tasks) = self.run_step(folder, step, argv, Vec::new(), &reads).await?;
+            (result, tasks) = self.run_step(folder, step, argv, Vec::new(), reads).await?;
         }
-        if self.wants_outputs(&result)
-            && let Err(outcome) = keep.collect(self, folder.work(), &result, file_reads).await
-        {
-            self.abandoned.set(()).ok();
-            result = Err(outcome);
-        }
-        let moved = drain(tasks).await;
-        result.and_then(|status| moved.map(|()| status))
+        Ok((result, tasks))
     }
 
     /// Runs one process until it exits. The tasks still carry what it left in its pipes.

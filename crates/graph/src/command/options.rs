@@ -123,4 +123,6 @@ options! {
         "Like `keep`, but these may match nothing."
     Live live: Flag, keyed: false, not_with(Retries, "never runs twice"), not_with(Repeatable, "is never run again"),
         "`true` for a camera or a server. Its output is saved, and can be acknowledged, while it runs. Otherwise like `once`."
+    Emit emit: Globs, keyed: true,
+        "Numbered files that come out as `files` while it still runs, before those of `keep`."
 }

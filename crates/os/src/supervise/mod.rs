@@ -1,6 +1,7 @@
 //! What it takes to run commands under a guard process: pipes, the line between an engine and its guard, and whole
 //! process trees.
 
+mod changes;
 mod frame;
 mod init;
 mod privacy;
@@ -14,6 +15,7 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use changes::{Change, FolderWatch};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use system::line::{EngineLine, GuardLine};

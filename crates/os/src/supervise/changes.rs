@@ -1,0 +1,115 @@
+//! Reports what happens to the files in some folders, in the order that it happens. Only Linux does.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    /// It is about to be opened, unless it is a link.
+    Created,
+    /// It was moved here, or was here before its folder was watched.
+    Arrived,
+    Opened,
+    Written,
+    Closed,
+    Removed,
+    NewFolder,
+}
+
+pub use system::FolderWatch;
+
+#[cfg(target_os = "linux")]
+mod system {
+    use super::*;
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+    use std::collections::HashMap;
+    use std::mem::MaybeUninit;
+    use std::os::fd::OwnedFd;
+    use tokio::io::{Interest, unix::AsyncFd};
+
+    /// So that a command that never rests can't keep a call from returning.
+    const BATCH_CHANGES_MAX: usize = 4096;
+
+    pub struct FolderWatch {
+        queue: AsyncFd<OwnedFd>,
+        /// The name that each watched folder was given.
+        names: HashMap<i32, PathBuf>,
+    }
+
+    impl FolderWatch {
+        /// It must be made within a tokio runtime.
+        pub fn new() -> io::Result<Self> {
+            let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+            // SAFETY: an `OwnedFd` keeps its descriptor open and the same, and it is never replaced.
+            let queue = unsafe { AsyncFd::register_with_interest(queue, Interest::READABLE) }?;
+            Ok(Self { queue, names: HashMap::new() })
+        }
+
+        /// Its entries are reported under `name`.
+        pub fn add(&mut self, folder: &Path, name: PathBuf) -> io::Result<()> {
+            let names = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
+            let uses = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::CLOSE;
+            let rules = WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW | WatchFlags::EXCL_UNLINK;
+            self.names.insert(inotify::add_watch(&self.queue, folder, names | uses | rules)?, name);
+            Ok(())
+        }
+
+        /// Returns when there may be changes. Take them until there are none.
+        pub async fn changed(&self) -> io::Result<()> {
+            self.queue.readable().await.map(|mut readiness| readiness.clear_ready())
+        }
+
+        /// `None` if nothing has happened. It doesn't wait.
+        pub fn take(&mut self) -> io::Result<Option<Vec<(PathBuf, Change)>>> {
+            let (mut buffer, mut changes) = ([MaybeUninit::uninit(); 4096], Vec::new());
+            let mut reader = inotify::Reader::new(&self.queue, &mut buffer);
+            while changes.len() < BATCH_CHANGES_MAX || !reader.is_buffer_empty() {
+                let event = match reader.next() {
+                    Err(rustix::io::Errno::AGAIN) => break,
+                    event => event?,
+                };
+                let is = |flags| event.events().intersects(flags);
+                let change = match () {
+                    () if is(ReadFlags::QUEUE_OVERFLOW) => return Err(rustix::io::Errno::NOBUFS.into()),
+                    () if is(ReadFlags::ISDIR) && is(ReadFlags::CREATE | ReadFlags::MOVED_TO) => Change::NewFolder,
+                    () if is(ReadFlags::ISDIR) => continue,
+                    () if is(ReadFlags::CREATE) => Change::Created,
+                    () if is(ReadFlags::MOVED_TO) => Change::Arrived,
+                    () if is(ReadFlags::OPEN) => Change::Opened,
+                    () if is(ReadFlags::MODIFY) => Change::Written,
+                    () if is(ReadFlags::CLOSE_WRITE | ReadFlags::CLOSE_NOWRITE) => Change::Closed,
+                    () => Change::Removed,
+                };
+                if let (Some(folder), Some(name)) = (self.names.get(&event.wd()), event.file_name()) {
+                    changes.push((folder.join(crate::path_from_bytes(name.to_bytes())), change));
+                }
+            }
+            Ok(Some(changes).filter(|changes| !changes.is_empty()))
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use super::*;
+
+    pub struct FolderWatch;
+
+    impl FolderWatch {
+        pub fn new() -> io::Result<Self> {
+            Ok(Self)
+        }
+
+        pub fn add(&mut self, _folder: &Path, _name: PathBuf) -> io::Result<()> {
+            Ok(())
+        }
+
+        pub async fn changed(&self) -> io::Result<()> {
+            std::future::pending().await
+        }
+
+        pub fn take(&mut self) -> io::Result<Option<Vec<(PathBuf, Change)>>> {
+            Ok(None)
+        }
+    }
+}
