@@ -50,6 +50,23 @@ file was never opened again: an edit went unseen, and so did the claim that kept
 - `exists()` and `is_ok_and` turned an I/O error into "holds no run", "has been changed or removed" and "File exists".
   Reading for more of that kind found a failed listing that would have counted unprinted `stdout` as printed.
 - A root that could accept no more connections waited for ever, and said nothing.
-- A staging area that couldn't be removed was left in silence.
+- After a failed sync, a sink's "a newer attempt has taken this sink over" could overtake the true cause.
+- A start that failed removed its journal first. If the rest then stayed, neither `run` nor `resume` took the folder.
+- A staging area or a scratch folder that couldn't be removed was left in silence.
+- An engine that once failed to lock its commands' folder had it cleared away by another run.
 
 Failing every `write` was a mistake in the test: tokio panics if it can't write to its own eventfd, which no disk causes.
+
+## What it costs
+
+Whole runs on tmpfs, three of each in turn, on a machine that was busy with other work. So these are CPU seconds. "After"
+also has the times and folder modes that trees gained in the same period.
+
+| Case | Before | After |
+|---|---|---|
+| 200,000 one-byte files, new | 8.9 to 9.1 | 11.5 to 12.3 |
+| The same, over old ones | 10.4 to 11.0 | 20.1 to 20.9 |
+| 3,000 one-byte `write`s, new | 0.9 to 1.6 | 1.6 to 2.1 |
+| One file of 500 MiB | 0.6 to 0.7 | 0.6 |
+
+A replaced file costs about 50 µs more, for its ACL, its second name and that name's removal.

@@ -27,7 +27,8 @@ mod system {
     pub fn pass_access_on(old: &Path, metadata: &Metadata, new: &Path, mut mode: u32) -> io::Result<()> {
         let own = fs::metadata(new)?;
         let has_group = own.gid() == metadata.gid() || chown(new, None, Some(metadata.gid())).is_ok();
-        match copy_acl(old, new)? {
+        let acl = copy_acl(old, new)?;
+        match acl {
             Acl::None | Acl::Copied if has_group => {}
             Acl::None => {
                 let for_all = mode & mode >> 3 & 0o7;
@@ -35,7 +36,8 @@ mod system {
             }
             Acl::Copied | Acl::Refused => mode &= OWNER_BITS,
         }
-        if let Err(error) = fs::set_permissions(new, Permissions::from_mode(mode)) {
+        let is_right = matches!(acl, Acl::None) && own.gid() == metadata.gid() && own.mode() & 0o7777 == mode;
+        if !is_right && let Err(error) = fs::set_permissions(new, Permissions::from_mode(mode)) {
             // A file system with no modes shows the same one for every file.
             if fs::metadata(new)?.mode() & SHARED_BITS & !(mode | metadata.mode()) != 0 {
                 return Err(error);
@@ -64,9 +66,11 @@ mod system {
         const NFS: &str = "system.nfs4_acl";
         const ACL_BYTES_MAX: usize = 64 << 10;
         for name in [POSIX, NFS] {
-            let mut acl = Vec::with_capacity(ACL_BYTES_MAX);
-            match getxattr(old, name, rustix::buffer::spare_capacity(&mut acl)) {
+            // Most files have none, and the system clears as much memory as it is offered.
+            match getxattr(old, name, &mut [0u8; 0]) {
                 Ok(_) => {
+                    let mut acl = Vec::with_capacity(ACL_BYTES_MAX);
+                    getxattr(old, name, rustix::buffer::spare_capacity(&mut acl))?;
                     return Ok(setxattr(new, name, &acl, XattrFlags::empty()).map_or(Acl::Refused, |()| Acl::Copied));
                 }
                 Err(Errno::NODATA) if name == POSIX => {

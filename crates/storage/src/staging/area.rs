@@ -159,8 +159,9 @@ impl Areas {
 
     /// Gives the file at `path` a second name, which lasts until the run succeeds. Not every file can have one.
     pub fn keep(&self, path: &Path) -> Option<PathBuf> {
-        self.kept(path).inspect(|earlier| _ = fs::remove_file(earlier));
-        self.keep_by(path, |from, to| fs::hard_link(from, to))
+        // A commit that was never recorded may have kept an earlier file.
+        let link = |from: &Path, to: &Path| fs::hard_link(from, to);
+        self.keep_by(path, |from, to| link(from, to).or_else(|_| fs::remove_file(to).and_then(|()| link(from, to))))
     }
 
     /// Moves the file away if [`Self::keep`] couldn't keep it. Its replacement must follow at once.

@@ -254,3 +254,45 @@ fn a_failure_leaves_no_staging_file_that_holds_nothing() {
     (0..).zip(sinks).for_each(|(place, (kind, path))| engine.save(kind, place, path, &[]).unwrap());
     assert_eq!(fs::read_dir(base.path().join("out")).unwrap().count(), 2);
 }
+
+/// Earlier versions staged beside the output.
+#[test]
+fn what_is_staged_among_the_outputs_is_carried_on_from() {
+    for (kind, path, begun) in
+        [("write", "out/it", data(b"ab")), ("write_files", "out", file("it", b"ab")[..2].to_vec())]
+    {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let mut sink = engine.start(kind, 1, &[path], None).unwrap();
+        sink.feed(&begun).unwrap();
+        let state = sink.state();
+        engine.commit(&state).unwrap();
+        drop((sink, engine));
+        let staging = outputs(&base.path().join("state")).unwrap().remove(0).staging.unwrap();
+        fs::rename(&staging, base.path().join("out").join(staging.file_name().unwrap())).unwrap();
+        fs::remove_dir_all(staging.parent().unwrap()).unwrap();
+
+        let (engine, _) = Engine::resume(base.path());
+        let mut sink = engine.start(kind, 1, &[path], Some(&state)).unwrap();
+        sink.put(b"cd").unwrap();
+        sink.feed(&file("it", b"")[if kind == "write" { 2 } else { 1 }..]).unwrap();
+        engine.commit(&sink.end().unwrap()).unwrap();
+        assert_eq!(files_below(&base.path().join("out")), [base.path().join("out/it")]);
+        assert_eq!(fs::read(base.path().join("out/it")).unwrap(), b"abcd");
+    }
+}
+
+#[test]
+fn a_run_that_is_given_up_loses_its_staging_and_keeps_its_outputs() {
+    let base = tempdir().unwrap();
+    fs::write(base.path().join("done"), "old").unwrap();
+    let engine = Engine::create(base.path());
+    engine.save("write", 1, "done", &data(b"new")).unwrap();
+    engine.stage("write_files", 2, "out", &file("it", b"x")).unwrap();
+    engine.store.finish(false).unwrap();
+    drop(engine);
+    assert_eq!(staged_files(base.path()).len(), 3);
+    offshoot_storage::discard_staging(&base.path().join("state")).unwrap();
+    assert_eq!(fs::read_dir(base.path()).unwrap().count(), ["done", "out", "state"].len());
+    assert_eq!(fs::read(base.path().join("done")).unwrap(), b"new");
+}
