@@ -7,6 +7,7 @@ use offshoot_core::{Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root};
 use offshoot_graph::{Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
+use offshoot_run::cache::PastFile;
 use offshoot_run::turn::Turn;
 use offshoot_run::{Briefing, Ending, Options, Record};
 use std::net::TcpListener;
@@ -100,6 +101,7 @@ impl Ready {
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             is_served: briefing.is_some(),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
+            past: PastFile::of(&record.sources.main, &options, &record.working_directory),
             name: record.sources.main,
             program,
             arguments,

@@ -7,7 +7,7 @@ use crate::validation::Validity;
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
 use bytes::Bytes;
-use offshoot_graph::{Needs, Program, Value};
+use offshoot_graph::{Program, Value};
 use offshoot_treatment::Registry;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -32,8 +32,8 @@ pub struct Run {
     pub secrets: Secrets,
     /// The journal of earlier incarnations.
     pub records: Vec<Vec<u8>>,
-    /// The engines that the run is expected to need at once.
-    pub forecast: Vec<(Needs, u32)>,
+    /// The engines that the run is expected to need, and when.
+    pub forecast: offshoot_fleet::Forecast,
     pub seed: u64,
     /// `main` is to end like this without starting, so that only `finally` runs.
     pub ended: Option<Outcome>,
@@ -326,6 +326,11 @@ impl Engine {
         }
     }
 
+    /// On the root: what the program's next run should know. It is `complete` if this root ran all of it.
+    pub fn experience(&self, complete: bool) -> Option<offshoot_fleet::Past> {
+        Some(self.coordinator.as_ref()?.experience(complete))
+    }
+
     /// Stream data now in memory, for checking the budget.
     pub fn buffered_bytes(&self) -> u64 {
         self.execution.streams().payload_bytes()
@@ -410,7 +415,7 @@ fn serves_log(action: &Action) -> bool {
     match action {
         Action::Send { message, .. } => message.0.concerns_log(),
         Action::Command { order, .. } => matches!(order, CommandOrder::LogSaved),
-        Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
+        Action::Advise(_) | Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
         _ => false,
     }
 }

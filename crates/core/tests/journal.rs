@@ -30,7 +30,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
         arguments: vec![],
         secrets: Default::default(),
         records,
-        forecast: vec![],
+        forecast: Default::default(),
         seed: 0,
         ended: None,
     };

@@ -188,6 +188,7 @@ impl Driver {
     fn carry_out(&self, wiring: &mut Wiring, action: Action, tasks: &mut Vec<Task>) -> Option<Ending> {
         match action {
             Action::Send { to, message } => network::send(&wiring.network, to, &message),
+            Action::Advise(advice) => crate::warn(advice),
             Action::Forget(engine) => wiring.network.forget(engine),
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
             Action::Command { id, order } => commands::carry_out(&wiring.runner, id, order),

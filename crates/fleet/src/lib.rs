@@ -6,9 +6,11 @@
 mod broker;
 mod forecast;
 mod messages;
+mod past;
 mod policy;
 
 pub use broker::Broker;
-pub use forecast::forecast;
-pub use messages::{Decision, EngineId, Notice, Order, Priority, Want, is_among};
+pub use forecast::{Forecast, forecast};
+pub use messages::{Decision, EngineId, Milestone, Notice, Order, Priority, Want, is_among};
+pub use past::Past;
 pub use policy::Policy;

@@ -27,6 +27,15 @@ pub struct Want {
     pub nests: bool,
 }
 
+/// How far a command has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Milestone {
+    Began,
+    /// It has succeeded, or its files have begun to come.
+    Delivered,
+    Failed,
+}
+
 /// How much a run needs an engine. An orchestrator that is short of capacity serves the highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -94,6 +103,8 @@ pub enum Decision {
     Assign { want: u64, engine: EngineId },
     /// Give it back for capacity: treat it as lost, free of charge, and call `lost`.
     Evict { engine: EngineId },
+    /// Its subgraph has nothing to do for a long while. Call `finished`, and have its parent ask again.
+    Postpone { engine: EngineId },
     /// Have its parent take its output into the spool, so that it can end and free its place.
     Unload { engine: EngineId },
     /// It is about to be evicted for a step that it may read from. Have its parent keep its inputs whole, or the two
@@ -101,6 +112,8 @@ pub enum Decision {
     KeepInputs { engine: EngineId },
     /// An engine that had arrived is gone: call `lost`.
     Exited { engine: EngineId, reason: String },
+    /// Tell the user.
+    Advise(String),
     /// The want is over, and the run fails.
     NoEngine { want: u64, message: String },
 }

@@ -18,9 +18,12 @@ fn check(text: &str, arguments: &[&str], size: Option<u64>, expected: &str) {
     let paths = program.parameters.iter().filter(|it| it.default.is_none()).map(|it| format!("{}=x", it.name));
     let arguments: Vec<_> = paths.chain(arguments.iter().map(|it| it.to_string())).collect();
     let arguments = offshoot_lang::bind_arguments(&program, &arguments).unwrap();
-    let engines = offshoot_fleet::forecast(&program, &arguments, &|_| size);
-    let shown: Vec<_> =
-        engines.iter().map(|(needs, count)| format!("{count} {}", &needs.to_string()["engine".len()..])).collect();
+    let show = |((after, needs), count): (&(Vec<&str>, &offshoot_graph::Needs), &u32)| {
+        let after = if after.is_empty() { String::new() } else { format!(" after {}", after.join(" and ")) };
+        format!("{count} {}{after}", &needs.to_string()["engine".len()..])
+    };
+    let forecast = offshoot_fleet::forecast(&program, &arguments, &|_| size);
+    let shown: Vec<_> = forecast.summary().iter().map(show).collect();
     assert_eq!(shown.join(", "), expected);
 }
 
@@ -76,16 +79,25 @@ fn sizes_survive_an_each() {
 }
 
 #[test]
-fn what_waits_for_a_command_to_end_is_left_out() {
-    let build = r#"let build = exec(["make"], keep: ["*"]) on engine()"#;
-    check_main(&format!("{build}\n{{ exec([\"test\"]) on engine(cpus: 2) }}"), "1 (), 1 (cpus: 2)");
-    check_main(
-        &format!("{build}\nif build.status == 0 {{ exec([\"test\"]) on engine(cpus: 2) }} else {{ exec([\"true\"]) }}"),
-        "1 ()",
-    );
-    check_main(&format!("{build}\nrange(build.stdout | lines() | count()) on engine(cpus: 2)"), "1 ()");
-    check_main(&format!("{build}\nbuild.files | each(f => f.data | sha256() on engine(), width: 8)"), "1 ()");
-    check_main(&format!("{build}\nbuild.stdout | lines() | each(l => range(1) on engine(), width: 8)"), "9 ()");
+fn what_waits_for_a_command_to_end_is_needed_after_it() {
+    let check = |rest: &str, expected: &str| {
+        let build = r#"let build = exec(["make"], keep: ["*"]) on engine()"#;
+        check_main(&format!("{build}\n{rest}"), &format!("1 (), {expected}"));
+    };
+    let after = "(cpus: 2) after build/exec";
+    check(r#"{ exec(["test"]) on engine(cpus: 2) }"#, "1 (cpus: 2)");
+    check(r#"build.stdout | exec(["test"]) on engine(cpus: 2)"#, "1 (cpus: 2)");
+    check(r#"exec(["test"], files: build.files) on engine(cpus: 2)"#, &format!("1 {after}"));
+    check(r#"{ exec(["test"], after: [build]) } on engine(cpus: 2)"#, &format!("1 {after}"));
+    check(r#"if build.status == 0 { exec(["a"]) on engine(cpus: 2) } else { exec(["b"]) }"#, &format!("1 {after}"));
+    check("range(build.stdout | lines() | count()) on engine(cpus: 2)", &format!("1 {after}"));
+    check("build.files | each(f => f.data | sha256() on engine(cpus: 2), width: 4)", &format!("4 {after}"));
+    check("{\nlet own = exec([\"fetch\"])\nexec([\"test\"], files: build.files)\n} on engine(cpus: 2)", "1 (cpus: 2)");
+}
+
+#[test]
+fn an_unknown_count_is_taken_to_be_small() {
+    check_main(r#"exec(["list"]) | lines() | each(l => range(1) on engine(), width: 200)"#, "8 ()");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! these, so none of them guesses what another has written.
 
 mod briefing;
+pub mod cache;
 mod error;
 pub mod folder;
 mod options;

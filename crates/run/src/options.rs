@@ -6,6 +6,7 @@ use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgGroup, ArgMatches, Command, CommandFactory, Parser, ValueHint};
 use offshoot_core::{Limits, Settings};
 use offshoot_fleet::Policy;
+use offshoot_graph::Location;
 use offshoot_lang::{parse_duration, parse_size};
 use offshoot_orchestrator::LocalOptions;
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,16 @@ pub struct Options {
     /// From `resume --again`, which is never stored.
     #[arg(skip)]
     pub again: Vec<String>,
+
+    /// Where past durations are kept: a folder, or s3://BUCKET/PREFIX [default: .offshoot/cache]
+    #[arg(long, value_name = "DIR", value_parser = crate::cache::parse_place, help_heading = "Cache")]
+    pub cache: Option<PathBuf>,
+    /// Neither read the cache nor write to it
+    #[arg(long, switch(), help_heading = "Cache", group = SUBMITTABLE)]
+    pub no_cache: bool,
+    /// Keeps what this run caches apart from what runs with other scopes do
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true, help_heading = "Cache")]
+    pub cache_scope: String,
 
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
@@ -230,7 +241,8 @@ impl clap::FromArgMatches for GivenOptions {
                 continue;
             }
             let text = |value: &std::ffi::OsStr| {
-                let is_path = option.get_value_hint() == ValueHint::AnyPath;
+                let is_path =
+                    option.get_value_hint() == ValueHint::AnyPath && !Location::is_object(value.as_encoded_bytes());
                 let value = if is_path { std::path::absolute(value)?.into() } else { value.to_owned() };
                 let wrong = |_| clap::Error::raw(clap::error::ErrorKind::InvalidUtf8, format!("--{name} isn't UTF-8"));
                 value.into_string().map_err(wrong)

@@ -189,6 +189,7 @@ impl Coordinator {
                 self.attempts.entry(subgraph.clone()).or_default().restarts += u32::from(engine != from.id);
                 self.outbox.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
             }
+            ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
             ToRoot::Claim { id, path, name } => self.on_claim(from, id, path, &name),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),

@@ -3,7 +3,7 @@
 use super::{Coordinator, Directive};
 use crate::wire::FromRoot;
 use crate::{Action, Event, Outcome, Peer, Status, Time};
-use offshoot_fleet::{Decision, EngineId, Notice, Order, Want};
+use offshoot_fleet::{Decision, EngineId, Notice, Order, Past, Want};
 use std::collections::BTreeSet;
 
 /// Word of an engine's progress waits for its own beat and then for its parent's, each a quarter of a lease.
@@ -90,6 +90,8 @@ impl Coordinator {
             }
             Decision::Assign { want, engine } => self.assign(want, engine),
             Decision::Evict { engine } => self.revoke(engine, "it was given back for more urgent work".into(), false),
+            Decision::Advise(advice) => self.outbox.act(Action::Advise(advice)),
+            Decision::Postpone { engine } => self.postpone(engine),
             Decision::Unload { engine } => self.tell_parent(engine, FromRoot::Unload { engine }),
             Decision::KeepInputs { engine } => self.tell_parent(engine, FromRoot::KeepInputs { engine }),
             Decision::Exited { engine, reason } => self.revoke(engine, reason, true),
@@ -160,6 +162,17 @@ impl Coordinator {
             self.dismiss(engine, None);
             self.broker.finished(self.now, engine);
         }
+    }
+
+    /// The engine ends as if it had finished, and its parent asks for another.
+    fn postpone(&mut self, engine: EngineId) {
+        let reason = "its inputs are far off".into();
+        self.tell_parent(engine, FromRoot::Revoked { engine, reason, charged: false });
+        self.release_engine(engine);
+    }
+
+    pub fn experience(&self, complete: bool) -> Past {
+        self.broker.experience(complete)
     }
 
     /// Gives an engine up on the word of anyone but its parent, and tells its parent.

@@ -36,6 +36,7 @@ impl Coordinator {
             ToRoot::Unwant { .. }
             | ToRoot::Moved { .. }
             | ToRoot::Working(_)
+            | ToRoot::Reached { .. }
             | ToRoot::Unfreeze { .. }
             | ToRoot::Secrets { .. }
             | ToRoot::CommandStarted { .. }

@@ -10,6 +10,7 @@ use crate::streams::Next;
 use crate::wire::ToRoot;
 use crate::{Action, CommandOrder, Outcome, Status, Time};
 use bytes::Bytes;
+use offshoot_fleet::Milestone;
 use offshoot_graph::{
     Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, OptionKind, Piece,
     Value, eval, item,
@@ -106,6 +107,7 @@ impl Execution {
         spec.read = STREAMS.map(|output| self.is_read(id, output));
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = spec.retries;
+        self.nodes[id].failures = self.failures_at_owner(id).unwrap_or(self.nodes[id].failures);
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
         spec.held = spec.once || spec.live;
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
@@ -180,6 +182,7 @@ impl Execution {
         if !spec.held {
             self.note_start(id);
         }
+        self.report_milestone(id, Milestone::Began);
         self.order(id, CommandOrder::Spawn(*spec));
         self.wake(id);
     }
@@ -399,6 +402,10 @@ impl Execution {
                 self.drain(id, input);
             }
             CommandEvent::Output { output, pieces } => {
+                let out = self.nodes[id].outs[output as usize];
+                if output == CommandOutput::Files && self.streams.head(out).offset == 0 {
+                    self.report_milestone(id, Milestone::Delivered);
+                }
                 self.command(id).reading[output as usize] = false;
                 let out = self.nodes[id].outs[output as usize];
                 if self.is_live(id) {
@@ -435,6 +442,8 @@ impl Execution {
     }
 
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
+        let is_accepted = matches!(outcome, CommandOutcome::Accepted(_));
+        self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
         self.nodes[id].worked = self.now - self.command(id).spawned_at;
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
@@ -455,6 +464,9 @@ impl Execution {
         };
         self.nodes[id].failures += 1;
         if self.nodes[id].failures <= self.command(id).retries {
+            if self.failures_at_owner(id).is_some() {
+                return self.hand_back(id);
+            }
             return self.go_back(id, Going::ToReplay, |_| false);
         }
         self.fail_command(id, &message, Some(code));

@@ -39,6 +39,8 @@ pub(super) struct Guest {
     pub id: GuestId,
     pub place: Place,
     pub pooled: bool,
+    /// As in [`crate::wire::Start`].
+    pub failures: Option<i64>,
     pub premises: Premises,
     /// For each input, the command to name if a replay of it differs.
     pub suspects: Vec<Option<String>>,

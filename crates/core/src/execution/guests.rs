@@ -56,6 +56,7 @@ impl Execution {
             id: guest_id,
             place: start.place,
             pooled: start.pooled,
+            failures: start.failures,
             premises: start.premises,
             suspects: start.suspects,
             senders: senders.clone(),
@@ -70,6 +71,19 @@ impl Execution {
             self.consumers.insert(sender, Consumer::Output(id, port));
             self.streams.open_sender(sender);
         }
+    }
+
+    /// How often a command has failed, if its owner is to retry it.
+    pub(super) fn failures_at_owner(&self, id: NodeId) -> Option<i64> {
+        let Parent::Guest(guest) = &self.frames[self.frames[self.nodes[id].frame].top].parent else { return None };
+        guest.failures
+    }
+
+    /// Hands a failed command's subgraph back, since the fault may be this machine's.
+    pub(super) fn hand_back(&mut self, id: NodeId) {
+        let top = self.frames[self.nodes[id].frame].top;
+        self.tell_owner(top, ToOwner::Retry);
+        self.drop_guest(top);
     }
 
     pub(super) fn checkpoint_guest(&mut self, id: FrameId, checkpoint: Checkpoint) {

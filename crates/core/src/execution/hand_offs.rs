@@ -8,7 +8,8 @@ use crate::checkpoints::Checkpoint;
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
-use crate::wire::{Source, Start, ToDelegate, ToOwner};
+use crate::wire::{Source, Start, ToDelegate, ToOwner, ToRoot};
+use offshoot_fleet::Milestone;
 use offshoot_graph::{Needs, Op, Place};
 use slotmap::Key;
 use std::sync::Arc;
@@ -85,9 +86,31 @@ impl Execution {
         let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
         let premises = self.inner_premises(id);
         self.scope(id).premises = premises;
-        let mut start = Start { premises, plans, plan, place, args, digest: 0, inputs, suspects, checkpoints, pooled };
+        let failures = self.placement.failures_in_pool(hand_off).filter(|_| self.is_one_retried_command(id));
+        let mut start =
+            Start { premises, plans, plan, place, args, digest: 0, inputs, suspects, checkpoints, pooled, failures };
         start.digest = start.compute_digest(attempt);
         self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
+    }
+
+    /// Whether starting the scope again costs no more than a retry would.
+    fn is_one_retried_command(&self, id: NodeId) -> bool {
+        let step = self.nodes[id].step();
+        let others = [Contents::EACH, Contents::SINK, Contents::ONCE];
+        if !step.contents.has(Contents::RETRIES) || others.into_iter().any(|kind| step.contents.has(kind)) {
+            return false;
+        }
+        let Op::Scope { mut body, .. } = step.node.op else { return false };
+        loop {
+            let steps = self.plans[&body].steps.iter();
+            let mut working =
+                steps.filter(|step| step.contents.has(Contents::COMMAND) || step.contents.has(Contents::HAND_OFF));
+            match (working.next().map(|step| &step.node.op), working.next()) {
+                (Some(Op::Command(_)), None) => return true,
+                (Some(&Op::Scope { body: inner, place: Place::Here }), None) => body = inner,
+                _ => return false,
+            }
+        }
     }
 
     /// The plan and all that it runs, less what the delegate has.
@@ -155,11 +178,13 @@ impl Execution {
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
             ToOwner::Aligned { checkpoint, worked } if checkpoint.done => {
                 self.nodes[id].worked = worked;
+                self.placement.credit_delegate(hand_off);
                 self.placement.note_finished(hand_off);
                 self.on_attempt_finished(id, Arc::unwrap_or_clone(checkpoint));
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, commit),
+            ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
             ToOwner::Displaced => self.placement.replace_delegate(hand_off),
         }
     }
@@ -171,6 +196,13 @@ impl Execution {
             self.streams.set_source(out, Source::Ended { ending: checkpoint.ending(port), settled: false });
         }
         self.stand_in(id, &checkpoint);
+    }
+
+    /// Tells the root how far a command has got. Of an `each`, the first item speaks for all.
+    pub(super) fn report_milestone(&mut self, id: NodeId, milestone: Milestone) {
+        if !self.single && self.item_numbers(id).iter().all(|&number| number == 0) {
+            self.outbox.tell_root(ToRoot::Reached { name: self.node_name(id), milestone });
+        }
     }
 
     /// Takes in what a child makes, so that it can end before its readers do.

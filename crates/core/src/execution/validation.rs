@@ -86,7 +86,7 @@ impl Execution {
                 let territory = territory();
                 commit.updates().try_for_each(|update| territory.validate_update(&update))
             }
-            ToOwner::Displaced => Ok(()),
+            ToOwner::Displaced | ToOwner::Retry => Ok(()),
         }
     }
 

@@ -109,6 +109,8 @@ pub enum Action {
     Journal(JournalOrder),
     /// Root only.
     Event(Event),
+    /// Root only: tell the user.
+    Advise(String),
     /// Root only: add to the log of this attempt at a command. Attempts count from 1 in each incarnation.
     Log {
         id: u64,

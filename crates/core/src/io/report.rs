@@ -24,6 +24,8 @@ pub enum MoveReason {
     Drain,
     /// An earlier item needed its slot in a pool.
     GaveWay,
+    /// Its command failed, and is tried again in its pool.
+    Retry,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,6 +61,9 @@ pub(super) struct HandOff {
     pub move_reason: MoveReason,
     /// Whether an engine has run short of disk under it.
     pub ran_short: bool,
+    /// In a pool: what it needs, and where each failure of its command was.
+    pub pool_needs: Needs,
+    pub failed_on: Vec<EngineId>,
 }
 
 impl Placement {
@@ -73,7 +76,18 @@ impl Placement {
 
     pub(super) fn add_hand_off(&mut self, subgraph: Subgraph, home: Home, site: Site) -> HandOffId {
         let move_reason = MoveReason::Drain;
-        self.hand_offs.insert(HandOff { subgraph, home, site, want: None, moving: None, move_reason, ran_short: false })
+        let pool_needs = if let Home::Pool(pool) = home { self.latest_needs(pool) } else { Needs::default() };
+        self.hand_offs.insert(HandOff {
+            subgraph,
+            home,
+            site,
+            want: None,
+            moving: None,
+            move_reason,
+            ran_short: false,
+            pool_needs,
+            failed_on: Vec::new(),
+        })
     }
 
     /// Ends the attempt, if there is one, and looks for another delegate.

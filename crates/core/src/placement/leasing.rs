@@ -38,7 +38,8 @@ impl Placement {
             child.working = false;
             engine
         });
-        let working: Vec<EngineId> = working.collect();
+        let root = (busy && self.outbox.is_root()).then_some(self.outbox.me.id);
+        let working: Vec<EngineId> = working.chain(root).collect();
         let busy = busy || !working.is_empty();
         if !working.is_empty() {
             self.outbox.tell_root(ToRoot::Working(working));

@@ -45,7 +45,7 @@ impl Placement {
     pub(super) fn on_short_of_disk(&mut self, engine: EngineId) {
         let may_move = match self.children.get(&engine).map(|child| child.purpose) {
             Some(Purpose::HandOff(id)) => !std::mem::replace(&mut self.hand_offs[id].ran_short, true),
-            Some(Purpose::Pool(pool)) => self.count_short_member(pool),
+            Some(Purpose::Pool(pool)) => self.count_bad_member(pool),
             Some(Purpose::Idle) | None => false,
         };
         if may_move {

@@ -1,5 +1,6 @@
 //! Pools: engines that the items of an `each` share.
 
+use super::hand_offs::HandOff;
 use super::{Event, HandOffId, Home, Placement, PoolId, Purpose, Subgraph};
 use crate::plan::PlanId;
 use crate::wire::ToRoot;
@@ -9,6 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// How long all of a pool's engines stand still before an item is made to give way.
 const PREEMPT_PATIENCE: Time = Time::from_secs(5);
+
+/// An engine is given up once this many items in a row have failed there and succeeded elsewhere.
+const STRIKES_MAX: u32 = 3;
 
 /// How long a pool may be needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +33,17 @@ struct Member {
     used: usize,
     /// It takes no more items, and is let go once they have moved.
     leaving: bool,
+    needs: Needs,
+    /// Items in a row that failed here and then succeeded elsewhere.
+    strikes: u32,
+}
+
+/// A pool's request for an engine.
+#[derive(Debug)]
+struct Request {
+    want: u64,
+    optional: bool,
+    needs: Needs,
 }
 
 /// A pool, as a hand-off that is about to wait in it sees it.
@@ -53,15 +68,16 @@ pub(super) struct Pool {
     members: BTreeMap<EngineId, Member>,
     /// By their item numbers, so the most urgent is first.
     waiting: BTreeSet<(Vec<u64>, HandOffId)>,
-    /// Each with whether it is optional.
-    wants: Vec<(u64, bool)>,
+    wants: Vec<Request>,
+    /// Whether its items have had different needs. Each still gets an engine of just its kind.
+    is_mixed: bool,
     /// How many items have come.
     items: usize,
     /// When it last gave an item a slot.
     placed_at: Time,
     queued: bool,
-    /// How many of its engines have run short of disk.
-    short_members: usize,
+    /// How many of its engines have been replaced, for running short of disk or failing their items.
+    bad_members: usize,
 }
 
 impl Pool {
@@ -69,9 +85,22 @@ impl Pool {
         self.members.iter().filter(|(_, member)| !member.leaving)
     }
 
-    /// The least busy member that has a free slot. Equals take turns.
-    fn free_member(&self) -> Option<EngineId> {
-        let (&engine, member) = self.staying().min_by_key(|(_, member)| (member.running.len(), member.used))?;
+    fn has_free_slot(&self) -> bool {
+        self.staying().any(|(_, member)| member.running.len() < self.usage.slots)
+    }
+
+    fn members_for<'a>(&'a self, needs: &'a Needs) -> impl Iterator<Item = (&'a EngineId, &'a Member)> {
+        self.staying().filter(move |(_, member)| !self.is_mixed || member.needs == *needs)
+    }
+
+    /// The least busy member that has a free slot. Equals take turns. An item that has failed waits for another engine,
+    /// if there is one.
+    fn free_member(&self, item: &HandOff) -> Option<EngineId> {
+        let is_new = |engine: &EngineId| !item.failed_on.contains(engine);
+        let is_picky =
+            !item.failed_on.is_empty() && self.members_for(&item.pool_needs).any(|(engine, _)| is_new(engine));
+        let members = self.members_for(&item.pool_needs).filter(|(engine, _)| !is_picky || is_new(engine));
+        let (&engine, member) = members.min_by_key(|(_, member)| (member.running.len(), member.used))?;
         (member.running.len() < self.usage.slots).then_some(engine)
     }
 
@@ -82,13 +111,49 @@ impl Pool {
 
 impl Placement {
     pub fn pool_for(&mut self, usage: PoolUse) -> PoolId {
-        let is_same = |old: &PoolUse| (&old.step, old.tenure, &old.needs) == (&usage.step, usage.tenure, &usage.needs);
+        let is_same = |old: &PoolUse| (&old.step, old.tenure) == (&usage.step, usage.tenure);
         if let Some((id, pool)) = self.pools.iter_mut().find(|(_, pool)| is_same(&pool.usage)) {
+            pool.is_mixed |= pool.usage.needs != usage.needs;
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             return id;
         }
-        let (members, waiting, wants, placed_at, queued, short_members) = Default::default();
-        self.pools.insert(Pool { usage, members, waiting, wants, items: 1, placed_at, queued, short_members })
+        let (members, waiting, wants, is_mixed, placed_at, queued, bad_members) = Default::default();
+        self.pools.insert(Pool { usage, members, waiting, wants, is_mixed, items: 1, placed_at, queued, bad_members })
+    }
+
+    /// Those of the hand-off that it was last looked up for.
+    pub(super) fn latest_needs(&self, id: PoolId) -> Needs {
+        self.pools[id].usage.needs.clone()
+    }
+
+    /// How often the hand-off's command has failed, if its pool could give it another engine for a retry.
+    pub fn failures_in_pool(&self, id: HandOffId) -> Option<i64> {
+        let hand_off = &self.hand_offs[id];
+        let is_shared = matches!(hand_off.home, Home::Pool(pool) if self.pools[pool].usage.size > 1);
+        is_shared.then_some(hand_off.failed_on.len() as i64)
+    }
+
+    /// Its command has failed and has retries left, and its delegate has dropped it.
+    pub fn retry_elsewhere(&mut self, id: HandOffId) {
+        let delegate = self.delegate_of(id);
+        self.note_finished(id);
+        self.hand_offs[id].failed_on.extend(delegate);
+        self.hand_offs[id].move_reason = MoveReason::Retry;
+        self.requeue(id);
+    }
+
+    /// An item that passes here shows that its failures elsewhere weren't its own fault.
+    pub fn credit_delegate(&mut self, id: HandOffId) {
+        let (&Home::Pool(pool), Some(delegate)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
+        self.pools[pool].members.entry(delegate).and_modify(|member| member.strikes = 0);
+        let failed_on = BTreeSet::from_iter(std::mem::take(&mut self.hand_offs[id].failed_on));
+        for &engine in failed_on.iter().filter(|_| !failed_on.contains(&delegate)) {
+            let Some(member) = self.pools[pool].members.get_mut(&engine) else { continue };
+            member.strikes += 1;
+            if member.strikes == STRIKES_MAX && self.count_bad_member(pool) {
+                self.vacate_member(pool, engine);
+            }
+        }
     }
 
     /// Whether the hand-off is in a pool where it would wait for other items, and not for an engine.
@@ -98,7 +163,7 @@ impl Placement {
 
     fn is_pool_full(&self, id: PoolId) -> bool {
         let pool = &self.pools[id];
-        pool.staying().next().is_some() && pool.free_member().is_none()
+        pool.staying().next().is_some() && !pool.has_free_slot()
     }
 
     /// The hand-off that a pool's engine has been running longest.
@@ -141,7 +206,7 @@ impl Placement {
 
     fn remove_pool(&mut self, id: PoolId) {
         let pool = self.pools.remove(id).expect("the pool exists");
-        pool.wants.into_iter().for_each(|(want, _)| self.unwant(want));
+        pool.wants.into_iter().for_each(|request| self.unwant(request.want));
         pool.members.into_keys().for_each(|engine| self.release_child(engine));
     }
 
@@ -159,8 +224,8 @@ impl Placement {
 
     pub(super) fn join_pool(&mut self, id: PoolId, want: u64, engine: EngineId) {
         let pool = &mut self.pools[id];
-        pool.wants.retain(|&(other, _)| other != want);
-        pool.members.insert(engine, Member::default());
+        let needs = pool.wants.extract_if(.., |request| request.want == want).next().expect("it asked").needs;
+        pool.members.insert(engine, Member { needs, ..Member::default() });
         self.review_pool(id);
     }
 
@@ -175,11 +240,11 @@ impl Placement {
         self.review_pool(id);
     }
 
-    /// Says whether the member may be replaced for being short of disk. A pool replaces its size in engines at most.
-    pub(super) fn count_short_member(&mut self, id: PoolId) -> bool {
+    /// Says whether the member may be replaced. A pool replaces its size in engines at most.
+    pub(super) fn count_bad_member(&mut self, id: PoolId) -> bool {
         let pool = &mut self.pools[id];
-        pool.short_members += 1;
-        pool.short_members <= pool.usage.size
+        pool.bad_members += 1;
+        pool.bad_members <= pool.usage.size
     }
 
     pub(super) fn free_pool_slot(&mut self, id: PoolId, engine: EngineId, hand_off: HandOffId) {
@@ -199,18 +264,30 @@ impl Placement {
         pool.queued = false;
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
         self.grow_pool(id);
-        while let Some(engine) = self.pools[id].free_member() {
+        while self.pools[id].has_free_slot() {
             if let Some(&hand_off) = self.stranded(id).first() {
                 self.requeue(hand_off);
             }
-            let pool = &mut self.pools[id];
-            let Some((_, hand_off)) = pool.waiting.pop_first() else { break };
+            let Some((place, engine)) = self.next_placement(id) else { break };
+            let (pool, hand_off) = (&mut self.pools[id], place.1);
+            pool.waiting.remove(&place);
             let member = pool.members.get_mut(&engine).expect("it is a member");
             member.running.push(hand_off);
             (member.used, pool.placed_at) = (pool.items, self.now);
             self.start_attempt(hand_off, self.children[&engine].peer);
         }
         self.shrink_pool(id);
+    }
+
+    /// The most urgent item that has a free slot. None passes one that waits for room for an engine of its kind.
+    fn next_placement(&self, id: PoolId) -> Option<((Vec<u64>, HandOffId), EngineId)> {
+        let pool = &self.pools[id];
+        let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
+            let needs = &self.hand_offs[*hand_off].pool_needs;
+            pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)
+        };
+        let mut items = pool.waiting.iter().take_while(is_provided_for);
+        items.find_map(|place| Some((place.clone(), pool.free_member(&self.hand_offs[place.1])?)))
     }
 
     /// The hand-offs on leaving members that can be started again elsewhere.
@@ -235,23 +312,73 @@ impl Placement {
     fn grow_pool(&mut self, id: PoolId) {
         let stranded = self.stranded(id);
         let pool = &mut self.pools[id];
+        if pool.is_mixed {
+            return self.grow_mixed_pool(id, stranded);
+        }
         let Some(hand_off) = pool.waiting.first().map(|&(_, hand_off)| hand_off).or(stranded.first().copied()) else {
             return;
         };
         let staying = pool.staying().count();
         let mut essential =
-            staying == 0 && !pool.waiting.is_empty() && pool.wants.iter().all(|&(_, optional)| optional);
+            staying == 0 && !pool.waiting.is_empty() && pool.wants.iter().all(|request| request.optional);
         let free: usize = pool.staying().map(|(_, member)| pool.usage.slots.saturating_sub(member.running.len())).sum();
         let placeless = (pool.waiting.len() + stranded.len()).saturating_sub(free);
         let foreseen = pool.items.min(pool.usage.width).saturating_sub(staying);
         let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
         let replaced = pool.wants.pop_if(|_| essential);
         while self.pools[id].wants.len() < goal || essential {
-            let optional = !std::mem::take(&mut essential);
-            let want = self.want(hand_off, Purpose::Pool(id), self.pools[id].usage.needs.clone(), optional);
-            self.pools[id].wants.push((want, optional));
+            let request = self.request(id, hand_off, !std::mem::take(&mut essential));
+            self.pools[id].wants.push(request);
         }
-        replaced.into_iter().for_each(|(want, _)| self.unwant(want));
+        replaced.into_iter().for_each(|request| self.unwant(request.want));
+    }
+
+    fn request(&mut self, id: PoolId, hand_off: HandOffId, optional: bool) -> Request {
+        let needs = self.hand_offs[hand_off].pool_needs.clone();
+        Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs }
+    }
+
+    /// Each of the first items gets a slot of its kind, now or on an engine that is asked for. At the pool's size, an idle
+    /// engine of another kind makes room.
+    fn grow_mixed_pool(&mut self, id: PoolId, stranded: Vec<HandOffId>) {
+        let pool = &mut self.pools[id];
+        let (size, slots) = (pool.usage.size, pool.usage.slots);
+        let waiting = pool.waiting.iter().map(|&(_, hand_off)| hand_off);
+        let items: Vec<_> = stranded.into_iter().chain(waiting).take(size.saturating_mul(slots)).collect();
+        let mut unclaimed = std::mem::take(&mut pool.wants);
+        let mut claimed = BTreeMap::<Needs, usize>::new();
+        for hand_off in items {
+            let (pool, needs) = (&self.pools[id], self.hand_offs[hand_off].pool_needs.clone());
+            let free = pool.members_for(&needs).map(|(_, member)| slots.saturating_sub(member.running.len()));
+            let coming = pool.wants.iter().filter(|request| request.needs == needs).map(|_| slots);
+            let room = free.chain(coming).reduce(usize::saturating_add);
+            let claims = claimed.entry(needs.clone()).or_default();
+            *claims += 1;
+            if room.is_some_and(|room| *claims <= room) {
+                continue;
+            }
+            let optional = room.is_some();
+            let request = match unclaimed.iter().position(|it| it.needs == needs && (optional || !it.optional)) {
+                Some(at) => unclaimed.swap_remove(at),
+                None if pool.staying().count() + pool.wants.len() + unclaimed.len() < size => {
+                    self.request(id, hand_off, optional)
+                }
+                None => {
+                    let idle = pool.staying().find(|(_, it)| it.running.is_empty() && !claimed.contains_key(&it.needs));
+                    match (idle.map(|(&engine, _)| engine), unclaimed.is_empty()) {
+                        (Some(engine), _) => {
+                            self.pools[id].members.remove(&engine);
+                            self.release_child(engine);
+                        }
+                        (None, false) => self.unwant(unclaimed.swap_remove(0).want),
+                        (None, true) => break,
+                    }
+                    self.request(id, hand_off, optional)
+                }
+            };
+            self.pools[id].wants.push(request);
+        }
+        unclaimed.into_iter().for_each(|request| self.unwant(request.want));
     }
 
     fn shrink_pool(&mut self, id: PoolId) {
@@ -269,11 +396,11 @@ impl Placement {
         let pool = &mut self.pools[id];
         // A request that the run can't do without must not outlive the item that made it so.
         let wants: Vec<_> =
-            pool.wants.extract_if(.., |&mut (_, optional)| unneeded && (no_more_items || !optional)).collect();
+            pool.wants.extract_if(.., |request| unneeded && (no_more_items || !request.optional)).collect();
         let idle =
             pool.members.extract_if(.., |_, member| member.running.is_empty() && (member.leaving || no_more_items));
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
-        wants.into_iter().for_each(|(want, _)| self.unwant(want));
+        wants.into_iter().for_each(|request| self.unwant(request.want));
         idle.into_iter().for_each(|engine| self.release_child(engine));
     }
 

@@ -32,6 +32,7 @@ impl Placement {
             matches!(site, Site::On { delegate, stage: Stage::Running, .. } if delegate.id == from.id),
             NOT_ITS_OWN,
         )?;
+        require(!matches!(news, ToOwner::Retry) || self.is_pooled(id), "a retry outside a pool")?;
         require(!matches!(news, ToOwner::Displaced) || from.id == self.outbox.root.id, "what only the root may say")
     }
 

@@ -8,7 +8,7 @@ use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
 use crate::io::{MoveReason, Outcome, Part, Peer, Time};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
-use offshoot_fleet::{EngineId, Want};
+use offshoot_fleet::{EngineId, Milestone, Want};
 use offshoot_graph::{Piece, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -173,6 +173,8 @@ pub(crate) struct Start {
     pub checkpoints: Vec<Update>,
     /// Whether the delegate may be given more items afterwards.
     pub pooled: bool,
+    /// If its one command is to be retried by its owner: how often it has failed.
+    pub failures: Option<i64>,
     pub premises: Premises,
 }
 
@@ -214,6 +216,8 @@ pub(crate) enum ToOwner {
     Commit(Commit),
     /// A later attempt at the same sink took its place.
     Displaced,
+    /// Its one command has failed and has retries left. The delegate has dropped it.
+    Retry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -307,7 +311,12 @@ pub(crate) enum ToRoot {
         from: EngineId,
         reason: MoveReason,
     },
-    /// These children have made progress.
+    /// A command has got this far, so that engines can be asked for in time for what follows it.
+    Reached {
+        name: String,
+        milestone: Milestone,
+    },
+    /// These children have made progress, or the root itself has.
     Working(Vec<EngineId>),
     /// Asks leave to start a `once` command.
     Claim {

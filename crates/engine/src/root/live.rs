@@ -12,6 +12,7 @@ use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
 use offshoot_os::Stop;
+use offshoot_run::cache::PastFile;
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use std::io;
@@ -32,6 +33,7 @@ pub struct Live {
     tenure: Watch,
     is_served: bool,
     has_finally: bool,
+    past: Option<PastFile>,
 }
 
 /// The threads that write the run's record.
@@ -64,8 +66,10 @@ impl Live {
             .map_err(cannot("use the orchestrator"))?;
 
         let size_of = |path: &[u8]| Some(base.join(offshoot_os::path_from_bytes(path)).metadata().ok()?.len());
-        let forecast =
-            if settings.single { Vec::new() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
+        let mut forecast =
+            if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
+        let past = launch.past.filter(|_| forecast.can_learn());
+        past.iter().for_each(|past| forecast.recall(past.load()));
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
         let secrets = Vec::from_iter(launch.secrets.values().cloned());
@@ -92,13 +96,13 @@ impl Live {
         offshoot_run::Ending::forget(&root.state);
         let ports = Ports::new(client, root.events.clone(), journal, log);
         Ok((
-            Self { driver, local, control, writers, tenure, is_served: launch.is_served, has_finally },
+            Self { driver, local, control, writers, tenure, is_served: launch.is_served, has_finally, past },
             Wiring { core, network, runner, root: Some(ports) },
         ))
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers, tenure, is_served, has_finally } = self;
+        let Self { driver, local, control, writers, tenure, is_served, has_finally, past } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move |stop| {
             if signalled.has_ended() {
@@ -112,7 +116,7 @@ impl Live {
             }
         });
 
-        let (ending, Wiring { network, runner, root: ports, .. }) = driver.run(wiring);
+        let (ending, Wiring { core, network, runner, root: ports }) = driver.run(wiring);
         let own = if let Ending::Finish(outcome) = ending { Some(outcome) } else { None };
         let loss = tenure.loss(own.as_ref().map(|outcome| outcome.status));
         let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss stops a root's core");
@@ -129,6 +133,10 @@ impl Live {
             .runtime()
             .block_on(async { tokio::join!(runner.shutdown(loss.is_none()), engines, control.close()) });
         drop(local);
+        let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
+        if let Some(Err(error)) = past.zip(core.experience(is_whole)).map(|(file, past)| file.save(past)) {
+            crate::warn(format!("cannot keep this run's durations in the cache: {error}"));
+        }
 
         let logged = join(writers.log);
         // What is staged may be the next root's by now.

@@ -4,6 +4,8 @@
 //! run would make are *essential*. All others give way to them, so a run never deadlocks on a capacity that could
 //! have served it. Among essential claims, the earlier in the program goes first.
 
+use crate::forecast::SiteId;
+use crate::past::without_items;
 use crate::{EngineId, Want};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +37,7 @@ pub(super) struct Urgency {
 
 pub(super) struct Claim {
     pub want: Want,
+    pub site: Option<SiteId>,
     pub standing: Standing,
     /// Where its deadline is counted from.
     pub since: Duration,
@@ -48,6 +51,7 @@ pub(super) struct Claim {
 pub(super) struct Activity {
     /// When it last made progress, or was given the chance to.
     pub since: Duration,
+    pub bound_at: Duration,
     pub has_worked: bool,
     /// Whether its parent has been told to take all its output.
     pub unloaded: bool,
@@ -73,6 +77,7 @@ pub(super) struct Claims {
     by_want: BTreeMap<u64, ClaimId>,
     by_engine: BTreeMap<EngineId, ClaimId>,
     by_parent: BTreeSet<(EngineId, ClaimId)>,
+    by_site: BTreeMap<SiteId, BTreeSet<ClaimId>>,
     /// The claims that aren't optional, in item order.
     places: BTreeMap<Place, BTreeSet<(Vec<u64>, ClaimId)>>,
     /// None is empty.
@@ -97,7 +102,7 @@ impl Claim {
 }
 
 fn place(want: &Want) -> Place {
-    (want.parent, want.subgraph.split('[').map(|part| part.split_once(']').map_or(part, |(_, rest)| rest)).collect())
+    (want.parent, without_items(&want.subgraph))
 }
 
 impl std::ops::Index<ClaimId> for Claims {
@@ -109,14 +114,16 @@ impl std::ops::Index<ClaimId> for Claims {
 }
 
 impl Claims {
-    pub fn add(&mut self, now: Duration, want: Want) {
+    pub fn add(&mut self, now: Duration, want: Want, site: Option<SiteId>) {
         let id = self.next;
         self.next += 1;
         let overtaken = if want.optional { None } else { self.line_up(&want, id) };
         self.by_want.insert(want.id, id);
         self.by_parent.insert((want.parent, id));
+        site.into_iter().for_each(|site| _ = self.by_site.entry(site).or_default().insert(id));
         let activity = Activity::default();
-        let mut claim = Claim { want, standing: Standing::Optional, since: now, engine: None, pinned: false, activity };
+        let mut claim =
+            Claim { want, site, standing: Standing::Optional, since: now, engine: None, pinned: false, activity };
         claim.standing = self.standing(id, &claim);
         self.all.insert(id, claim);
         self.list(id);
@@ -139,6 +146,7 @@ impl Claims {
             None => self.by_want.remove(&claim.want.id),
         };
         self.by_parent.remove(&(claim.want.parent, id));
+        claim.site.and_then(|site| self.by_site.get_mut(&site)).map(|claims| claims.remove(&id));
         let place = place(&claim.want);
         if let Some(line) = self.places.get_mut(&place) {
             line.remove(&(claim.want.items.clone(), id));
@@ -153,7 +161,10 @@ impl Claims {
     /// Gives the engine to the most urgent claim of its kind, and names that want.
     pub fn bind(&mut self, now: Duration, needs: &Needs, engine: EngineId) -> Option<u64> {
         let id = self.queues.get(needs)?.order.first()?.claim;
-        self.edit(id, |claim| (claim.engine, claim.activity.since) = (Some(engine), now));
+        self.edit(id, |claim| {
+            (claim.engine, claim.activity) =
+                (Some(engine), Activity { since: now, bound_at: now, ..Activity::default() });
+        });
         self.by_engine.insert(engine, id);
         let want = self[id].want.clone();
         self.by_want.remove(&want.id);
@@ -259,6 +270,11 @@ impl Claims {
     pub fn queue(&self, needs: &Needs) -> &Queue {
         static EMPTY: Queue = Queue { order: BTreeSet::new(), essential: BTreeSet::new(), required: BTreeSet::new() };
         self.queues.get(needs).unwrap_or(&EMPTY)
+    }
+
+    pub fn at_site(&self, site: SiteId) -> &BTreeSet<ClaimId> {
+        static NONE: BTreeSet<ClaimId> = BTreeSet::new();
+        self.by_site.get(&site).unwrap_or(&NONE)
     }
 
     pub fn queued_kinds(&self) -> impl Iterator<Item = &Needs> {

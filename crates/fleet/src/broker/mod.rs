@@ -2,8 +2,8 @@
 //!
 //! Requests aren't tied to wants. Each kind of engine has a demand, [`supply`] keeps that many idle or on their way,
 //! and whichever arrives goes to the most urgent want. When the orchestrator has no room, [`scarcity`] gives engines
-//! back in the order that [`claims`] defines, and [`jam`] makes the run go one step at a time. Calls only record what
-//! happened: `poll` works out what follows.
+//! back in the order that [`claims`] defines, and [`jam`] makes the run go one step at a time. [`timing`] holds back
+//! what has nothing to do yet. Calls only record what happened: `poll` works out what follows.
 
 mod claims;
 mod clock;
@@ -11,14 +11,18 @@ mod deadline;
 mod jam;
 mod pace;
 mod scarcity;
+mod schedule;
 mod stock;
 mod supply;
+mod timing;
 
+use crate::forecast::SiteId;
 use crate::{Decision, EngineId, Notice, Policy, Want};
-use claims::Claims;
+use claims::{Claim, Claims};
 use clock::Clock;
 use offshoot_graph::Needs;
 use scarcity::Scarcity;
+use schedule::Schedule;
 use std::cmp::Reverse;
 use std::time::Duration;
 use stock::{Stage, Stock};
@@ -30,6 +34,9 @@ pub struct Broker {
     claims: Claims,
     stock: Stock,
     scarcity: Scarcity,
+    schedule: Schedule,
+    root: EngineId,
+    root_worked_at: Duration,
     /// An engine that is working is reported to [`Self::progress`] more often than this.
     quiet_time: Duration,
     clock: Clock,
@@ -50,6 +57,9 @@ impl Broker {
             rng: fastrand::Rng::with_seed(seed),
             claims: Claims::default(),
             scarcity: Scarcity::default(),
+            schedule: Schedule::default(),
+            root,
+            root_worked_at: Duration::ZERO,
             quiet_time,
             clock: Clock::default(),
             now: Duration::ZERO,
@@ -58,27 +68,25 @@ impl Broker {
         }
     }
 
-    /// Asks ahead for engines that the run is sure to need. Call it before the first of them is wanted.
-    pub fn forecast(&mut self, now: Duration, engines: Vec<(Needs, u32)>) {
-        self.tick(now);
-        for (needs, count) in engines {
-            self.foresee(&needs, count as usize);
-        }
-    }
-
     /// Replaces any waiting want with the same id.
     pub fn want(&mut self, now: Duration, want: Want) {
         self.unwant(now, want.id);
+        self.take_want(want);
+    }
+
+    fn claim(&mut self, want: Want, site: Option<SiteId>) {
+        let is_later = site.is_some_and(|site| self.schedule.later.contains_key(&site));
         let kind = self.stock.kind(&want.needs);
-        kind.foreseen = kind.foreseen.saturating_sub(1);
+        kind.foreseen = kind.foreseen.saturating_sub(usize::from(!is_later));
         kind.wanted_at = self.now;
         kind.hopeless &= want.optional;
-        self.claims.add(self.now, want);
+        self.claims.add(self.now, want, site);
     }
 
     /// Does nothing if the want is over.
     pub fn unwant(&mut self, now: Duration, id: u64) {
         self.tick(now);
+        self.schedule.later.values_mut().for_each(|later| _ = later.held.remove(&id));
         if let Some(claim) = self.claims.of_want(id) {
             self.claims.remove(self.now, claim);
         }
@@ -104,7 +112,9 @@ impl Broker {
     /// its place, so a wait for that place doesn't count toward the deadline.
     pub fn progress(&mut self, now: Duration, engine: EngineId) {
         self.set_time(now);
-        if self.claims.note_progress(self.now, engine) {
+        if engine == self.root {
+            self.root_worked_at = self.now;
+        } else if self.claims.note_progress(self.now, engine) {
             self.excuse_waits_for(engine);
         }
     }
@@ -124,6 +134,7 @@ impl Broker {
     pub fn finished(&mut self, now: Duration, engine: EngineId) {
         self.tick(now);
         self.excuse_waits_for(engine);
+        self.suggest_pool(engine);
         self.retire(engine);
     }
 
@@ -134,7 +145,12 @@ impl Broker {
         for &engine in engines.iter().rev() {
             let ended = self.retire(engine);
             // The same subtree will be wanted again, and asking for all of it now costs one wait, not one a level.
-            ended.iter().filter(|_| !evicted).for_each(|needs| self.foresee(needs, 1));
+            for claim in ended.iter().filter(|_| !evicted) {
+                match claim.site.and_then(|site| self.schedule.later.get_mut(&site)) {
+                    Some(later) => later.renew(),
+                    None => self.foresee(&claim.want.needs, 1),
+                }
+            }
         }
     }
 
@@ -185,6 +201,7 @@ impl Broker {
         self.tick(now);
         self.claims = Claims::default();
         self.scarcity = Scarcity::default();
+        self.schedule.later.clear();
         self.stock.release_all(self.now);
     }
 
@@ -204,13 +221,16 @@ impl Broker {
 
     /// Each want that has no engine yet, and why.
     pub fn waiting(&self) -> impl Iterator<Item = (&Want, String)> {
-        self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want)))
+        let held = self.schedule.later.values().flat_map(|later| later.held.values());
+        let held = held.map(|want| (want, "it will get one when its inputs are about to come".to_owned()));
+        self.claims.waiting().map(|claim| (&claim.want, self.explain(&claim.want))).chain(held)
     }
 
     /// A step that ends a want or gives up an engine starts the plan afresh, once the caller has acted on it.
     fn plan(&mut self) {
         self.wake_at = None;
         self.stock.check_starts(self.now);
+        self.review_schedule();
         self.review_shortages();
         self.stale = self.stale || self.bind_one() || self.fail_one();
         if !self.stale {
@@ -252,13 +272,14 @@ impl Broker {
         }
     }
 
-    /// Gives the kinds of the claims that end with the engine.
-    fn retire(&mut self, engine: EngineId) -> Vec<Needs> {
+    /// Gives the claims that end with the engine.
+    fn retire(&mut self, engine: EngineId) -> Vec<Claim> {
         let waiting = self.claims.children(engine).filter(|&id| self.claims[id].engine.is_none());
         let ending: Vec<_> = waiting.chain(self.claims.of_engine(engine)).collect();
         self.stock.release(self.now, engine);
+        self.schedule.later.values_mut().for_each(|later| later.held.retain(|_, want| want.parent != engine));
         self.scarcity.evicted.remove(&engine);
-        ending.into_iter().filter_map(|id| Some(self.claims.remove(self.now, id)?.want.needs)).collect()
+        ending.into_iter().filter_map(|id| self.claims.remove(self.now, id)).collect()
     }
 
     fn accepted(&mut self, engine: EngineId) {

@@ -26,6 +26,9 @@ const CROWDED_TIME: Duration = Duration::from_secs(60);
 const PARKED_TIME_MIN: Duration = Duration::from_secs(5);
 const PARKED_TIME_MAX: Duration = Duration::from_secs(300);
 
+/// This many such items make a pool worth suggesting.
+const BRIEF_ITEMS_MAX: u32 = 10;
+
 #[derive(Default)]
 pub(super) struct Scarcity {
     /// Until the caller reports them lost.
@@ -34,6 +37,8 @@ pub(super) struct Scarcity {
     crowded: BTreeMap<Needs, Duration>,
     parked_until: Option<Duration>,
     parked_time: Duration,
+    /// Items that were done sooner than their engines started, while others queued.
+    brief_items: u32,
     /// The want that the last jam was broken for, and how many engines went.
     pub last_jam: Option<(ClaimId, usize)>,
 }
@@ -64,6 +69,25 @@ impl Broker {
             }
         }
         self.scarcity.crowded.insert(among, self.now + CROWDED_TIME);
+    }
+
+    /// The engine is finishing.
+    pub(super) fn suggest_pool(&mut self, engine: EngineId) {
+        let (Some(id), Some(record)) = (self.claims.of_engine(engine), self.stock.get(engine)) else { return };
+        let Claim { want, activity, .. } = &self.claims[id];
+        let is_brief = self.now - activity.bound_at < activity.bound_at.saturating_sub(record.since);
+        if !(is_brief && !want.items.is_empty() && self.stock.starts_are_slow() && self.shortage(&want.needs).is_some())
+        {
+            return;
+        }
+        self.scarcity.brief_items = self.scarcity.brief_items.saturating_add(1);
+        if self.scarcity.brief_items == BRIEF_ITEMS_MAX {
+            self.stock.decisions.push_back(Decision::Advise(format!(
+                "items such as `{}` queue for engines that take longer to start than the items take to run. With \
+                 `on pool(size: N)` in place of `on engine()` they would share N engines",
+                want.subgraph
+            )));
+        }
     }
 
     pub(super) fn is_crowded(&self, needs: &Needs) -> bool {

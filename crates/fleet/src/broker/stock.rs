@@ -50,6 +50,8 @@ pub(super) struct Kind {
     pub pace: Pace,
     /// Wants that are expected, and haven't come yet.
     pub foreseen: usize,
+    /// The same for hand-offs that wait for a command, as of the last plan.
+    pub scheduled: usize,
     /// When one was last foreseen or wanted.
     pub wanted_at: Duration,
     /// The most that were needed at once.
@@ -101,7 +103,7 @@ impl Kind {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.foreseen == 0 && self.engines.iter().all(BTreeSet::is_empty)
+        self.foreseen + self.scheduled == 0 && self.engines.iter().all(BTreeSet::is_empty)
     }
 }
 
@@ -116,7 +118,7 @@ pub(super) struct Stock {
     checks: BTreeSet<(Duration, EngineId)>,
     overdue_after: Duration,
     overdue_after_max: Duration,
-    any_arrived: bool,
+    pub arrivals: u64,
     quick_starts: u64,
     slow_starts: u64,
     /// The time of the engines that have been released.
@@ -141,9 +143,16 @@ impl Stock {
         self.slow_starts > self.quick_starts
     }
 
+    /// Whether any start has been slow. With no start to go by, and no want that is about to give one, they may be.
+    pub fn may_be_slow(&self) -> bool {
+        let is_unasked =
+            |kind: &Kind| kind.engines.iter().flatten().all(|id| self.engines[id].priority == Priority::Ahead);
+        self.slow_starts > 0 || self.arrivals == 0 && self.kinds.values().all(is_unasked)
+    }
+
     /// When the oldest overdue engine of a kind was asked for, if no engine of the run has ever arrived.
     pub fn silent_since(&self, needs: &Needs) -> Option<Duration> {
-        let oldest = self.kinds.get(needs)?.at(Stage::Overdue).first().filter(|_| !self.any_arrived)?;
+        let oldest = self.kinds.get(needs)?.at(Stage::Overdue).first().filter(|_| self.arrivals == 0)?;
         Some(self.engines[oldest].since)
     }
 
@@ -176,7 +185,8 @@ impl Stock {
         }
         if stage == Stage::Idle {
             // Patience grew while nothing was known of how long a start takes.
-            if !std::mem::replace(&mut self.any_arrived, true) {
+            self.arrivals += 1;
+            if self.arrivals == 1 {
                 self.overdue_after = OVERDUE_FIRST;
             }
             self.overdue_after = self.overdue_after.max(2 * (now - record.since)).min(self.overdue_after_max);
@@ -216,7 +226,7 @@ impl Stock {
                 self.check_at(engine, Some(overdue_at));
             } else {
                 self.advance(now, engine, Stage::Overdue);
-                none_has_come = !self.any_arrived;
+                none_has_come = self.arrivals == 0;
             }
         }
         if none_has_come {

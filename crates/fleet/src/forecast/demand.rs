@@ -1,6 +1,6 @@
 //! Adds up the engines that subgraphs need.
 
-use offshoot_graph::{GraphId, Needs};
+use super::SiteId;
 use std::collections::BTreeMap;
 
 /// No more than this are asked for ahead, since a forecast can be too high.
@@ -8,9 +8,7 @@ pub(super) const ENGINES_MAX: u64 = 2048;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pool {
-    /// Its graph and node.
-    pub at: (GraphId, usize),
-    pub needs: Needs,
+    pub site: SiteId,
     pub size: u64,
     pub slots: u64,
 }
@@ -18,14 +16,14 @@ pub(super) struct Pool {
 /// What the subgraphs on one engine need at once.
 #[derive(Default)]
 pub(super) struct Demand {
-    engines: BTreeMap<Needs, u64>,
+    engines: BTreeMap<SiteId, u64>,
     /// What each item that runs in a pool needs in turn. All the items on one engine share the pool.
     pools: BTreeMap<Pool, Vec<Demand>>,
 }
 
 impl Demand {
-    pub fn add_engine(&mut self, needs: &Needs, inner: Demand) {
-        *self.engines.entry(needs.clone()).or_default() += 1;
+    pub fn add_engine(&mut self, site: SiteId, inner: Demand) {
+        *self.engines.entry(site).or_default() += 1;
         self.add(inner.fill_pools());
     }
 
@@ -33,16 +31,15 @@ impl Demand {
         self.pools.entry(pool).or_default().push(inner);
     }
 
-    pub fn total(self) -> Vec<(Needs, u32)> {
+    pub fn total(self) -> Vec<(SiteId, u32)> {
         let engines = self.fill_pools().engines;
         let sum = engines.values().sum::<u64>().max(ENGINES_MAX);
-        let scaled = engines.into_iter().map(|(needs, count)| (needs, (count * ENGINES_MAX / sum) as u32));
-        scaled.filter(|(_, count)| *count > 0).collect()
+        engines.into_iter().map(|(site, count)| (site, (count * ENGINES_MAX / sum) as u32)).collect()
     }
 
     fn add(&mut self, other: Demand) {
-        for (needs, count) in other.engines {
-            *self.engines.entry(needs).or_default() += count;
+        for (site, count) in other.engines {
+            *self.engines.entry(site).or_default() += count;
         }
         for (pool, items) in other.pools {
             self.pools.entry(pool).or_default().extend(items);
@@ -56,7 +53,7 @@ impl Demand {
             for _ in 0..pool.size.min((items.len() as u64).div_ceil(pool.slots)) {
                 let mut engine = Demand::default();
                 items.by_ref().take(pool.slots as usize).for_each(|item| engine.add(item));
-                self.add_engine(&pool.needs, engine);
+                self.add_engine(pool.site, engine);
             }
         }
         self

@@ -1,5 +1,6 @@
 //! What is known of a connection before anything flows.
 
+use super::{CommandId, Gates, union};
 use offshoot_graph::Value;
 use offshoot_treatment::Hidden;
 use std::sync::Arc;
@@ -9,10 +10,10 @@ pub(super) struct Flow {
     /// The most items that it can carry, which for a byte stream is its size.
     pub count: Option<u64>,
     items: Items,
-    /// A command makes it, or something upstream of it.
-    pub from_command: bool,
-    /// Nothing comes until a command has ended, or something else that can't be foreseen.
-    pub far_off: bool,
+    /// The commands that must end before anything comes.
+    pub begins_after: Gates,
+    /// Those that must end before it does.
+    pub ends_after: Gates,
 }
 
 #[derive(Clone, Default)]
@@ -29,8 +30,16 @@ enum Items {
 }
 
 impl Flow {
-    pub fn far_off() -> Self {
-        Self { from_command: true, far_off: true, ..Self::default() }
+    /// The same from a step that starts only after these.
+    pub fn delayed(self, gates: &Gates) -> Self {
+        Self { begins_after: union([&self.begins_after, gates]), ends_after: union([&self.ends_after, gates]), ..self }
+    }
+
+    /// What is sure of a connection that may be this or the other.
+    pub fn either(&self, other: &Self) -> Self {
+        let (begins_after, ends_after) =
+            (&self.begins_after & &other.begins_after, &self.ends_after & &other.ends_after);
+        Self { begins_after, ends_after, ..Self::default() }
     }
 
     pub fn of_count(count: Option<u64>) -> Self {
@@ -46,9 +55,11 @@ impl Flow {
     }
 
     /// Its `stdout` and `stderr` flow while it runs. Its files and status come at its end.
-    pub fn of_command(inputs: &[Flow]) -> Vec<Self> {
-        let live = Self { far_off: inputs.iter().any(|input| input.far_off), ..Self::far_off() };
-        vec![live.clone(), live, Self::far_off(), Self::far_off()]
+    pub fn of_command(id: CommandId, waits_for: &Gates) -> Vec<Self> {
+        let end = union([waits_for, &Gates::from([id])]);
+        let live = Self { begins_after: waits_for.clone(), ends_after: end.clone(), ..Self::default() };
+        let last = Self::default().delayed(&end);
+        vec![live.clone(), live, last.clone(), last.clone(), last]
     }
 
     pub fn of_builtin(
@@ -80,13 +91,17 @@ impl Flow {
             "chunks" | "chunks_at" => first.chunks(amount.filter(|size| *size > 0), None),
             _ => Self::default(),
         };
-        let from_command = inputs.iter().any(|input| input.from_command);
-        Self { from_command, far_off: inputs.first().is_some_and(|input| input.far_off), ..known }
+        let ends_after = union(inputs.iter().map(|input| &input.ends_after));
+        Self {
+            begins_after: inputs.first().map(|input| input.begins_after.clone()).unwrap_or_default(),
+            ends_after,
+            ..known
+        }
     }
 
     /// These bytes as a stream of one file.
     pub fn as_file(&self) -> Self {
-        Self { from_command: self.from_command, ..self.chunks(Some(u64::MAX), Some(1)) }
+        self.chunks(Some(u64::MAX), Some(1))
     }
 
     fn chunks(&self, size: Option<u64>, count: Option<u64>) -> Self {
@@ -106,7 +121,7 @@ impl Flow {
                 (None, Some(left.unwrap_or(u64::MAX).min(*size)).filter(|size| *size < u64::MAX))
             }
         };
-        (value, Self { from_command: self.from_command, ..Self::of_count(size) })
+        (value, Self::of_count(size))
     }
 
     /// The output of an `each` over these items, given its first item's `body` and `result`.
@@ -117,8 +132,8 @@ impl Flow {
             _ => self.count.zip(result.count).map(|(items, each)| items.saturating_mul(each)),
         };
         Self {
-            from_command: self.from_command || result.from_command,
-            far_off: result.far_off,
+            begins_after: result.begins_after.clone(),
+            ends_after: union([&self.ends_after, &result.ends_after]),
             ..Self::of_count(count)
         }
     }

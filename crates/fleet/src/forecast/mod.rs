@@ -1,158 +1,118 @@
-//! Works out which engines a program will need, by running it on what is known before it starts.
+//! Works out which engines a program will need, and after which commands, by running it on what is known before it
+//! starts.
 //!
-//! A forecast only decides what is asked for early. One that is wrong costs waiting or engine time, never an answer.
+//! A forecast only decides when engines are asked for. One that is wrong costs waiting or engine time, never an answer.
 
 mod demand;
 mod flow;
 mod variables;
+mod walk;
 
-use demand::{Demand, ENGINES_MAX, Pool};
-use flow::Flow;
-use offshoot_graph::{Expr, GraphId, Needs, Node, Op, Place, Program, Shape, Type, Value};
-use variables::Variables;
+use crate::Past;
+use demand::{Demand, ENGINES_MAX};
+use offshoot_graph::{Needs, Node, Op, Place, Program, Value};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use walk::Walk;
 
-/// Nodes visited. It keeps a forecast to some milliseconds, and what lies beyond is asked for when it is wanted.
-const STEPS_MAX: usize = 50_000;
-/// Graphs within graphs. It bounds the stack.
-const DEPTH_MAX: usize = 128;
+/// Where the number of engines is a guess, this is the most.
+const GUESS_MAX: u32 = 8;
+/// A step is taken to wait only for this many commands: the latest in the program.
+const GATES_MAX: usize = 16;
 
-/// The most engines of each kind that a run should need at once. `size_of` gives a local source file's size.
-///
-/// An `each` over an unknown number of items counts at its full width. An `if` on an unknown condition, and whatever
-/// waits for a block from a command, count for nothing.
-pub fn forecast(program: &Program, arguments: &[Value], size_of: &dyn Fn(&[u8]) -> Option<u64>) -> Vec<(Needs, u32)> {
+pub(crate) type CommandId = usize;
+pub(crate) type SiteId = usize;
+/// Commands that must all have ended.
+pub(crate) type Gates = BTreeSet<CommandId>;
+
+#[derive(Clone, Debug, Default)]
+pub struct Forecast {
+    /// Each waits only for earlier ones.
+    pub(crate) commands: Vec<Command>,
+    pub(crate) sites: Vec<Site>,
+    pub(crate) past: Past,
+}
+
+/// A command of the program, in any item.
+#[derive(Clone, Debug)]
+pub(crate) struct Command {
+    pub name: String,
+    pub expected: Option<Duration>,
+    pub after: Gates,
+    /// The innermost hand-off that it is in.
+    pub site: Option<SiteId>,
+    pub is_in_each: bool,
+}
+
+/// A hand-off of the program, in any item, for one kind of engine.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Site {
+    pub name: String,
+    pub needs: Needs,
+    /// The most at once.
+    pub engines: u32,
+    /// It has nothing to do before these have ended.
+    pub after: Gates,
+    /// Whether it then hasn't started any process, so that its engine can go at no cost.
+    pub is_inert: bool,
+    /// Whether it is in an `each` of unknown length, or in a branch that may not be taken.
+    pub is_guess: bool,
+    pub is_in_branch: bool,
+}
+
+impl Forecast {
+    /// Engines that are all needed from the start.
+    pub fn of_engines(engines: impl IntoIterator<Item = (Needs, u32)>) -> Self {
+        let sites = engines.into_iter().map(|(needs, engines)| Site { needs, engines, ..Site::default() });
+        Self { sites: sites.collect(), ..Self::default() }
+    }
+
+    /// The engines of each kind, by the names of the commands that they wait for.
+    pub fn summary(&self) -> BTreeMap<(Vec<&str>, &Needs), u32> {
+        let mut summary = BTreeMap::new();
+        for site in self.sites.iter().filter(|site| site.engines > 0) {
+            let after = site.after.iter().map(|&id| self.commands[id].name.as_str()).collect();
+            *summary.entry((after, &site.needs)).or_default() += site.engines;
+        }
+        summary
+    }
+
+    /// Whether earlier runs could make it any better.
+    pub fn can_learn(&self) -> bool {
+        self.sites.iter().any(|site| site.is_guess || !site.after.is_empty())
+    }
+
+    /// Goes by earlier runs, where the program itself doesn't say.
+    pub fn recall(&mut self, past: Past) {
+        for command in &mut self.commands {
+            command.expected = command.expected.or(past.durations.get(&command.name).copied());
+        }
+        let mut named = BTreeSet::new();
+        let repeated: BTreeSet<_> =
+            self.sites.iter().map(|it| it.name.clone()).filter(|it| !named.insert(it.clone())).collect();
+        for site in self.sites.iter_mut().filter(|site| site.is_guess && !repeated.contains(&site.name)) {
+            site.engines = past.engines.get(&site.name).map_or(site.engines, |&count| count.min(ENGINES_MAX as u32));
+        }
+        self.past = past;
+    }
+}
+
+/// `size_of` gives a local source file's size.
+pub fn forecast(program: &Program, arguments: &[Value], size_of: &dyn Fn(&[u8]) -> Option<u64>) -> Forecast {
     let hands_off = |node: &Node| matches!(node.op, Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. });
     if !program.graphs.iter().flat_map(|graph| &graph.nodes).any(hands_off) {
-        return Vec::new();
+        return Forecast::default();
     }
-    let mut walk = Walk { program, size_of, steps: 0, depth: 0 };
     let mut demand = Demand::default();
-    walk.graph(program.main, arguments.iter().cloned().map(Some).collect(), Vec::new(), &mut demand);
-    demand.total()
+    let mut forecast = Walk::new(program, size_of).main(arguments, &mut demand);
+    for (id, engines) in demand.total() {
+        let site = &mut forecast.sites[id];
+        site.engines = if site.is_in_branch { engines.min(GUESS_MAX) } else { engines };
+    }
+    forecast
 }
 
-struct Walk<'a> {
-    program: &'a Program,
-    size_of: &'a dyn Fn(&[u8]) -> Option<u64>,
-    steps: usize,
-    depth: usize,
-}
-
-impl Walk<'_> {
-    /// Gives what is known of the graph's outputs, or nothing if it wasn't looked into.
-    fn graph(
-        &mut self,
-        id: GraphId,
-        arguments: Vec<Option<Value>>,
-        inputs: Vec<Flow>,
-        demand: &mut Demand,
-    ) -> Option<Vec<Flow>> {
-        let graph = &self.program.graphs[id as usize];
-        self.steps += 1 + graph.nodes.len() + graph.values.len();
-        if self.steps > STEPS_MAX || self.depth == DEPTH_MAX {
-            return None;
-        }
-        self.depth += 1;
-        let mut variables = Variables::default();
-        variables.extend(arguments);
-        for value in &graph.values {
-            variables.extend([variables.eval(value)]);
-        }
-        let own = variables.len();
-        let mut wires = inputs;
-        wires.resize(graph.wires.len(), Flow::default());
-        for (index, node) in graph.nodes.iter().enumerate() {
-            let mut outputs = None;
-            if !node.blocks.iter().any(|&wire| wires[wire as usize].from_command) {
-                variables.extend(node.blocks.iter().map(|&wire| wires[wire as usize].item(0).0));
-                let inputs = node.inputs.iter().map(|&wire| wires[wire as usize].clone()).collect();
-                outputs = self.node((id, index), &variables, inputs, demand);
-                variables.truncate(own);
-            }
-            for (position, &wire) in node.outputs.iter().enumerate() {
-                wires[wire as usize] =
-                    outputs.as_ref().and_then(|flows| flows.get(position).cloned()).unwrap_or_else(Flow::far_off);
-            }
-        }
-        self.depth -= 1;
-        Some(graph.outputs.iter().map(|&wire| wires[wire as usize].clone()).collect())
-    }
-
-    fn node(
-        &mut self,
-        at: (GraphId, usize),
-        variables: &Variables,
-        inputs: Vec<Flow>,
-        demand: &mut Demand,
-    ) -> Option<Vec<Flow>> {
-        let graph = &self.program.graphs[at.0 as usize];
-        let node = &graph.nodes[at.1];
-        let args: Vec<_> = node.args.iter().map(|arg| variables.eval(arg)).collect();
-        match &node.op {
-            Op::Value => Some(vec![Flow::of_values(args[0].clone().map(|value| [value].into()))]),
-            Op::Builtin { name, .. } => {
-                Some(vec![Flow::of_builtin(name, &args, &inputs, self.size_of); node.outputs.len()])
-            }
-            Op::Command(_) => Some(Flow::of_command(&inputs)),
-            Op::If { condition, then, otherwise } => {
-                let branch = if variables.eval(condition)?.as_bool() { then } else { otherwise };
-                self.graph(*branch, args, inputs, demand)
-            }
-            Op::Each { body, width, .. } => {
-                let files = graph.wires[node.inputs[0] as usize] == Shape::Stream(Type::File);
-                self.each(*body, count(variables, width)?, files, args, &inputs, demand)
-            }
-            Op::Scope { body, place: Place::Here | Place::Root } => self.graph(*body, args, inputs, demand),
-            Op::Scope { body, place: Place::Engine(needs) } => {
-                let (needs, mut inner) = (variables.needs(needs)?, Demand::default());
-                let outputs = self.graph(*body, args, inputs, &mut inner);
-                demand.add_engine(&needs, inner);
-                outputs
-            }
-            Op::Scope { body, place: Place::Pool { needs, size, slots } } => {
-                let pool = Pool {
-                    at,
-                    needs: variables.needs(needs)?,
-                    size: count(variables, size)?,
-                    slots: count(variables, slots)?,
-                };
-                let mut inner = Demand::default();
-                let outputs = self.graph(*body, args, inputs, &mut inner);
-                demand.add_pool_item(pool, inner);
-                outputs
-            }
-        }
-    }
-
-    /// Runs the items that start together.
-    fn each(
-        &mut self,
-        body: GraphId,
-        width: u64,
-        files: bool,
-        args: Vec<Option<Value>>,
-        inputs: &[Flow],
-        demand: &mut Demand,
-    ) -> Option<Vec<Flow>> {
-        let (items, outer) = inputs.split_first().filter(|(items, _)| !items.far_off)?;
-        let graph = &self.program.graphs[body as usize];
-        let mut outputs = vec![Flow::of_count(Some(0)); graph.outputs.len()];
-        for index in 0..items.count.unwrap_or(width).min(width).min(ENGINES_MAX) {
-            let (value, data) = items.item(index);
-            let arguments = args.iter().cloned().chain([value]).collect();
-            let inputs = files.then(|| data.as_file()).into_iter().chain(outer.iter().cloned()).collect();
-            let results = self.graph(body, arguments, inputs, demand)?;
-            if index == 0 {
-                let join = |(result, wire): (&Flow, &u32)| {
-                    items.joined(&data, result, matches!(graph.wires[*wire as usize], Shape::Block(_)))
-                };
-                outputs = results.iter().zip(&graph.outputs).map(join).collect();
-            }
-        }
-        Some(outputs)
-    }
-}
-
-fn count(variables: &Variables, expr: &Expr) -> Option<u64> {
-    variables.amount(expr).filter(|count| *count > 0)
+fn union<'a>(sets: impl IntoIterator<Item = &'a Gates>) -> Gates {
+    let all: Gates = sets.into_iter().flatten().copied().collect();
+    if all.len() > GATES_MAX { all.into_iter().rev().take(GATES_MAX).collect() } else { all }
 }

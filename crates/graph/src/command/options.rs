@@ -125,4 +125,6 @@ options! {
         "`true` for a camera or a server. Its output is saved, and can be acknowledged, while it runs. Otherwise like `once`."
     Emit emit: Globs, keyed: true,
         "Numbered files that come out as `files` while it still runs, before those of `keep`."
+    Expect expect: Duration, keyed: false,
+        "About how long it takes. It affects only when engines are asked for."
 }

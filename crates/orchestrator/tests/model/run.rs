@@ -1,6 +1,6 @@
 //! A stand-in for a run's engines: a tree of `each`es that want engines from a real broker.
 
-use offshoot_fleet::{Broker, Decision, EngineId, Order, Policy, Want};
+use offshoot_fleet::{Broker, Decision, EngineId, Forecast, Order, Policy, Want};
 use offshoot_graph::Needs;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -72,6 +72,7 @@ pub struct Run {
     pub parents: BTreeMap<EngineId, EngineId>,
     pub assignments: u32,
     pub evictions: u32,
+    pub advice: Vec<String>,
     pub wake_at: Option<Duration>,
     program: Each,
     top: Group,
@@ -90,9 +91,23 @@ impl Run {
         let mut broker = Broker::new(policy, QUIET_TIME, ROOT, seed);
         let mut engines = Vec::new();
         program.forecast(1, &mut engines);
-        broker.forecast(now, engines);
+        broker.forecast(now, Forecast::of_engines(engines));
         let (outcome, parents, assignments, evictions, wake_at, top, pools, wants, assigned) = Default::default();
-        Self { broker, outcome, parents, assignments, evictions, wake_at, program, top, pools, wants, assigned, now }
+        Self {
+            broker,
+            advice: Vec::new(),
+            outcome,
+            parents,
+            assignments,
+            evictions,
+            wake_at,
+            program,
+            top,
+            pools,
+            wants,
+            assigned,
+            now,
+        }
     }
 
     /// Runs until nothing more happens at this instant.
@@ -113,7 +128,8 @@ impl Run {
                 changed |= !matches!(decision, Decision::Order(_));
                 match decision {
                     Decision::Order(order) => orders.push(order),
-                    Decision::Unload { .. } | Decision::KeepInputs { .. } => {}
+                    Decision::Advise(advice) => self.advice.push(advice),
+                    Decision::Postpone { .. } | Decision::Unload { .. } | Decision::KeepInputs { .. } => {}
                     Decision::Assign { want, engine } => {
                         self.assignments += 1;
                         self.assigned.insert(want, engine);

@@ -142,3 +142,14 @@ fn a_pool_engine_with_no_room_for_its_child_is_seldom_tried_again() {
     assert!(world.succeed() < seconds(610.0));
     assert!((1..10).contains(&world.runs[0].evictions), "{} evictions", world.runs[0].evictions);
 }
+
+#[test]
+fn a_pool_is_suggested_once_where_short_items_queue_for_slow_engines() {
+    for (work, pool, times) in [(1.0, None, 1), (100.0, None, 0), (1.0, Some(5), 0)] {
+        let options = LocalOptions { capacity: Some(5), ..programs::cloudy() };
+        let program = Each { pool, ..each("any", 60, work, &[]) };
+        let mut world = World::new(0, options).with_run(NOW, &program, &Policy::default());
+        world.succeed();
+        assert_eq!(world.runs[0].advice.iter().filter(|advice| advice.contains("pool(")).count(), times);
+    }
+}

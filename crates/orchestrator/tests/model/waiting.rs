@@ -3,7 +3,7 @@
 use crate::programs::{cloudy, each, nested, pooled_tree, rigid_tree};
 use crate::run::{Each, Run};
 use crate::world::{World, seconds};
-use offshoot_fleet::Policy;
+use offshoot_fleet::{Forecast, Policy};
 use offshoot_orchestrator::LocalOptions;
 use std::time::Duration;
 
@@ -120,7 +120,7 @@ fn the_broker_counts_what_the_back_end_charges() {
 fn foreseen_engines_that_nobody_wants_are_let_go() {
     let mut world = world(0, &each("a", 1, 1000.0, &[]), &Policy::default());
     world.run_to(seconds(0.1));
-    world.runs[0].broker.forecast(seconds(0.1), vec![(Default::default(), 32)]);
+    world.runs[0].broker.forecast(seconds(0.1), Forecast::of_engines([(Default::default(), 32)]));
     world.run_to(seconds(21.0));
     assert!(world.scheduler.engines_held() > 32);
     world.run_to(seconds(31.0));

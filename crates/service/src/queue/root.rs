@@ -88,9 +88,9 @@ impl Root {
                     .arg(state)
                     .args(submission.given_options()?.words());
                 briefing.arguments = submission.arguments();
-                add_service_options(&mut command, queue, &folder).arg(program)
+                add_service_options(&mut command, queue, row, &folder).arg(program)
             }
-            _ => add_service_options(command.current_dir(&folder.path).arg("resume"), queue, &folder).arg(state),
+            _ => add_service_options(command.current_dir(&folder.path).arg("resume"), queue, row, &folder).arg(state),
         };
         briefing.write(&folder.briefing()).map_err(Error::cannot("brief the root"))?;
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
@@ -147,9 +147,11 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
 }
 
 /// They are given on every start, since they may have changed. What follows them is never read as an option.
-fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, folder: &RunFolder) -> &'a mut Command {
+fn add_service_options<'a>(command: &'a mut Command, queue: &Queue, row: &Row, folder: &RunFolder) -> &'a mut Command {
     command.arg("--briefing").arg(folder.briefing()).arg("--events").arg(folder.file(RunFile::Events));
     command.arg("--orchestrator").arg(&queue.engines.url).arg("--token-file").arg(&queue.engines.token_file);
+    command.arg("--cache").arg(queue.options.cache.clone().unwrap_or_else(|| queue.options.data.join("cache")));
+    command.arg(format!("--cache-scope={}", row.run.team)).args(queue.options.no_cache.then_some("--no-cache"));
     command.arg("--log-limit").arg(format!("{}B", queue.options.log_limit));
     command.arg("--listen").arg(queue.options.root_address.to_string()).arg("--")
 }

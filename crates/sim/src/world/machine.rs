@@ -218,6 +218,7 @@ impl World<'_> {
     fn act(&mut self, id: EngineId, action: Action) -> Checked {
         match action {
             Action::Send { to, message } => self.send(id, to.id, message),
+            Action::Advise(_) => {}
             Action::Forget(other) => self.may_lose_letters(id, other),
             Action::Run(job) => self.later(self.scenario.timing.job, id, Task::Run(job)),
             Action::Command { id: command, order } => self.order_command(id, command, order)?,

@@ -50,11 +50,12 @@ impl Writer {
         let (place, item) = (self.place(), self.name());
         match self.rng.u8(..4) {
             0 => {
-                let place = if self.rng.bool() { "pool(size: 2)" } else { place };
+                let mixed = format!("pool(size: 2, slots: {}, cpus: {item}.data | count())", self.rng.u8(1..=2));
+                let place = [place, place, "pool(size: 2)", &mixed][self.rng.usize(..4)];
                 self.items.push(item.clone());
                 let body = self.block(&format!("{item}.data"), depth - 1);
                 self.items.pop();
-                format!("{input} | chunks(2000) | each({item} => {body} on {place}, width: 3)")
+                format!("{input} | chunks(1100) | each({item} => {body} on {place}, width: 3)")
             }
             _ => format!("{} on {place}", self.block(input, depth - 1)),
         }

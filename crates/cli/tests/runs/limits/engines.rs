@@ -192,3 +192,89 @@ fn a_pause_of_the_root_does_not_count_toward_the_deadline() {
     folder.signal(run.pid(), Signal::CONT);
     assert_eq!(run.succeeds().text(), "late\n");
 }
+
+/// A build that ends when it is released, and tests that need its files.
+fn build_and_test(expect: &str) -> String {
+    format!(
+        r#"
+        let build = sh('''hold build; echo built > app''', keep: ["app"]{expect}) on engine(cpus: 2)
+        range(8) | each(n => sh('''cat app''', files: build.files) on engine(), width: 8) | stdout()"#
+    )
+}
+
+#[test]
+fn no_engine_is_started_for_inputs_that_are_expected_much_later() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&build_and_test(", expect: 1h"), "");
+    run.until_held("build", 1);
+    keep_up_for(1.0);
+    assert_eq!(run.events().started().iter().filter(|engine| engine.depth > 0).count(), 1);
+    folder.release("build");
+    let ended = run.succeeds();
+    assert_eq!(ended.text(), "built\n".repeat(8));
+    ended.assert_nothing_restarted();
+}
+
+#[test]
+fn a_run_goes_by_how_long_the_last_one_took() {
+    let folder = Folder::new();
+    folder.write("p.flow", format!("treatment main() {{{}\n}}", build_and_test("").replace("hold build", "sleep 6")));
+    let starts_late = |options: &str| {
+        folder.ask(&format!("run p.flow --events events {options}"));
+        let times: Vec<f64> = (folder.text("events").lines().filter(|line| line.contains("engine_started")))
+            .map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()["time"].as_f64().unwrap())
+            .collect();
+        times[times.len() - 8] - times[0] > 3.0
+    };
+    starts_late("--cache kept");
+    assert_eq!(folder.files("kept/durations-1").iter().filter(|name| name.ends_with(".json")).count(), 1);
+    assert!(starts_late("--cache kept"));
+}
+
+#[test]
+fn a_step_that_is_held_back_gets_its_engine_if_the_command_before_it_needs_a_reader() {
+    let body = r#"
+        let build = sh('''head -c 50000000 /dev/zero; echo built > app''', keep: ["app"], expect: 1h) on engine()
+        build.stdout | sh('''wc -c; cat app''', files: build.files) on engine() | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "--lease 2s").succeeds().text(), "50000000\nbuilt\n");
+}
+
+#[test]
+fn a_pool_keeps_to_its_size_when_its_items_differ_in_their_needs() {
+    let body = r#"range(40) | each(n => exec(["echo", "{n}"]) on pool(size: 3, cpus: 1 + n % 5), width: 6) | stdout()"#;
+    let ended = Folder::new().start_body(body, "").succeeds();
+    assert_eq!(ended.text(), numbered_lines(0..40));
+    let mut working = std::collections::BTreeSet::new();
+    for event in ended.events.all.iter().filter(|event| event["engine"].as_u64().is_some_and(|engine| engine > 0)) {
+        match event["event"].as_str().unwrap() {
+            "engine_started" => working.insert(event["engine"].as_u64()),
+            "engine_finished" => working.remove(&event["engine"].as_u64()),
+            _ => continue,
+        };
+        assert!(working.len() <= 3, "{working:?}");
+    }
+}
+
+#[test]
+fn a_retry_goes_to_another_engine_and_one_that_keeps_failing_is_given_up() {
+    let folder = Folder::new();
+    // The first guard to come is that of the broken machine.
+    let body = format!(
+        r#"range(60) | each(n => sh('''
+            ln -s "$PPID" "$BROKEN" 2>/dev/null || true
+            sleep 0.3
+            if [ "$(readlink "$BROKEN")" = "$PPID" ]; then tally failed > /dev/null; exit 1; fi
+            echo "$N"''', env: {{ N: n, BROKEN: "{}" }}, retries: 3) on pool(size: 3), width: 3) | stdout()"#,
+        folder.path("broken").display()
+    );
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), numbered_lines(0..60));
+    assert!((3..10).contains(&folder.tally("failed")), "{} failures", folder.tally("failed"));
+}
+
+#[test]
+fn retries_in_a_pool_are_counted_across_its_engines() {
+    let folder = Folder::new();
+    let body = r#"range(3) | each(n => sh('''[ "$N" != 1 ] || { tally tried; false; }''', env: { N: n }, retries: 4) on pool(size: 3), width: 3)"#;
+    folder.start_body(body, "").ends("failed");
+    assert_eq!(folder.tally("tried"), 5);
+}

@@ -1,0 +1,21 @@
+//! What earlier runs of a program found. It only decides when engines are asked for.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Names have no item numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Past {
+    /// How long each command took that a hand-off waits for.
+    pub durations: BTreeMap<String, Duration>,
+    /// The most engines that each hand-off had at once, where the program doesn't tell.
+    pub engines: BTreeMap<String, u32>,
+    /// The longest start of an engine, out of enough to go by.
+    pub start_time: Option<Duration>,
+}
+
+pub(crate) fn without_items(name: &str) -> String {
+    name.split('[').map(|part| part.split_once(']').map_or(part, |(_, rest)| rest)).collect()
+}
