@@ -403,7 +403,8 @@ impl Execution {
             }
             CommandEvent::Output { output, pieces } => {
                 let out = self.nodes[id].outs[output as usize];
-                if output == CommandOutput::Files && self.streams.head(out).offset == 0 {
+                let emits = || matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(offshoot_graph::CommandOption::Emit));
+                if output == CommandOutput::Files && self.streams.head(out).offset == 0 && !emits() {
                     self.report_milestone(id, Milestone::Delivered);
                 }
                 self.command(id).reading[output as usize] = false;

@@ -34,7 +34,14 @@ impl Demand {
     pub fn total(self) -> Vec<(SiteId, u32)> {
         let engines = self.fill_pools().engines;
         let sum = engines.values().sum::<u64>().max(ENGINES_MAX);
-        engines.into_iter().map(|(site, count)| (site, (count * ENGINES_MAX / sum) as u32)).collect()
+        // What rounding takes from one goes to the next.
+        let mut rest = 0;
+        let scaled = |(site, count)| {
+            let share = count * ENGINES_MAX + rest;
+            rest = share % sum;
+            (site, (share / sum) as u32)
+        };
+        engines.into_iter().map(scaled).collect()
     }
 
     fn add(&mut self, other: Demand) {

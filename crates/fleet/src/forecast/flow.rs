@@ -54,12 +54,13 @@ impl Flow {
         }
     }
 
-    /// Its `stdout` and `stderr` flow while it runs. Its files and status come at its end.
-    pub fn of_command(id: CommandId, waits_for: &Gates) -> Vec<Self> {
+    /// Its `stdout` and `stderr` flow while it runs. Its status comes at its end, and so do its files unless it
+    /// `emits` them.
+    pub fn of_command(id: CommandId, waits_for: &Gates, emits: bool) -> Vec<Self> {
         let end = union([waits_for, &Gates::from([id])]);
         let live = Self { begins_after: waits_for.clone(), ends_after: end.clone(), ..Self::default() };
         let last = Self::default().delayed(&end);
-        vec![live.clone(), live, last.clone(), last.clone(), last]
+        vec![live.clone(), live.clone(), if emits { live } else { last.clone() }, last.clone(), last]
     }
 
     pub fn of_builtin(

@@ -170,7 +170,7 @@ impl<'a> Walk<'a> {
         }
         let id = self.commands.get(&context.name).copied();
         self.visits.push((id.unwrap_or(TIMED_MAX), after.clone(), files.is_none() && after != context.after));
-        Some(Flow::of_command(id?, &after))
+        Some(Flow::of_command(id?, &after, command.has(CommandOption::Emit)))
     }
 
     fn hand_off(
@@ -208,7 +208,7 @@ impl<'a> Walk<'a> {
         site.after.retain(|gate| context.after.contains(gate) || is_awaited(gate));
         site.is_inert &= !visits.iter().any(|(.., starts_early)| *starts_early);
         site.is_guess |= context.is_guess;
-        site.is_in_branch |= context.branches > 0;
+        site.is_in_branch |= context.branches > 0 && id < TIMED_MAX;
         (id, demand, outputs)
     }
 
