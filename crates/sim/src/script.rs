@@ -8,7 +8,7 @@ use offshoot_graph::{FileHeader, Piece};
 pub const TAIL_BYTES_MAX: u64 = 12;
 
 /// A command prints a prelude, then its inputs, changed, and then a tail. It is all said in its `argv`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Script {
     /// Differs for every instance in a run, and is the same for every attempt.
     pub name: String,
@@ -23,6 +23,12 @@ pub struct Script {
     pub failures: u64,
     pub unchecked: bool,
     pub once: bool,
+    /// It exits no sooner than this after its start.
+    pub works_ms: u64,
+    /// An output that must be there when it starts.
+    pub needs: Option<String>,
+    /// An output that is made from all of its `stdout`. Once that is acknowledged, it must never start again.
+    pub saved_at: Option<String>,
 }
 
 impl Script {
@@ -36,15 +42,18 @@ impl Script {
             ("failures", Some(self.failures).filter(|failures| *failures > 0 && !self.unchecked)),
             ("unchecked", self.unchecked.then_some(1)),
             ("once", self.once.then_some(1)),
+            ("works_ms", Some(self.works_ms).filter(|time| *time > 0)),
         ];
-        let settings = settings.into_iter().filter_map(|(key, value)| Some(format!(", \"{key}={}\"", value?)));
+        let paths = [("needs", self.needs.clone()), ("saved_at", self.saved_at.clone())];
+        let settings = settings.into_iter().map(|(key, value)| (key, value.map(|it| it.to_string()))).chain(paths);
+        let settings = settings.filter_map(|(key, value)| Some(format!(", \"{key}={}\"", value?)));
         format!("[\"{}\"{}]", self.name, settings.collect::<String>())
     }
 
     pub fn parse(argv: &[Bytes]) -> Self {
         let words: Vec<_> = argv.iter().map(|word| String::from_utf8_lossy(word)).collect();
-        let get =
-            |key: &str| words[1..].iter().find_map(|word| word.strip_prefix(key)?.strip_prefix('=')?.parse().ok());
+        let text = |key: &str| words[1..].iter().find_map(|word| word.strip_prefix(key)?.strip_prefix('='));
+        let get = |key: &str| text(key)?.parse().ok();
         Self {
             name: words[0].to_string(),
             prelude: get("prelude").unwrap_or(0),
@@ -54,6 +63,9 @@ impl Script {
             failures: get("failures").unwrap_or(0),
             unchecked: get("unchecked").is_some(),
             once: get("once").is_some(),
+            works_ms: get("works_ms").unwrap_or(0),
+            needs: text("needs").map(Into::into),
+            saved_at: text("saved_at").map(Into::into),
         }
     }
 }

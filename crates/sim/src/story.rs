@@ -118,6 +118,7 @@ fn make_plain(settings: &mut Settings, timing: &mut Timing) {
         page_bytes: 64,
         checkpoint_every_bytes: 64,
         whole_bytes_max: 16,
+        copy_bytes_a_worked_second: 1000,
         ..settings.limits.clone()
     };
     let (control, quick) = (Duration::from_millis(1), Duration::from_micros(100));

@@ -326,7 +326,10 @@ impl Execution {
             }
         }
         self.command(id).feeds[input] = Feed::Over;
-        self.streams.stop(reader);
+        // A retry would want the rest, which is dropped once its readers have stopped.
+        if self.nodes[id].failures >= self.command(id).retries {
+            self.streams.stop(reader);
+        }
     }
 
     fn end_once_drained(&mut self, id: NodeId) {
@@ -468,7 +471,8 @@ impl Execution {
             if self.failures_at_owner(id).is_some() {
                 return self.hand_back(id);
             }
-            return self.go_back(id, Going::ToReplay, |_| false);
+            // Readers that stayed ahead of it might be rolled back later, when its new output is already gone.
+            return self.go_back(id, Going::ToRollBack, |_| false);
         }
         self.fail_command(id, &message, Some(code));
     }

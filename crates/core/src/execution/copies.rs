@@ -10,7 +10,7 @@ use crate::Time;
 use crate::checkpoints::cuts::Keeping;
 use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Update};
 use crate::plan::{Contents, Copying, Duty, Need, Plan, reads};
-use crate::streams::{COPY_BYTES_A_WORKED_SECOND, Next};
+use crate::streams::Next;
 use bytes::Bytes;
 use offshoot_graph::{Value, WireId};
 use std::sync::Arc;
@@ -213,7 +213,7 @@ impl Execution {
         let bytes: u64 = bulky().map(|wire| self.streams.head(stream(wire)).offset).sum();
         let worked: Time = members.iter().map(|&id| self.nodes[id].worked).sum();
         let is_worth_it = members.iter().any(|&id| self.nodes[id].step().contents.has(Contents::COMMAND))
-            && bytes as f64 <= worked.as_secs_f64() * COPY_BYTES_A_WORKED_SECOND
+            && bytes as f64 <= worked.as_secs_f64() * self.limits.copy_bytes_a_worked_second as f64
             && bulky().all(|wire| self.streams.holds_all(stream(wire)) && !feeds_only_sinks(wire));
         if is_worth_it {
             for wire in wires {

@@ -51,6 +51,8 @@ pub struct Limits {
     pub checkpoint_every_bytes: u64,
     /// A complete connection up to this size travels inside control messages and checkpoints.
     pub whole_bytes_max: u64,
+    /// A finished command's output is copied to the run's state if it is at most this much for each second of its work.
+    pub copy_bytes_a_worked_second: u64,
     /// How many finished items one `each` may have to remember, because they saved output. A count, not a size.
     pub saved_items_max: u64,
 }
@@ -73,6 +75,7 @@ impl Limits {
             page_bytes: (buffer_bytes / 32).min(2 * MIB),
             checkpoint_every_bytes: 4 * MIB,
             whole_bytes_max: 4 * KIB,
+            copy_bytes_a_worked_second: 5_000_000,
             // An item with a command and a sink takes 3 KiB while the journal is being rewritten.
             saved_items_max: memory.saturating_sub(32 * MIB) / (4 * KIB),
         }

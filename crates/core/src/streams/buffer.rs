@@ -71,6 +71,8 @@ pub(crate) struct Buffer {
     pub paged_bytes: u64,
     /// How many of those there are.
     paged_cells: usize,
+    /// Whether readers have passed part of the last cell. Joining more to it would keep that part too.
+    is_last_begun: bool,
 }
 
 fn weigh(cells: &VecDeque<Cell>) -> u64 {
@@ -122,6 +124,7 @@ impl Buffer {
         if let (Piece::Data(new), Some(Cell { end: last_end, piece: Piece::Data(last), .. })) =
             (&piece, self.cells.back_mut())
             && *last_end == start
+            && !self.is_last_begun
             && last.len() + new.len() <= JOIN_BYTES_MAX
         {
             (*last, *last_end) = ([&last[..], &new[..]].concat().into(), end);
@@ -131,6 +134,7 @@ impl Buffer {
         let cell = Cell { start, end, piece };
         self.loose_bytes += cell.weight();
         self.cells.push_back(cell);
+        self.is_last_begun = false;
         end
     }
 
@@ -167,6 +171,7 @@ impl Buffer {
         while let Some(cell) = self.cells.pop_front_if(|cell| cell.end.offset <= offset) {
             self.loose_bytes -= cell.weight();
         }
+        self.is_last_begun = self.cells.back().is_some_and(|last| last.start.offset < offset);
     }
 
     /// Drops what lies after `to`, and adds its pages to `dropped`.

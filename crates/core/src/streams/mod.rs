@@ -22,7 +22,6 @@ mod validation;
 mod windows;
 
 pub(crate) use reading::Next;
-pub(crate) use settled::COPY_BYTES_A_WORKED_SECOND;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 
@@ -238,7 +237,7 @@ impl Streams {
     /// The lowest offset that the stream keeps although it has been read.
     fn retained_from(&self, stream: &Stream) -> Option<u64> {
         let rereads = stream.readers.iter().filter_map(|&reader| self.readers[reader].rereads_from);
-        if stream.retained || stream.may_be_copied(self.now) {
+        if stream.retained || stream.may_be_copied(self.now, &self.limits) {
             Some(0)
         } else if stream.nondeterministic {
             rereads.min()

@@ -1,11 +1,8 @@
 //! How much of a nondeterministic stream is *settled*: the same in every later attempt, and always to be had again.
 
 use super::{Check, Event, Mode, ReaderId, Stream, StreamId, Streams};
-use crate::Time;
 use crate::checkpoints::{End, Pos};
-
-/// A copy to the run's state is worth making if it is no larger than this for each second that its commands worked.
-pub(crate) const COPY_BYTES_A_WORKED_SECOND: f64 = 5e6;
+use crate::{Limits, Time};
 
 impl Stream {
     pub(super) fn settled_rank(&self) -> u64 {
@@ -13,8 +10,8 @@ impl Stream {
     }
 
     /// Whether it has come slowly enough so far that a copy may be worth making, and none of it has been dropped.
-    pub(super) fn may_be_copied(&self, now: Time) -> bool {
-        let allowed = |since: Time| now.saturating_sub(since).as_secs_f64() * COPY_BYTES_A_WORKED_SECOND;
+    pub(super) fn may_be_copied(&self, now: Time, limits: &Limits) -> bool {
+        let allowed = |since: Time| now.saturating_sub(since).as_secs_f64() * limits.copy_bytes_a_worked_second as f64;
         self.worked_since.is_some_and(|since| self.head.offset as f64 <= allowed(since))
             && self.buffer.base().is_none_or(|base| base == 0)
     }

@@ -20,7 +20,7 @@ use crate::oracle::{self, History, Reference, Saved};
 use crate::scenario::{Scenario, Weather};
 use crate::storage::Disk;
 use offshoot_core::{Limits, Outcome, Status};
-use offshoot_graph::{CommandOption, GraphId, Op, Program};
+use offshoot_graph::{CommandOption, GraphId, Op, Program, Shape, Type};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -109,6 +109,9 @@ pub fn outputs(scenario: &Scenario, history: &History, disk: &Disk, succeeded: b
 /// What the core charges to its buffer for each piece, on top of the piece's bytes.
 const BOOKKEEPING_BYTES: u64 = 128;
 
+/// The core counts 256 bytes for each unread file on top of its data, and a stream has up to about sixteen.
+const HEADERS_BYTES_MAX: u64 = 16 * 256;
+
 /// Beyond the shared buffer, a connection may hold its reserved share, one page on its way to or from the disk, one
 /// message or whole connection on its way in, and what one step emits.
 pub fn memory(limits: &Limits, reference: &Reference, peak_bytes: u64) -> Result<(), Failure> {
@@ -164,7 +167,9 @@ pub fn ending(
             );
         }
         Status::OverLimit => {
-            let held = record.peak_buffered_bytes + record.peak_spooled_bytes;
+            let mut wires = scenario.program.graphs.iter().flat_map(|graph| &graph.wires);
+            let headers = if wires.any(|shape| *shape == Shape::Stream(Type::File)) { HEADERS_BYTES_MAX } else { 0 };
+            let held = record.peak_buffered_bytes + record.peak_spooled_bytes + headers;
             let filled = weather.spool_bytes.is_some_and(|quota| held > quota);
             (filled || record.disk_was_full) && outcome.message.contains("spool")
         }

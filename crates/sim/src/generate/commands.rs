@@ -89,6 +89,7 @@ impl Generator {
             failures: if !once && self.sometimes(Feature::Retries, 30) { self.dice.range(1..=2) } else { 0 },
             unchecked: self.sometimes(Feature::Unchecked, 25),
             once,
+            ..Script::default()
         }
     }
 

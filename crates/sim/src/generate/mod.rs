@@ -7,6 +7,7 @@
 mod commands;
 mod failures;
 mod nesting;
+mod results;
 mod scope;
 mod searches;
 mod steps;
@@ -59,6 +60,8 @@ pub enum Feature {
     Once,
     /// `try`, with `fail` and failing commands in it
     Try,
+    /// Steps that wait for a sink's result, and commands that work for seconds
+    Settling,
     /// `keep_going`, with commands that fail until the run is resumed
     KeepGoing,
     /// What timing mustn't decide: failures that no reader needs, `stop_early`, `after` on sinks, and commands whose

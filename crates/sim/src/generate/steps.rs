@@ -13,11 +13,14 @@ impl Generator {
     pub(super) fn step(&mut self, scope: &mut Scope) {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
-        let steps: [(bool, usize, Step); 21] = [
+        let settles = self.has(Feature::Settling) && !self.real_commands && !scope.is_search;
+        let steps: [(bool, usize, Step); 23] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
             (io && scope.allows_sinks(), 2, Self::sink),
+            (settles && io && scope.allows_sinks(), 4, Self::use_result),
+            (settles && self.has(Feature::Commands), 3, Self::long_work),
             (self.has(Feature::Joins), 3, Self::concat),
             (self.has(Feature::Joins), 1, Self::zip),
             (self.has(Feature::Stops), 2, Self::stop),

@@ -160,7 +160,7 @@ impl Interpreter<'_> {
             }
             Op::Each { body, stop_early, .. } => {
                 let mut joined = vec![(Vec::new(), None); node.outputs.len()];
-                let mut retried = false;
+                let (mut retried, hand_offs) = (false, self.reference.hand_offs);
                 for (item, data) in entries(&graph.wires[node.inputs[0] as usize], &inputs[0]) {
                     let args = args.iter().cloned().chain([item]).collect();
                     let inputs = data.into_iter().chain(inputs[1..].iter().cloned()).collect();
@@ -181,6 +181,10 @@ impl Interpreter<'_> {
                         *caught = result.caught.max(*caught);
                         retried |= result.retried;
                     }
+                }
+                // Its readers may stop first.
+                if !node.outputs.is_empty() {
+                    self.reference.hand_offs = hand_offs;
                 }
                 let stream = |(pieces, caught): (Vec<_>, Option<_>)| Stream {
                     caught: inputs[0].caught.max(caught),

@@ -17,6 +17,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Starts the path of what `_store` keeps, which is no output of the program.
 const STORED: &str = "stored:";
+/// In a path, it precedes the path of an output whose result this one is made from.
+pub const COMES_AFTER: &str = "<";
 
 /// What a sink saves, and a commit acknowledges.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +106,10 @@ impl Disk {
         self.sinks.iter().filter(|(path, _)| !path.starts_with(STORED))
     }
 
+    pub fn is_published(&self, path: &str) -> bool {
+        self.sinks.get(path).is_some_and(|staging| staging.published)
+    }
+
     /// Whether the outputs of the command with this name are stored for good.
     pub fn has_stored(&self, command: &str) -> bool {
         self.sinks.values().any(|staging| staging.command.as_deref() == Some(command) && staging.is_sealed())
@@ -162,6 +168,10 @@ impl Disk {
 
     /// The commit's record is now in the journal.
     pub fn acknowledge(&mut self, state: &SinkState) -> Result<(), Failure> {
+        let earlier = state.path.split_once(COMES_AFTER).filter(|_| state.complete);
+        if earlier.is_some_and(|(_, earlier)| !self.is_published(earlier)) {
+            return Err(self.violation("an output was acknowledged before one whose result it is made from", state));
+        }
         let staging = self.staged(state)?;
         let longer = staging.is_sealed() && staging.acknowledged.as_ref().is_some_and(|end| end.length != state.length);
         if longer || (state.complete && staging.is_past(state)) {

@@ -33,7 +33,8 @@ pub struct Command {
     pub attempt: usize,
     /// Whether a step is scheduled.
     pub busy: bool,
-    /// Whether a story keeps it from exiting.
+    /// The soonest that it may exit, and whether that or a story keeps it from doing so.
+    pub ends_at: Time,
     pub lingers: bool,
     /// When its latest event reaches the engine.
     pub events_at: Time,
@@ -61,6 +62,7 @@ impl Command {
             process,
             attempt,
             busy: false,
+            ends_at: Time::ZERO,
             lingers: false,
             events_at: Time::ZERO,
             hold: spec.held.then(|| Hold::LayingOut(spec.files.then_some(spec.stdin.into()))),
@@ -76,6 +78,10 @@ impl Command {
             salvage: spec.salvage,
             outcome: None,
         }
+    }
+
+    pub fn ending_at(self, ends_at: Time) -> Self {
+        Self { ends_at, ..self }
     }
 
     pub fn is_rejected(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::check::{Check, Failure};
 use crate::oracle::Ending;
 use crate::scenario::Plant;
 use crate::script::{Process, Script};
-use offshoot_core::{CommandOrder, EngineId, Input};
+use offshoot_core::{CommandOrder, EngineId, Event, Input, Time};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec};
 
 impl World<'_> {
@@ -36,12 +36,37 @@ impl World<'_> {
         if !spec.held {
             self.record_start(engine, &script)?;
         }
+        let ends_at = self.now + Time::from_millis(script.works_ms);
+        if script.works_ms > 0 {
+            self.at(ends_at, Due::On(engine, Task::Command(id)));
+        }
         let command = Command::new(spec, Process::start(script, attempt as u64 + 1), attempt, &mut self.dice);
-        self.machine(engine).commands.insert(id, command);
+        self.machine(engine).commands.insert(id, command.ending_at(ends_at));
         Ok(())
     }
 
+    /// A command starts after the output whose result it waits for, and never after one that it is part of.
+    fn check_order(&self, engine: EngineId, script: &Script) -> Checked {
+        let is_there = |path: &String| self.storage.lock().is_published(path);
+        let is_early = script.needs.as_ref().is_some_and(|path| !is_there(path));
+        Failure::unless(
+            !is_early,
+            Check::Acknowledged,
+            "a command started before the output that it waits for",
+            script,
+        )?;
+        let is_late = script.saved_at.as_ref().is_some_and(is_there) && !self.is_orphan(engine);
+        Failure::unless(!is_late, Check::Acknowledged, "a settled command started again", script)
+    }
+
+    /// Whether the engine is an earlier root's, or has been given up.
+    fn is_orphan(&self, id: EngineId) -> bool {
+        let is_given_up = |event: &Event| matches!(event, Event::EngineLost { engine, .. } | Event::EngineFinished { engine } if *engine == id);
+        id < self.root || self.effort.events.iter().any(is_given_up)
+    }
+
     fn record_start(&mut self, engine: EngineId, script: &Script) -> Checked {
+        self.check_order(engine, script)?;
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();
         Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;
@@ -71,7 +96,7 @@ impl World<'_> {
             attempts.iter().filter(|ending| matches!(ending, Ending::Rejected | Ending::Salvaged { .. })).count()
                 as u64;
         let mut events = Vec::new();
-        command.lingers = self.lingering.contains(&command.process.script.name);
+        command.lingers = self.now < command.ends_at || self.lingering.contains(&command.process.script.name);
         let moved = command.advance(rejected < command.process.script.failures, &mut self.dice, &mut events);
         if command.is_rejected() && command.salvage {
             attempts[command.attempt] = Ending::Salvaged { input_digest: command.process.input_digest };

@@ -123,6 +123,14 @@ impl<'a> Scene<'a> {
         self.world.history.get(command).map_or(0, Vec::len)
     }
 
+    pub fn most_starts(&self) -> usize {
+        self.world.history.values().map(Vec::len).max().unwrap_or(0)
+    }
+
+    pub fn engines_lost(&self) -> u32 {
+        self.world.record.engines_lost
+    }
+
     pub fn successes(&self, command: &str) -> usize {
         let attempts = self.world.history.get(command).into_iter().flatten();
         attempts.filter(|ending| matches!(ending, Ending::Accepted { .. })).count()

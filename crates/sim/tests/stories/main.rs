@@ -3,10 +3,13 @@
 mod acknowledging;
 mod capacity;
 mod changed_values;
+mod costs;
 mod engines;
 mod repeating;
 mod room;
+mod settling;
 mod staging;
+mod sweeps;
 
 use offshoot_sim::Story;
 

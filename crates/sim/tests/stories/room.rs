@@ -58,3 +58,21 @@ fn the_spool_may_fill_for_a_file_that_waits_for_a_pools_slot() {
     .with(|it| (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (12, Some(340)))
     .weathers(&[Hazard::Drain, Hazard::Partition, Hazard::Wave], 40);
 }
+
+#[test]
+fn small_pieces_that_a_lagging_reader_has_passed_are_let_go() {
+    story(r#"random_bytes(4500) | xor(1) | chunks(1500) | each(piece => piece.data, width: 3) | append("data")"#)
+        .with(|it| {
+            let limits = it.settings.limits.clone();
+            it.settings.limits = Limits {
+                buffer_bytes: 30,
+                window_bytes_min: 27,
+                chunk_bytes_max: 25,
+                page_bytes: 13,
+                whole_bytes_max: 1,
+                ..limits
+            };
+            it.weather.disk_full_percent = 100;
+        })
+        .weathers(&[Hazard::HandOff], 60);
+}

@@ -1,0 +1,108 @@
+//! What a fault costs: little more than what was in flight.
+
+use crate::story;
+use offshoot_sim::{Hazard, Scene};
+
+/// A few windows and checkpoints, of a stream that is many times as long.
+const REDONE_BYTES_MAX: u64 = 2000;
+
+const CHAIN: &str = r#"
+    let work = { random_bytes(20000) | xor(1) on engine() | xor(2) } on engine()
+    work | xor(3) | write("data")
+"#;
+
+fn assert_little_is_redone(program: &str, fault: impl Fn(&mut Scene<'_>)) {
+    story(program).tell(|run| {
+        run.until(|run| run.staged("data") > 10_000);
+        fault(run);
+        run.finish();
+
+        let redone = run.outcomes()[0].bytes_redone;
+        assert!((1..REDONE_BYTES_MAX).contains(&redone), "{redone} bytes were redone");
+    });
+}
+
+#[test]
+fn a_lost_engine_goes_on_from_near_where_it_was() {
+    for place in 0..2 {
+        assert_little_is_redone(CHAIN, |run| run.kill(run.engines()[place]));
+    }
+}
+
+#[test]
+fn a_resumed_run_keeps_what_it_had_staged() {
+    story(CHAIN).tell(|run| {
+        run.until(|run| run.staged("data") > 10_000);
+        run.kill(run.root());
+        while run.outcomes().is_empty() {
+            assert!(run.staged("data") as u64 > 10_000 - REDONE_BYTES_MAX);
+            run.wait_ms(1);
+        }
+    });
+}
+
+#[test]
+fn a_moved_subgraph_loses_no_engine() {
+    for hazard in [Hazard::Drain, Hazard::Leave] {
+        story(CHAIN).tell(|run| {
+            run.until(|run| run.staged("data") > 10_000);
+            let old = run.host("work");
+            run.strike(hazard, old);
+            run.until(|run| run.hosts("work").len() == 2);
+            assert!(run.staged("data") < 20_000);
+            run.finish();
+
+            assert_eq!((run.hosts("work").len(), run.engines_lost()), (2, 0));
+        });
+    }
+}
+
+const ITEMS: &str = r#"range(4) | each(n => exec(["item{n}", "prelude=100", "differs_from=0"]) on engine(), width: 2)"#;
+
+#[test]
+fn a_lost_item_costs_no_other_item_whatever_reads_them() {
+    for reader in ["xor(1) on engine()", "lines() | unlines()", "gzip() | gunzip()", "sha256() | bytes()"] {
+        story(&format!(r#"{ITEMS} | {reader} | write("data")"#)).tell(|run| {
+            run.keep_running("item2");
+            run.until(|run| run.successes("item3") == 1);
+            run.wait_ms(50);
+            run.lose("item2");
+            run.wait_ms(50);
+            run.finish();
+
+            assert_eq!(["item0", "item1", "item2", "item3"].map(|item| run.starts(item)), [1, 1, 2, 1], "{reader}");
+        });
+    }
+}
+
+#[test]
+fn a_resume_goes_on_from_the_first_item_that_was_not_joined() {
+    story(&format!(r#"{ITEMS} | append("data")"#)).tell(|run| {
+        run.keep_running("item2");
+        run.until(|run| run.acknowledged("data") >= 200);
+        run.strike(Hazard::PowerLoss, run.root());
+        run.finish();
+
+        assert_eq!(["item0", "item1"].map(|item| run.starts(item)), [1, 1]);
+    });
+}
+
+#[test]
+fn a_lost_test_does_not_cost_the_build_that_it_reads() {
+    story(
+        r#"
+        let build = exec(["build", "prelude=2000", "differs_from=0"]) on engine()
+        let test = build | exec(["test", "differs_from=0"]) on engine()
+        test | write("report")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("test");
+        let tester = run.host("test/exec");
+        run.until(|run| run.staged("report") >= 2000);
+        run.kill(tester);
+        run.finish();
+
+        assert_eq!((run.starts("build"), run.starts("test")), (1, 2));
+    });
+}

@@ -1,0 +1,82 @@
+//! A finished command is settled while its readers still run, and then never runs again.
+
+use crate::story;
+use offshoot_sim::{Hazard, Scene};
+
+/// The build works for a second, so a copy of its output is worth making.
+const BUILD_AND_TEST: &str = r#"
+    let build = exec(["build", "prelude=300", "differs_from=0", "works_ms=1000"]) on engine()
+    build | exec(["test", "differs_from=0"]) on engine() | write("report")
+"#;
+
+fn until_the_build_is_settled(run: &mut Scene<'_>) {
+    run.keep_running("test");
+    run.until(|run| run.successes("build") == 1);
+    run.wait_ms(2000);
+}
+
+#[test]
+fn a_build_is_not_run_again_when_the_root_dies_during_its_test() {
+    story(BUILD_AND_TEST).tell(|run| {
+        until_the_build_is_settled(run);
+        for _ in 0..2 {
+            let starts = run.starts("test");
+            run.strike(Hazard::PowerLoss, run.root());
+            run.until(|run| run.starts("test") > starts);
+            run.wait_ms(100);
+        }
+        run.finish();
+
+        assert_eq!(run.starts("build"), 1);
+    });
+}
+
+#[test]
+fn nor_when_the_engine_that_owns_them_both_dies() {
+    story(&format!("let owner = {{ {BUILD_AND_TEST} }} on engine()")).tell(|run| {
+        let owner = run.host("owner");
+        until_the_build_is_settled(run);
+        run.kill(owner);
+        run.finish();
+
+        assert_eq!(run.starts("build"), 1);
+    });
+}
+
+#[test]
+fn a_fault_at_any_moment_of_the_copy_costs_at_most_the_build() {
+    let story = story(&format!(
+        "let owner = {{ {} }} on engine()",
+        BUILD_AND_TEST.replace("=0\"]", "=0\", \"works_ms=4000\"]")
+    ));
+    story.at_every_step(|run| run.strike(Hazard::PowerLoss, run.root()));
+    story.at_every_step(|run| run.engines().first().copied().into_iter().for_each(|owner| run.kill(owner)));
+}
+
+#[test]
+fn a_builds_file_appears_while_its_test_still_runs() {
+    story(&format!(r#"{BUILD_AND_TEST} build | write("artifact")"#)).tell(|run| {
+        until_the_build_is_settled(run);
+
+        assert!(run.acknowledged("artifact") >= 300);
+        assert_eq!(run.acknowledged("report"), 0);
+    });
+}
+
+#[test]
+fn a_result_waits_for_the_command_that_its_output_is_made_from() {
+    story(
+        r#"
+        let build = exec(["build", "prelude=100", "differs_from=0"]) on engine()
+        let saved = build | take(10) | write("start")
+        build | exec(["next", "needs=start"], after: [saved], repeatable: true) | write("rest")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("build");
+        run.until(|run| run.staged("start") == 10);
+        run.wait_ms(3000);
+
+        assert_eq!((run.acknowledged("start"), run.starts("next")), (0, 0));
+    });
+}
