@@ -3,7 +3,7 @@
 use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::{self, Execution, Plans};
-use crate::validation::Validity;
+use crate::validation::{Validity, require};
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
 use bytes::Bytes;
@@ -173,6 +173,10 @@ impl Engine {
             }
             Body::FromRoot(message) => self.execution.on_root_message(message),
             Body::ToRoot(message) => self.coordinator().on_engine_message(from, message),
+            Body::Climbing { origin, message } if self.coordinator.is_some() => {
+                self.on_message(origin, Body::ToRoot(message));
+            }
+            Body::Climbing { origin, message } => self.pass_up(origin, message),
             Body::Lease(message) => self.execution.placement_mut().on_lease(from, message),
             Body::Upstream(message) => self.execution.streams_mut().on_upstream(from, message),
             Body::Downstream { channel, news } => self.execution.streams_mut().on_downstream(channel, news),
@@ -192,6 +196,9 @@ impl Engine {
             Body::ToOwner { attempt, news } => self.execution.validate_delegate_news(from, *attempt, news),
             Body::Lease(message) => self.execution.placement().validate_lease(message),
             Body::ToRoot(message) => self.coordinator().validate_engine_message(from, message),
+            Body::Climbing { origin, message } => {
+                require(message.climbs_tree() && origin.id != self.root.id, "a message that isn't passed on")
+            }
             Body::FromRoot(message) => self.execution.validate_root_message(from, message),
         }
     }
@@ -349,9 +356,17 @@ impl Engine {
         self.act(Action::Send { to: self.root, message: Message(Body::ToRoot(message)) });
     }
 
+    fn pass_up(&mut self, origin: Peer, message: ToRoot) {
+        let to = self.execution.placement().parent();
+        self.act(Action::Send { to, message: Message(Body::Climbing { origin, message }) });
+    }
+
     fn act(&mut self, action: Action) {
         match action {
             Action::Send { to, message } if to.id == self.me.id => self.inbox.push_back(message.0),
+            Action::Send { message: Message(Body::ToRoot(message)), .. } if message.climbs_tree() => {
+                self.pass_up(self.me, message);
+            }
             _ if self.life == Life::Over => {}
             _ if matches!(self.life, Life::ShuttingDown(_)) && !serves_log(&action) => {}
             action => {

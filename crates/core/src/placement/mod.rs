@@ -136,6 +136,10 @@ impl Placement {
         self.own_expiry().min(self.next_beat).min(self.next_expiry)
     }
 
+    pub fn parent(&self) -> Peer {
+        self.parent
+    }
+
     /// How many engines it has asked for and not got.
     pub fn pending(&self) -> u64 {
         self.wants.len() as u64

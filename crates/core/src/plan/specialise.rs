@@ -17,6 +17,7 @@ struct Context {
     blanket: bool,
     nondeterministic_inputs: Vec<bool>,
     itemised_inputs: Vec<bool>,
+    retried_inputs: Vec<bool>,
     input_risks: Vec<Contents>,
     /// See [`Plan::is_optional`].
     is_optional: bool,
@@ -40,8 +41,10 @@ struct Demand {
     readers: u32,
     feeds_once: bool,
     at_risk: bool,
-    /// Whether a command on another engine reads it.
-    remote_command: bool,
+    /// Whether it must outlive the engine that makes it.
+    stays: bool,
+    /// Whether a retry may roll it back.
+    retried: bool,
     nondeterministic_outside: bool,
     /// Whether a command or a sink depends on it, and not only a `try` that watches it for a failure.
     heeded: bool,
@@ -230,6 +233,7 @@ impl Planner<'_> {
                 (used.feeds_once, used.at_risk, used.nondeterministic);
             demand.heeded = used.heeded;
         }
+        self.find_retried(draft, context, &mut demands);
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
@@ -247,11 +251,28 @@ impl Planner<'_> {
                 for &wire in &node.inputs {
                     let demand = &mut demands[wire as usize];
                     demand.at_risk |= contents.has(Contents::RESTARTS);
-                    demand.remote_command |= contents.has(Contents::HAND_OFF) && contents.has(Contents::COMMAND);
+                    demand.stays |= contents.has(Contents::HAND_OFF) && contents.has(Contents::COMMAND);
                 }
             }
         }
         demands
+    }
+
+    /// A retry takes its readers back with no fault at all, so what else they have read must still be there.
+    fn find_retried(&self, draft: &Draft, context: &Context, demands: &mut [Demand]) {
+        demands.iter_mut().zip(&context.retried_inputs).for_each(|(demand, &retried)| demand.retried = retried);
+        for node in &draft.graph.nodes {
+            let contents = self.inventory.of(&node.op);
+            let goes_back = reads(node).any(|wire| demands[wire as usize].retried);
+            // A built-in with one input goes back only as far as that does. A command goes back to its start.
+            if goes_back && (reads(node).count() > 1 || contents.has(Contents::COMMAND)) {
+                for &wire in &node.inputs {
+                    (demands[wire as usize].at_risk, demands[wire as usize].stays) = (true, true);
+                }
+            }
+            let retried = goes_back || contents.has(Contents::RETRIES);
+            node.outputs.iter().for_each(|&wire| demands[wire as usize].retried = retried);
+        }
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
@@ -276,7 +297,7 @@ impl Planner<'_> {
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
             (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile);
             // A build's output stays with the parent, so that losing a test doesn't redo the build.
-            wire.direct &= !(costly && demand.remote_command);
+            wire.direct &= !(costly && demand.stays);
             let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });
             uses.push(wire.read.then_some(Use {
                 nondeterministic: wire.nondeterministic,
@@ -299,6 +320,7 @@ impl Planner<'_> {
                 blanket: blanket || nondeterministic_blocks,
                 nondeterministic_inputs,
                 itemised_inputs,
+                retried_inputs: node.inputs.iter().map(|&wire| demands[wire as usize].retried).collect(),
                 input_risks: node.inputs.iter().map(|&wire| wires[wire as usize].risks).collect(),
                 is_optional: outer.is_optional
                     || matches!(node.op, Op::Each { stop_early, .. } if stops(stop_early) && !node.outputs.is_empty()),
@@ -335,6 +357,7 @@ impl Planner<'_> {
                 if *wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
                     context.nondeterministic_inputs.remove(0);
                     context.itemised_inputs.remove(0);
+                    context.retried_inputs.remove(0);
                     context.input_risks.remove(0);
                 }
                 *body = self.id(*body, context);

@@ -38,6 +38,11 @@ pub(crate) enum Body {
     Lease(Lease),
     ToRoot(ToRoot),
     FromRoot(FromRoot),
+    /// For the root, by way of every engine between. See [`ToRoot::climbs_tree`].
+    Climbing {
+        origin: Peer,
+        message: ToRoot,
+    },
 }
 
 impl Body {
@@ -363,6 +368,14 @@ pub(crate) enum ToRoot {
         query: u64,
         found: bool,
     },
+}
+
+impl ToRoot {
+    /// Whether it must reach the root before word that its sender has finished, after which the root would ignore it.
+    /// That word comes from the sender's parent, so this goes the same way.
+    pub fn climbs_tree(&self) -> bool {
+        matches!(self, Self::Started { .. } | Self::Advanced { .. } | Self::Moved { .. } | Self::Release { .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

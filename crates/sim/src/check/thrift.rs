@@ -19,25 +19,32 @@ pub struct Effort {
 
 impl Effort {
     pub fn check(&self, outcome: &Outcome, reference: &Reference) -> Result<(), Failure> {
-        if self.disturbed || self.is_resumed || !self.rejections.is_empty() || reference.takes_back {
+        if self.disturbed || self.is_resumed {
             return Ok(());
         }
         self.check_commands(reference)?;
         self.check_engines()?;
+        if self.has_setbacks(reference) {
+            return Ok(());
+        }
+        let starts = self.events.iter().filter(|event| matches!(event, Event::EngineStarted { .. })).count() as u64;
+        let detail = format_args!("{starts} events for {} hand-offs", reference.hand_offs);
+        Failure::unless(starts >= reference.hand_offs, Check::Events, "a hand-off has no engine_started", detail)?;
         Failure::unless(outcome.bytes_redone == 0, Check::Waste, "bytes were redone without a fault", outcome)
+    }
+
+    /// Whether any command took back what it had printed.
+    fn has_setbacks(&self, reference: &Reference) -> bool {
+        !self.rejections.is_empty() || reference.takes_back
     }
 
     /// A command starts again only after its own rejection, or that of a command which it depends on.
     fn check_commands(&self, reference: &Reference) -> Result<(), Failure> {
         let is_unaffected =
-            |name: &&String| self.rejections.is_empty() || reference.unaffected_by_retries.contains(*name);
+            |name: &&String| !self.has_setbacks(reference) || reference.unaffected_by_retries.contains(*name);
         for (name, &starts) in self.starts.iter().filter(|(name, _)| is_unaffected(name)) {
             let reasons = self.rejections.get(name).copied().unwrap_or(0);
-            let summary = if self.is_resumed {
-                "a resume started a command twice"
-            } else {
-                "a command started twice without a fault"
-            };
+            let summary = "a command started twice without a fault";
             Failure::unless(starts <= 1 + reasons, Check::Waste, summary, (name, starts, &self.rejections))?;
         }
         Ok(())

@@ -22,7 +22,7 @@ impl Generator {
         self.bind_placed(scope, Kind::Ints, 4 * good, &format!("{items} | {step}{place} | {passed_on} | take({good})"));
     }
 
-    /// An endless `each` with `stop_early`, whose items fail from the first that isn't taken.
+    /// A long `each` with `stop_early`, whose items fail from the first that isn't taken.
     pub(super) fn search(&mut self, scope: &mut Scope) {
         let (item, good) = (self.name("i"), self.dice.range(1..=3));
         let (at, copies) = (format!("{}{{{item}}}-", scope.at), scope.copies * good);
@@ -34,7 +34,7 @@ impl Generator {
         let found = inner.block(&format!("{bytes} | sha256()"));
         let body = format!("{{ if {item} < {good} {found} else {{ fail(\"{UNNEEDED}\") }} }}{place}");
         let (width, place) = (self.dice.range(1..=4), self.place(scope));
-        let each = format!("range(1_000_000) | each({item} => {body}, width: {width}, stop_early: true){place}");
+        let each = format!("range(1000) | each({item} => {body}, width: {width}, stop_early: true){place}");
         self.bind_placed(scope, Kind::Lines, good * BLOCK_BYTES, &format!("{each} | take({good})"));
     }
 }

@@ -1,6 +1,7 @@
 //! Getting engines when they are few, or go missing.
 
 use crate::story;
+use offshoot_core::Event;
 use offshoot_sim::Hazard;
 use std::time::Duration;
 
@@ -74,4 +75,19 @@ fn a_pools_engine_that_goes_on_to_a_later_item_does_not_block_the_one_that_lacks
     )
     .with(|it| (it.weather.capacity, it.weather.deadline) = (Some(3), Some(Duration::from_secs(50))))
     .weathers(&[Hazard::Kill, Hazard::RootCrash, Hazard::Partition], 150);
+}
+
+#[test]
+fn the_deepest_hand_off_has_its_events_although_its_parents_words_are_slow() {
+    story(r#"let outer = { let middle = { random_bytes(8) on engine() } on engine(); middle } on engine(); outer | write("data")"#)
+        .tell(|run| {
+            let middle = run.host("outer/middle");
+            run.until(|run| run.engines().len() == 3);
+            run.hold_messages(middle, run.root());
+            run.wait_ms(100);
+            run.finish();
+
+            let deepest = run.host("outer/middle/random_bytes");
+            assert!(run.events().contains(&Event::EngineFinished { engine: deepest }));
+        });
 }

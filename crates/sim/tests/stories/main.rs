@@ -6,6 +6,7 @@ mod changed_values;
 mod costs;
 mod engines;
 mod repeating;
+mod retrying;
 mod room;
 mod settling;
 mod staging;

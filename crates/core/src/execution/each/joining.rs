@@ -4,7 +4,6 @@ use super::{Item, Join};
 use crate::checkpoints::Pos;
 use crate::execution::Execution;
 use crate::execution::NodeId;
-use crate::execution::recovery::Going;
 use crate::streams::{Next, ReaderId};
 
 /// An item that is taken back further than this many of its own barriers starts its output again.
@@ -26,10 +25,7 @@ impl Execution {
             }
             self.note_failures(id);
             let item = self.each(id).items.pop_front().expect("there is a head");
-            if !self.retire(id, item) {
-                self.go_back(id, Going::ToRollBack, |_| false);
-                return false;
-            }
+            self.retire(id, item);
             if !self.end_search_if_failed(id) {
                 return false;
             }
@@ -122,11 +118,11 @@ impl Execution {
         self.streams.roll_back(self.nodes[id].outs[port], joined);
     }
 
-    /// Drops a joined item. Says whether it saw the same outer connections as those before it.
-    fn retire(&mut self, id: NodeId, mut item: Item) -> bool {
+    /// Drops a joined item.
+    fn retire(&mut self, id: NodeId, mut item: Item) {
         let checkpoint = item.done.take().expect("it is done");
         let outer = &checkpoint.ins[usize::from(item.body.is_some())..];
-        let agrees = outer.iter().enumerate().all(|(at, &seen)| self.witness(self.nodes[id].inputs()[1 + at], seen));
+        outer.iter().enumerate().for_each(|(at, &seen)| self.witness(self.nodes[id].inputs()[1 + at], seen));
         self.drop_item(id, item);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
         let each = self.each(id);
@@ -144,18 +140,13 @@ impl Execution {
         }
         self.note_dirty(id);
         self.check_remembered_items(id);
-        agrees
     }
 
-    /// Records how a nondeterministic outer connection ended for an item, so that the node hears if that is rolled
-    /// back.
-    fn witness(&mut self, reader: ReaderId, seen: Pos) -> bool {
-        if self.streams.is_nondeterministic(self.streams.stream_of(reader)) {
-            if !self.streams.is_idle(reader) {
-                return self.streams.pos(reader) == seen;
-            }
+    /// Records how a nondeterministic outer connection ended for the first item, so that the node hears if that is
+    /// rolled back. A later item can see another end only after such a rollback, which takes all the items back.
+    fn witness(&mut self, reader: ReaderId, seen: Pos) {
+        if self.streams.is_nondeterministic(self.streams.stream_of(reader)) && self.streams.is_idle(reader) {
             self.streams.stop_at(reader, seen);
         }
-        true
     }
 }
