@@ -278,7 +278,7 @@ impl Planner<'_> {
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
     fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], outer: &Context) -> Step {
         let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
-        let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires);
+        let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires, &self.graphs);
         let composite = super::bodies(&node.op).next().is_some();
         let nondeterministic_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].nondeterministic);
         let nondeterministic_in = blanket || reads(&node).any(|wire| wires[wire as usize].nondeterministic);

@@ -45,3 +45,21 @@ fn a_call_with_a_new_argument_does_not_find_the_marks_of_the_old_call() {
         run.finish();
     });
 }
+
+#[test]
+fn a_caught_command_gives_nothing_if_an_input_that_it_never_read_fails_later() {
+    story(
+        r#"
+        let slow = exec(["slow", "prelude=64", "differs_from=0", "unchecked=1", "works_ms=3000"], check: false)
+        let tried = try {
+            let failing = slow | exec(["failing", "differs_from=0", "failures=1000"])
+            exec(["quick", "prelude=4", "head=0"], pipes: (p: failing.stdout), repeatable: true)
+        }
+        tried.stdout | write("data")
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        assert_eq!(run.acknowledged("data"), 0);
+    });
+}
