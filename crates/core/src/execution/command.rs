@@ -238,7 +238,7 @@ impl Execution {
 
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
         if self.commands.remove(&run.id).is_some() && run.is_spawned() {
-            self.outbox.act(Action::Command { id: run.id, order: CommandOrder::Kill });
+            self.stop_command(run.id, None);
         }
     }
 
@@ -247,10 +247,15 @@ impl Execution {
         for (command, id) in std::mem::take(&mut self.commands) {
             if self.command(id).is_spawned() {
                 let name = self.step_name(id);
-                self.stopped_commands.insert(command, name);
-                self.outbox.act(Action::Command { id: command, order: CommandOrder::Stop });
+                self.stop_command(command, Some(name));
             }
         }
+    }
+
+    /// It is remembered until it is gone, since `finally` waits for that. Without a name, what it prints is dropped.
+    fn stop_command(&mut self, id: u64, name: Option<String>) {
+        self.stopped_commands.insert(id, name);
+        self.outbox.act(Action::Command { id, order: CommandOrder::Stop });
     }
 
     pub fn has_stopped_commands(&self) -> bool {
@@ -264,9 +269,10 @@ impl Execution {
     /// Gives the event back, unless it is of a stopped command.
     pub fn on_stopped_command_event(&mut self, id: u64, event: CommandEvent) -> Option<CommandEvent> {
         let Some(name) = self.stopped_commands.get(&id).cloned() else { return Some(event) };
-        match event {
-            CommandEvent::Log(text) => self.outbox.tell_root(ToRoot::Log { id, name, text }),
-            CommandEvent::Finished(_) => drop(self.stopped_commands.remove(&id)),
+        match (event, name) {
+            (CommandEvent::Log(text), Some(name)) => self.outbox.tell_root(ToRoot::Log { id, name, text }),
+            (CommandEvent::Log(_), None) => self.outbox.act(Action::Command { id, order: CommandOrder::LogSaved }),
+            (CommandEvent::Finished(_), _) => drop(self.stopped_commands.remove(&id)),
             _ => {}
         }
         None
@@ -284,7 +290,7 @@ impl Execution {
         if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.streams.is_unwanted(out)) {
             let command = self.command(id).id;
             self.commands.remove(&command);
-            self.order(id, CommandOrder::Kill);
+            self.stop_command(command, None);
             self.command(id).exit = Some(Exit::Stopped);
             return self.end_once_drained(id);
         }

@@ -115,8 +115,8 @@ pub(crate) struct Execution {
     guests: SecondaryMap<GuestId, FrameId>,
     /// The node that each running command belongs to.
     commands: BTreeMap<u64, NodeId>,
-    /// The commands of a run that has ended, with the names that they log under.
-    stopped_commands: BTreeMap<u64, String>,
+    /// Commands that were told to stop and aren't gone yet. Those of a run that has ended still log, under their names.
+    stopped_commands: BTreeMap<u64, Option<String>>,
     commits: BTreeMap<u64, groups::Committing>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
     lingering: VecDeque<(Time, FrameId)>,

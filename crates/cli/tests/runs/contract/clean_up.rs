@@ -108,3 +108,17 @@ fn it_runs_though_the_journal_and_the_log_have_no_room() {
         assert_eq!(folder.text("tidied"), "over_limit\n");
     });
 }
+
+#[test]
+fn it_waits_for_a_command_that_the_program_itself_has_stopped() {
+    let command = slow_to_stop("late").replace("''')", "''', check: false)");
+    for place in ["", "on engine()"] {
+        let folder = Folder::new();
+        folder.release("tidy");
+        let body = format!(
+            "let first = {command} {place}\nfirst | lines() | take(1) | each(line => line | bytes()) | stdout()"
+        );
+        folder.run(&cleaning(&body), "--grace 60s --lease 60s");
+        assert_eq!(folder.text("tidied"), "succeeded made-late\n", "{place}");
+    }
+}
