@@ -83,7 +83,7 @@ impl Generator {
         let (name, data, levels) = (self.name("t"), self.read(scope, Kind::Bytes), self.dice.range(2..=4));
         let mut inner = Self::treatment_scope(scope, levels, vec![Var::new("a", Kind::Bytes, data.size)]);
         let (mut changed, size) = self.body(&mut inner);
-        if size > data.size + 2 * BLOCK_BYTES {
+        if size > data.size + data.size / 4 {
             // Otherwise the stream would multiply at every level.
             changed = format!("concat({changed} | sha256() | bytes(), a)");
         }

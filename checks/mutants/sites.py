@@ -1,0 +1,100 @@
+"""Finds the small changes that can be made to Rust source, each behind a switch."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import tree_sitter_rust
+from tree_sitter import Language, Node, Parser
+
+# A range of bytes and what takes its place. `#` stands for the call that says whether the mutant is on.
+Edit = tuple[int, int, str]
+
+_PARSER = Parser(Language(tree_sitter_rust.language()))
+_BOUNDARIES = {"<": "<=", "<=": "<", ">": ">=", ">=": ">"}
+_EFFECTS = ("call_expression", "assignment_expression", "compound_assignment_expr")
+
+# What the switches call. It is added to the crate's root.
+SUPPORT = """
+pub(crate) fn mutant(number: usize) -> bool {
+    use std::sync::LazyLock;
+    static ON: LazyLock<Option<usize>> = LazyLock::new(|| std::env::var("MUTANT").ok()?.parse().ok());
+    *ON == Some(number)
+}
+
+/// Compares with `order`, and lets equals pass if `inclusive`.
+pub(crate) fn compare<T: PartialOrd>(order: std::cmp::Ordering, inclusive: bool, a: &T, b: &T) -> bool {
+    a.partial_cmp(b) == Some(order) || (inclusive && a == b)
+}
+"""
+
+
+@dataclass(frozen=True)
+class Mutant:
+    file: str
+    line: int
+    change: str
+    code: str
+    edits: tuple[Edit, ...]
+
+    def __str__(self) -> str:
+        return f"{self.file}:{self.line}: {self.change}: {self.code}"
+
+
+def find(root: Path, file: str) -> Iterator[Mutant]:
+    for node in _walk(_PARSER.parse((root / file).read_bytes()).root_node):
+        for target, change, edits in _changes(node):
+            code = " ".join((target.text or b"").decode().split())
+            yield Mutant(file, target.start_point.row + 1, change, code, edits)
+
+
+def apply(source: bytes, mutants: dict[int, Mutant]) -> bytes:
+    """Puts them all in at once. No line moves, so the compiler's complaints can be traced to them."""
+    edits = []
+    for number, mutant in mutants.items():
+        width = mutant.edits[-1][1] - mutant.edits[0][0]
+        for at, (start, end, text) in enumerate(mutant.edits):
+            # Where several meet, closing comes before opening, and the widest is outermost.
+            nesting = (1, -width, -number) if at == 0 else (0, width, number)
+            edits.append((start, end, nesting, text.replace("#", f"crate::mutant({number})").encode()))
+    for start, end, _, inserted in sorted(edits, reverse=True):
+        source = source[:start] + inserted + source[end:]
+    return source
+
+
+def _walk(node: Node) -> Iterator[Node]:
+    """Leaves out tests, and the insides of macros, which the parser doesn't read."""
+    if node.type not in ("mod_item", "const_item"):
+        yield node
+        for child in node.named_children:
+            yield from _walk(child)
+
+
+def _changes(node: Node) -> Iterator[tuple[Node, str, tuple[Edit, ...]]]:
+    condition = node.child_by_field_name("condition") if node.type in ("if_expression", "match_pattern") else None
+    if condition and not condition.type.startswith("let_"):
+        yield _forced(condition, True)
+        yield _forced(condition, False)
+    if node.type == "expression_statement" and node.named_children[0].type in _EFFECTS:
+        yield node, "left out", _around(node, "if !# { ", " }")
+    if node.type == "binary_expression":
+        left, sign, right = (child for child in node.children if not child.is_extra)
+        if sign.type in ("&&", "||"):
+            operands = (side for side in (left, right) if all(child.type != sign.type for child in side.children[1:]))
+            yield from (_forced(side, sign.type == "&&") for side in operands)
+        elif sign.type in ("==", "!="):
+            yield node, "negated", _around(node, "(# != (", "))")
+        elif sign.type in _BOUNDARIES:
+            order, inclusive = "Less" if "<" in sign.type else "Greater", "!#" if "=" in sign.type else "#"
+            opening, closing = _around(node, f"crate::compare(std::cmp::Ordering::{order}, {inclusive}, &(", "))")
+            edits = (opening, (sign.start_byte, sign.end_byte, "), &("), closing)
+            yield node, f"with {_BOUNDARIES[sign.type]}", edits
+
+
+def _forced(node: Node, value: bool) -> tuple[Node, str, tuple[Edit, ...]]:
+    """It is still evaluated, for its effects."""
+    return node, f"always {str(value).lower()}", _around(node, "((", ") | #)" if value else ") & !#)")
+
+
+def _around(node: Node, before: str, after: str) -> tuple[Edit, Edit]:
+    return (node.start_byte, node.start_byte, before), (node.end_byte, node.end_byte, after)
