@@ -26,8 +26,10 @@ pub(crate) struct Kind {
 const RUN: &[&str] =
     &["journal*", "ledger", "lock", "data", "scratch", "control.*", "outcome.*", "commands.log*", "events.jsonl"];
 
-const KINDS: [Kind; 5] = [
+const KINDS: [Kind; 6] = [
     Kind { signs: &[MARK], start: b"", entries: &["*"] },
+    // Where an engine runs its commands.
+    Kind { signs: &["offshoot.lock"], start: b"", entries: &["*"] },
     Kind { signs: &["journal", "lock"], start: b"offshoot log ", entries: RUN },
     // The local part of a state in object storage, while it runs and afterwards.
     Kind { signs: &["control.json", "commands.log"], start: b"{", entries: RUN },
