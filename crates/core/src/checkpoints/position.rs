@@ -164,6 +164,16 @@ mod tests {
     }
 
     #[test]
+    fn the_first_form_has_the_positions_that_such_a_run_stored() {
+        let pieces = file(&FileHeader::plain("a"), b"body");
+        let (header, end) =
+            (pieces[0].parts().1, pieces.iter().fold(Pos::START, |pos, it| pos.after_in(FileForm::First, it)));
+        let before_end = header.len() as u64 + 255 + 4;
+        let stored = !crc_fast::crc64_nvme(&[&header[..], b"body", &before_end.to_le_bytes()].concat());
+        assert_eq!((end.offset, end.digest), (before_end + 1, stored));
+    }
+
+    #[test]
     fn a_time_moves_neither_offset_nor_digest() {
         let mut dated = FileHeader::plain("a");
         dated.notes.time = Some(1 << 60);
