@@ -10,7 +10,9 @@ programs saw and sinks hashed, so nothing could be added that programs mustn't s
 
 It has three parts: the old record, a *layout* that digests cover, and *notes* that they don't, such as times. An item of
 `each` now gets its file whole, and `data` is a step that fills holes or fails on a link. Hiding the time in the item's
-value was rejected: values cross block connections, whose digests name steps.
+value was rejected: values cross block connections, whose digests name steps. That step made tiny items 35% slower (100,000
+chunks: 0.82 s to 1.12 s), and left room for 256 waiting items at 64 MiB where 300 had fitted. So the compiler leaves it
+out where the files come from `chunks` or `file`, and only their `data` is read.
 
 **Folders.** Making every folder an item would change what each `map` and `count` over files gives, and a `filter` would
 drop the folders' modes. So each file carries the modes and times of the folders above it. Cargo needs the times, for

@@ -92,7 +92,7 @@ pub enum Op {
     If { condition: Expr, then: GraphId, otherwise: GraphId },
     /// Runs `body` for each item of `inputs[0]`, which is never a `Stream<Byte>`, and joins the results' pieces.
     /// The body's arguments are `args` and then the item, or a `File`'s record. Its inputs are a stream of
-    /// that one file, if the items are files, and then `inputs[1..]`. In [`FileForm::First`] it is the file's bytes.
+    /// that one file, if the items are files, and then `inputs[1..]`. A body may take the file's bytes instead.
     Each {
         body: GraphId,
         width: Expr,

@@ -234,7 +234,11 @@ impl<'a> Walk<'a> {
         for index in 0..items.count.unwrap_or(GUESS_MAX.into()).min(width).min(ENGINES_MAX) {
             let (value, data) = items.item(index);
             let arguments = args.iter().cloned().chain([value]).collect();
-            let inputs = are_files.then(|| data.as_file()).into_iter().chain(outer.iter().cloned()).collect();
+            let inputs = are_files
+                .then(|| if graph.wires[0] == Shape::Stream(Type::File) { data.as_file() } else { data.clone() })
+                .into_iter()
+                .chain(outer.iter().cloned())
+                .collect();
             let results = self.graph(body, &context, arguments, inputs, demand)?;
             if index == 0 {
                 let join = |(result, wire): (&Flow, &u32)| {

@@ -1,7 +1,7 @@
 //! The passes over a whole program, once every graph is closed.
 
 use super::verify::{Rules, verify};
-use super::{Owner, file_forms, guards, numbered, walk};
+use super::{Owner, file_forms, guards, numbered, plain_bodies, walk};
 use crate::Edition;
 use offshoot_graph::{FileForm, Graph, GraphId, Op};
 use offshoot_treatment::{Hidden, Registry};
@@ -18,13 +18,16 @@ pub fn finish(
     registry: &Registry,
 ) -> Result<Vec<Graph>, String> {
     let check = |graphs: &Graphs, entries: &[_], guarded, pass: &str| {
-        let rules = Rules { guarded, bodies_as_bytes: file_form == FileForm::First };
+        let rules = Rules { guarded };
         verify(graphs, entries, rules).map_err(|rule| format!("after {pass}, it no longer holds that {rule}"))
     };
     check(graphs, entries, false, "checking types")?;
     let mut graphs = guards::apply(edition, graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
     check(&graphs, &entries, true, "guarding against failures")?;
+    if file_form != FileForm::First {
+        plain_bodies::simplify(&mut graphs);
+    }
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
     check(&graphs, &entries, true, "dropping unread results")?;
     let mut labelled = vec![false; graphs.len()];

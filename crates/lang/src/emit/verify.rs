@@ -20,8 +20,6 @@ enum Form {
 pub struct Rules {
     /// Whether the body of a `try` has its output of failures yet.
     pub guarded: bool,
-    /// Whether the body of an `each` over files takes a file's bytes, and not the file.
-    pub bodies_as_bytes: bool,
 }
 
 fn require(holds: bool, rule: &'static str) -> Verdict {
@@ -100,8 +98,13 @@ fn verify_ports(graphs: &[(Graph, Owner)], graph: &Graph, node: &Node, rules: Ru
                 "a command has its outputs",
             )?;
         }
-        Op::Each { .. } => match inputs.first() {
-            Some(Files) if rules.bodies_as_bytes => inputs[0] = Bytes,
+        Op::Each { body, .. } => match inputs.first() {
+            Some(Files)
+                if graphs.get(*body as usize).and_then(|(body, _)| body.wires.first())
+                    == Some(&Shape::Stream(Type::Byte)) =>
+            {
+                inputs[0] = Bytes
+            }
             Some(Files) => {}
             Some(Items) => _ = inputs.remove(0),
             _ => return Err("an `each` reads files or encoded items"),
@@ -124,7 +127,7 @@ mod tests {
     use super::*;
     use offshoot_graph::Place;
 
-    const RULES: Rules = Rules { guarded: true, bodies_as_bytes: false };
+    const RULES: Rules = Rules { guarded: true };
 
     /// `main` runs one body twice, which gives a number.
     fn program(owner: Owner) -> Vec<(Graph, Owner)> {

@@ -163,6 +163,17 @@ impl Interpreter<'_> {
                 let (mut retried, hand_offs) = (false, self.reference.hand_offs);
                 for (item, data) in entries(&graph.wires[node.inputs[0] as usize], &inputs[0]) {
                     let args = args.iter().cloned().chain([item]).collect();
+                    let data = data.map(|mut file| {
+                        let takes_bytes =
+                            self.scenario.program.graphs[*body as usize].wires[0] == Shape::Stream(Type::Byte);
+                        file.pieces = file
+                            .pieces
+                            .iter()
+                            .filter(|piece| !takes_bytes || matches!(piece, Piece::Data(_)))
+                            .cloned()
+                            .collect();
+                        file
+                    });
                     let inputs = data.into_iter().chain(inputs[1..].iter().cloned()).collect();
                     let results = self.graph(*body, args, inputs, certain && stop_early.is_none());
                     // No program needs an item that fails in these ways, so what would come to one is wrong anyway.

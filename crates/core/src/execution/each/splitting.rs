@@ -7,7 +7,7 @@ use crate::execution::Producer;
 use crate::execution::{Consumer, NodeId, Parent};
 use crate::plan::Contents;
 use crate::streams::{Next, Remaking, StreamId};
-use offshoot_graph::{FileForm, Piece, Value, file, item};
+use offshoot_graph::{Piece, Shape, Type, Value, file, item};
 
 /// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
 const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
@@ -127,9 +127,9 @@ impl Execution {
         }
     }
 
-    /// An item gets its file's start and end, except in the first form, where it gets only the bytes.
+    /// An item gets its file's start and end, unless it takes only the bytes.
     fn produce_file_edge(&mut self, body: StreamId, piece: Piece) {
-        if self.streams.file_form(body) != FileForm::First {
+        if *self.streams.shape(body) == Shape::Stream(Type::File) {
             self.streams.produce(body, [piece]);
         }
     }
