@@ -288,3 +288,50 @@ async fn pods_are_kept_warm() {
     let _successor = site.use_warm_engine(orchestrator, &url, &line, Some(&cluster.account())).await;
     eventually("the pods to go", async || cluster.admin.pods().await.is_empty()).await;
 }
+
+#[tokio::test]
+async fn an_autoscaler_sees_what_is_lacking_and_a_host_can_finish_before_it_leaves() {
+    let site = Site::new();
+    let step = format!(
+        r#"exec(["sh", "-c", "until [ -e '{}' ]; do sleep 0.05; done; echo {{n}}"])"#,
+        site.path("open").display()
+    );
+    let program =
+        format!("treatment main() {{ range(30) | each(n => {step} on engine(cpus: 1), width: 30) | stdout() }}");
+    std::fs::write(site.path("main.flow"), program).unwrap();
+    let monitor = std::net::TcpListener::bind(any_address()).unwrap().local_addr().unwrap();
+    let (_orchestrator, url) =
+        site.orchestrator(&any_address(), &format!("--monitor {monitor} --monitor-token-file token"), None).await;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let ask = |path: &str| client.get(format!("http://{monitor}/{path}"));
+    let read = async |path: &str| {
+        ask(path).bearer_auth("a token that is long enough").send().await.unwrap().text().await.unwrap()
+    };
+    for (path, status) in [("health", 200), ("metrics", 401), ("hosts", 401), ("demand", 401)] {
+        assert_eq!(ask(path).send().await.unwrap().status(), status);
+    }
+
+    let mut first = site.host(places::binary().as_ref(), &url, "--name first --cpus 2 --scratch a").await;
+    let run = site.start(&format!("run -q main.flow --events events --orchestrator {url}"), None);
+    eventually("the demand", async || read("metrics").await.contains("offshoot_orchestrator_unmet_engines 28\n")).await;
+    let demand: serde_json::Value = serde_json::from_str(&read("demand").await).unwrap();
+    assert_eq!([&demand[0]["engines"], &demand[0]["needs"]["cpus"]], [28, 1]);
+
+    let events = || std::fs::read_to_string(site.path("events")).unwrap();
+    eventually("its engines", async || events().matches("engine_started").count() == 2).await;
+    let _second = site.host(places::binary().as_ref(), &url, "--name second --cpus 28 --scratch b").await;
+    assert!(
+        Command::new("sh")
+            .args(["-c", &format!("kill -USR1 {}", first.id().unwrap())])
+            .status()
+            .await
+            .unwrap()
+            .success()
+    );
+    eventually("it to be leaving", async || read("hosts").await.contains(r#""name":"first","state":"leaving""#)).await;
+    eventually("no demand", async || read("demand").await == "[]").await;
+    assert!(first.try_wait().unwrap().is_none());
+    std::fs::write(site.path("open"), "").unwrap();
+    assert!(run.wait_with_output().await.unwrap().status.success() && first.wait().await.unwrap().success());
+    assert!(!events().contains("subgraph_moved") && !events().contains("engine_lost"), "{}", events());
+}

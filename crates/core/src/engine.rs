@@ -220,7 +220,7 @@ impl Engine {
         if self.execution.placement().is_beat_due() {
             let busy = self.execution.take_progress();
             self.execution.placement_mut().beat(busy);
-            self.coordinator.iter_mut().for_each(|coordinator| coordinator.shed_if_short());
+            self.coordinator.iter_mut().for_each(|coordinator| coordinator.review_shortage());
         }
         self.execution.placement_mut().expire_leases();
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.tick());

@@ -57,6 +57,8 @@ pub enum Order {
     Release { engine: EngineId, unused: bool },
     /// It has reached the root, so its machine works.
     Arrived { engine: EngineId },
+    /// The wants of each kind that have no engine on its way, since only a few are kept in the queue.
+    Unmet { engines: Vec<(Needs, u32)> },
 }
 
 /// From an orchestrator to a run.

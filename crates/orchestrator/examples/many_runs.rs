@@ -38,7 +38,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             cpus: Some(256),
             ..HostOptions::default()
         };
-        tokio::spawn(run_host(options, token.clone(), std::future::pending()));
+        tokio::spawn(run_host(options, token.clone(), tokio::sync::mpsc::unbounded_channel().1));
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     let runs: JoinSet<_> = (0..RUNS).map(|number| run(url.clone(), token.clone(), number)).collect();

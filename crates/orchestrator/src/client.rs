@@ -69,7 +69,7 @@ impl Client {
             on_notice,
             engines: BTreeMap::new(),
             welcomed: false,
-            hears_arrivals: false,
+            wants_news: false,
         };
         runtime.spawn(task.run());
         Ok(Self { orders, grace, heard_closing })
@@ -105,7 +105,7 @@ struct Task {
     /// Those whose `Start` may have reached the orchestrator, until they are released.
     engines: BTreeMap<EngineId, Claim>,
     welcomed: bool,
-    hears_arrivals: bool,
+    wants_news: bool,
     heard_closing: Arc<Notify>,
 }
 
@@ -142,7 +142,7 @@ impl Task {
         let engines = self.engines.values().cloned().collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
-        self.hears_arrivals = reader.welcome().await?;
+        self.wants_news = reader.welcome().await?;
         self.welcomed = true;
         Ok((reader, writer))
     }
@@ -159,7 +159,7 @@ impl Task {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
                 Some(Order::Release { engine, .. }) => _ = self.engines.remove(&engine),
-                Some(Order::Arrived { .. }) => {}
+                Some(Order::Arrived { .. } | Order::Unmet { .. }) => {}
                 None => return false,
             }
         }
@@ -176,7 +176,8 @@ impl Task {
         let mut pings = tokio::time::interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
         let mut heard = Instant::now();
         loop {
-            orders.retain(|order| self.hears_arrivals || !matches!(order, Some(Order::Arrived { .. })));
+            orders
+                .retain(|order| self.wants_news || !matches!(order, Some(Order::Arrived { .. } | Order::Unmet { .. })));
             if !orders.is_empty() {
                 // The answer to `Close` may be long in coming, so a ping goes first.
                 let ping = orders.iter().any(Option::is_none).then_some(Request::Ping);
@@ -226,6 +227,7 @@ impl Task {
                 Request::Release { engine, unused }
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
+            Some(Order::Unmet { engines }) => Request::Unmet { engines },
             None => Request::Close,
         }
     }

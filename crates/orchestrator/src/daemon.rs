@@ -1,9 +1,8 @@
 //! The service and a host's agent, each as a whole process.
 
-use crate::{HostOptions, Service, ServiceOptions, run_host};
+use crate::{Departure, HostOptions, Service, ServiceOptions, run_host};
 use offshoot_os::StopSignals;
 use std::io::{self, Write};
-use tokio::sync::Notify;
 
 /// The scheduler is one task. The other worker is for connections.
 const RUNTIME_WORKERS: usize = 2;
@@ -24,14 +23,19 @@ pub fn service_main(options: ServiceOptions, token: String, host_token: String) 
 /// The first stop signal drains the host. The second leaves its engines running, for the next agent to take over.
 pub fn host_main(options: HostOptions, token: String) -> io::Result<()> {
     run(async |mut signals| {
-        let leave = Notify::new();
+        let (departures, heard) = tokio::sync::mpsc::unbounded_channel();
+        let (asked_to_finish, sender) = (offshoot_os::user_signal()?, departures.clone());
+        tokio::spawn(async move {
+            asked_to_finish.await;
+            _ = sender.send(Departure::Finish);
+        });
         let insist = async {
             signals.next().await;
-            leave.notify_one();
+            _ = departures.send(Departure::Drain);
             signals.next().await;
         };
         tokio::select! {
-            outcome = run_host(options, token, leave.notified()) => outcome,
+            outcome = run_host(options, token, heard) => outcome,
             () = insist => Ok(()),
         }
     })

@@ -13,7 +13,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::pin::{Pin, pin};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -67,12 +66,22 @@ fn trimmed(item: &str) -> Result<String, Infallible> {
     Ok(item.trim().to_owned())
 }
 
-/// Serves the orchestrator, and rejoins it whenever it can, until `leave` ends. Then it drains its engines and returns
-/// when they are gone. It fails if the options are wrong, or if the orchestrator denies it the first time.
-pub async fn run_host(options: HostOptions, token: String, leave: impl Future<Output = ()>) -> io::Result<()> {
+/// How a host leaves. Either way it takes no more engines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// Its engines end their work.
+    Finish,
+    /// They move it elsewhere.
+    Drain,
+}
+
+pub type Departures = mpsc::UnboundedReceiver<Departure>;
+
+/// Serves the orchestrator, and rejoins it whenever it can, until it is told to leave. Then it returns when its engines
+/// are gone. It fails if the options are wrong, or if the orchestrator denies it the first time.
+pub async fn run_host(options: HostOptions, token: String, mut departures: Departures) -> io::Result<()> {
     let dialer = Dialer::new(&options.url, &token, HOSTS_NAME)?;
     let mut agent = Agent::new(options, token, dialer.address())?;
-    let mut leave = pin!(leave);
     let (mut welcomed, mut failures) = (false, 0u32);
     while !agent.is_done() {
         let join = agent.join_message();
@@ -84,8 +93,8 @@ pub async fn run_host(options: HostOptions, token: String, leave: impl Future<Ou
         };
         let outcome = tokio::select! {
             outcome = attempt => outcome,
-            () = &mut leave, if !agent.leaving => {
-                agent.leave();
+            Some(departure) = departures.recv() => {
+                agent.leave(departure);
                 continue;
             }
         };
@@ -93,7 +102,7 @@ pub async fn run_host(options: HostOptions, token: String, leave: impl Future<Ou
             Ok((reader, writer, address)) => {
                 log!("joined {}", transport::without_key(&agent.options.url));
                 (welcomed, failures) = (true, 0);
-                if let Err(error) = agent.exchange(reader, writer, address, leave.as_mut()).await {
+                if let Err(error) = agent.exchange(reader, writer, address, &mut departures).await {
                     log!("lost the orchestrator, and will keep trying: {error}");
                 }
                 continue;
@@ -165,10 +174,13 @@ impl Agent {
         }
     }
 
-    fn leave(&mut self) {
-        log!("leaving once {} engines have drained", self.engines.len());
+    fn leave(&mut self, departure: Departure) {
+        let is_drain = departure == Departure::Drain;
+        log!("leaving once {} engines have {}", self.engines.len(), if is_drain { "drained" } else { "finished" });
         self.leaving = true;
-        self.processes.drain();
+        if is_drain {
+            self.processes.drain();
+        }
     }
 
     fn is_done(&self) -> bool {
@@ -186,7 +198,7 @@ impl Agent {
         mut reader: Reader,
         mut writer: Writer,
         address: IpAddr,
-        mut leave: Pin<&mut impl Future<Output = ()>>,
+        departures: &mut Departures,
     ) -> io::Result<()> {
         let listen = (!self.options.dial_out).then(|| self.options.listen.unwrap_or(address));
         let mut pings = tokio::time::interval(HOST_PING_PERIOD);
@@ -198,8 +210,8 @@ impl Agent {
             tokio::select! {
                 biased;
                 _ = pings.tick() => writer.send(&[FromHost::Ping]).await?,
-                () = &mut leave, if !self.leaving => {
-                    self.leave();
+                Some(departure) = departures.recv() => {
+                    self.leave(departure);
                     writer.send(&[FromHost::Leaving]).await?;
                 }
                 Some(report) = self.reports.recv() => {

@@ -30,7 +30,7 @@ mod transport;
 pub use client::Client;
 pub use daemon::{host_main, service_main};
 pub use desk::{Desk, Pass, Posting};
-pub use host::{HostOptions, run_host};
+pub use host::{Departure, HostOptions, run_host};
 pub use local::Local;
 pub use options::{LocalOptions, Quota};
 pub use scheduler::Usage;

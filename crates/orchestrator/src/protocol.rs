@@ -95,6 +95,10 @@ pub enum Request {
     Arrived {
         engine: EngineId,
     },
+    /// How many engines of each kind it lacks. It is sent on the same condition.
+    Unmet {
+        engines: Vec<(Needs, u32)>,
+    },
     /// Answers [`Reply::Machine`].
     Noted {
         engine: EngineId,
@@ -110,7 +114,7 @@ pub enum Request {
 pub enum Reply {
     Welcome {
         #[serde(default)]
-        hears_arrivals: bool,
+        wants_news: bool,
     },
     Denied {
         reason: String,

@@ -7,6 +7,7 @@ use crate::backend::process::{LocalBackend, Processes};
 use crate::backend::remote::Remote;
 use crate::backend::{Backend, Report, Reports};
 use crate::scheduler::Scheduler;
+use crate::server::monitor::Monitor;
 use crate::server::{Gate, Server};
 use crate::tls::{self, DESK_NAME, HOSTS_NAME, KEY_NAME, RUNS_NAME};
 use crate::{Desk, LocalOptions, Usage};
@@ -54,6 +55,12 @@ pub struct ServiceOptions {
     /// Where warm engines reach the orchestrator [default: where the latest run did, or as their host does]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// Serve /health, /metrics, /hosts and /demand here, over HTTP
+    #[arg(long, value_name = "IP:PORT")]
+    pub monitor: Option<SocketAddr>,
+    /// What all but /health then need as a bearer token. Only a loopback address can do without one
+    #[arg(skip)]
+    pub monitor_token: Option<String>,
     /// With `hosts`: hosts are started on demand, so a need that none so far could meet waits for the run's deadline
     #[arg(long)]
     pub autoscaled: bool,
@@ -96,8 +103,14 @@ impl Service {
                 format!("a token needs at least {TOKEN_BYTES_MIN} characters: `openssl rand -hex 24` makes one");
             return Err(io::Error::other(advice));
         }
-        let listener = offshoot_os::listen(options.listen)
-            .map_err(|error| io::Error::other(format!("cannot listen on {}: {error}", options.listen)))?;
+        if options.monitor.is_some_and(|address| !address.ip().is_loopback()) && options.monitor_token.is_none() {
+            return Err(io::Error::other("a --monitor beyond loopback needs --monitor-token-file"));
+        }
+        let listen = |address| {
+            offshoot_os::listen(address)
+                .map_err(|error| io::Error::other(format!("cannot listen on {address}: {error}")))
+        };
+        let (listener, monitor) = (listen(options.listen)?, options.monitor.map(listen).transpose()?);
         let key = options.key_file.as_deref().map(own_key).transpose()?;
         let public_key = key.as_deref().map(|key| tls::public_key(key, KEY_NAME)).transpose()?;
         let desk = Desk::new(options.advertise.clone().unwrap_or_default())?;
@@ -126,6 +139,7 @@ impl Service {
         }
         let mut server = Server::new(scheduler, options.backend == BackendKind::Local);
         (server.roaming_desk, server.usage) = (stock, usage);
+        server.monitor = monitor.map(|listener| Monitor { listener, token: options.monitor_token });
         service.tasks.spawn(server.run(listener, reports, gate));
         Ok(service)
     }

@@ -84,6 +84,17 @@ pub fn cover_file(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Ends when SIGUSR1 comes, which on Windows is never. Must be called within a tokio runtime.
+pub fn user_signal() -> io::Result<impl Future<Output = ()>> {
+    #[cfg(unix)]
+    {
+        let mut signal = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::user_defined1())?;
+        Ok(async move { _ = signal.recv().await })
+    }
+    #[cfg(not(unix))]
+    Ok(std::future::pending())
+}
+
 #[cfg(all(test, unix))]
 mod tests {
     use super::*;

@@ -25,7 +25,7 @@ pub use files::{
     FileIdentity, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full,
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
-pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes};
+pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{peak_rss_bytes, tune_allocator};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};

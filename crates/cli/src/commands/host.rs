@@ -9,7 +9,7 @@ const EXAMPLES: &str = "Examples:
   offshoot host tls://KEY@control:7400 --token-file - < token
   offshoot host tls://KEY@control:7400 --token-file token --tags gpu --gpu-devices 0,1 --scratch /data";
 
-/// Offer this machine to an orchestrator. SIGTERM or Ctrl-C drains its engines, and then it leaves
+/// Offer this machine to an orchestrator. SIGTERM or Ctrl-C drains its engines, and then it leaves. SIGUSR1 lets them finish first
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {

@@ -21,13 +21,18 @@ pub struct Args {
     /// The same for hosts. Without it, their token is OFFSHOOT_HOST_TOKEN, or else that of runs
     #[arg(long, value_name = "FILE")]
     host_token_file: Option<PathBuf>,
+    /// The same for --monitor, which needs one beyond loopback
+    #[arg(long, value_name = "FILE", requires = "monitor")]
+    monitor_token_file: Option<PathBuf>,
     #[command(flatten)]
     options: ServiceOptions,
 }
 
-pub fn run(args: Args) -> Result {
+pub fn run(mut args: Args) -> Result {
     let token = token::require(args.token_file.as_deref(), "the orchestrator")?;
     let host_token =
         token::find(args.host_token_file.as_deref(), HOST_TOKEN_VARIABLE)?.unwrap_or_else(|| token.clone());
+    args.options.monitor_token =
+        args.monitor_token_file.map(|file| token::require(Some(&file), "--monitor")).transpose()?;
     offshoot_orchestrator::service_main(args.options, token, host_token).map_err(Error::invalid)
 }

@@ -58,6 +58,8 @@ pub(crate) struct Coordinator {
     outbox: Outbox,
     directives: VecDeque<Directive>,
     broker: Broker,
+    /// What the orchestrator was last told.
+    lacks_engines: bool,
     /// Every engine that has arrived and hasn't been let go or given up, the root included.
     members: BTreeMap<EngineId, Member>,
     /// The broker's number for each want, by its parent and the parent's number; and the other way round.
@@ -101,6 +103,7 @@ impl Coordinator {
             outbox: Outbox::new(me, me),
             directives: VecDeque::new(),
             broker,
+            lacks_engines: false,
             members: BTreeMap::from([(me.id, Member::new(me, setup.pid))]),
             wants: BTreeMap::new(),
             wanters: BTreeMap::new(),

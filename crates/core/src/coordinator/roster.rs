@@ -125,7 +125,12 @@ impl Coordinator {
         self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt }));
     }
 
-    pub fn shed_if_short(&mut self) {
+    /// Tells the orchestrator what is lacking, and has pools let go of idle engines if it is room.
+    pub fn review_shortage(&mut self) {
+        let engines = self.broker.unmet();
+        if std::mem::replace(&mut self.lacks_engines, !engines.is_empty()) || !engines.is_empty() {
+            self.outbox.act(Action::Order(Order::Unmet { engines }));
+        }
         if self.broker.is_blocked() {
             let parents = self.members.values().filter(|member| !member.children.is_empty());
             parents

@@ -27,6 +27,9 @@ use std::cmp::Reverse;
 use std::time::Duration;
 use stock::{Stage, Stock};
 
+/// It keeps the report to some kilobytes.
+const UNMET_KINDS_MAX: usize = 64;
+
 /// After any calls, take decisions from `poll` until there are none. Then call `tick` at `poll_timeout`.
 pub struct Broker {
     policy: Policy,
@@ -217,6 +220,16 @@ impl Broker {
             let queue = self.claims.queue(needs);
             !(queue.essential.is_empty() && queue.required.is_empty()) && self.shortage(needs).is_some()
         })
+    }
+
+    /// How many wants of each kind have no engine, not even one that is starting.
+    pub fn unmet(&self) -> Vec<(Needs, u32)> {
+        let unmet = |needs: &Needs| {
+            let coming = self.stock.kinds.get(needs).map_or(0, |kind| kind.unused());
+            let count = self.claims.queue(needs).order.len().saturating_sub(coming);
+            (count > 0).then(|| (needs.clone(), count as u32))
+        };
+        self.claims.queued_kinds().filter_map(unmet).take(UNMET_KINDS_MAX).collect()
     }
 
     /// Each want that has no engine yet, and why.

@@ -1,6 +1,6 @@
 //! Engines that a program of the user's starts, stops and lists, as a rule through a cloud's command line.
 
-use super::remote::{Provider, Remote};
+use super::remote::{Provider, Refusal, Remote};
 use super::{Key, Launch};
 use crate::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE};
 use offshoot_graph::Needs;
@@ -78,7 +78,7 @@ fn tail(file: &mut std::fs::File, bytes_max: u64) -> io::Result<String> {
 }
 
 impl Provider for UserCommand {
-    async fn create(&self, launch: &Launch) -> Result<(), String> {
+    async fn create(&self, launch: &Launch) -> Result<(), Refusal> {
         let (name, needs) = (launch.key.to_string(), &launch.needs);
         let ticket =
             launch.ticket(self.scratch.join(&name), self.listen).to_line().map_err(|error| error.to_string())?;
@@ -92,7 +92,7 @@ impl Provider for UserCommand {
             ("OFFSHOOT_DISK_BYTES", amount(needs.disk)),
             ("OFFSHOOT_GPUS", amount(needs.gpus)),
         ];
-        self.call(&["start", &name], env, &ticket).await.map(drop)
+        Ok(self.call(&["start", &name], env, &ticket).await.map(drop)?)
     }
 
     async fn destroy(&self, key: Key) -> Result<(), String> {

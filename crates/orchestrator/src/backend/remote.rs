@@ -14,6 +14,26 @@ const CALLS_AT_ONCE_MAX: usize = 64;
 const DESTROY_ATTEMPTS_MAX: u32 = 6;
 const DESTROY_PAUSE_MIN: Duration = Duration::from_secs(1);
 
+/// How long the provider's word is believed that it is full, unless an engine goes first, and that it forbids a kind.
+const FULL_TIME: Duration = Duration::from_secs(5);
+const FORBIDDEN_TIME: Duration = Duration::from_secs(30);
+
+/// Why an engine wasn't created.
+#[derive(Clone, Debug)]
+pub(crate) enum Refusal {
+    Passing(String),
+    /// There will be room when other engines have gone.
+    Full(String),
+    /// Asking again for the same can't help.
+    Lasting(String),
+}
+
+impl From<String> for Refusal {
+    fn from(reason: String) -> Self {
+        Self::Passing(reason)
+    }
+}
+
 pub(crate) trait Provider: Send + Sync + 'static {
     /// Whether an engine that it no longer lists has surely ended.
     const MISSING_HAS_ENDED: bool = true;
@@ -23,7 +43,7 @@ pub(crate) trait Provider: Send + Sync + 'static {
         None
     }
 
-    fn create(&self, launch: &Launch) -> impl Future<Output = Result<(), String>> + Send;
+    fn create(&self, launch: &Launch) -> impl Future<Output = Result<(), Refusal>> + Send;
 
     /// Also called after `create` has failed. It succeeds if there is no such engine.
     fn destroy(&self, key: Key) -> impl Future<Output = Result<(), String>> + Send;
@@ -33,6 +53,8 @@ pub(crate) struct Remote<P> {
     pub provider: P,
     reports: Reports,
     engines: Mutex<HashMap<Key, Tracked>>,
+    /// What the next requests for a kind are answered with, and until when.
+    refusals: Mutex<HashMap<Needs, (Refusal, Instant)>>,
     creations: Semaphore,
     destructions: Semaphore,
 }
@@ -46,7 +68,14 @@ struct Tracked {
 impl<P: Provider> Remote<P> {
     pub fn new(provider: P, reports: Reports) -> Arc<Self> {
         let [creations, destructions] = [CALLS_AT_ONCE_MAX; 2].map(Semaphore::new);
-        Arc::new(Self { provider, reports, engines: Mutex::default(), creations, destructions })
+        Arc::new(Self {
+            provider,
+            reports,
+            engines: Mutex::default(),
+            refusals: Mutex::default(),
+            creations,
+            destructions,
+        })
     }
 
     /// The provider has this engine.
@@ -102,10 +131,29 @@ impl<P: Provider> Remote<P> {
         let this = self.clone();
         tokio::spawn(async move {
             this.supervise(key, launch, receiver).await;
-            this.engines.lock().unwrap().remove(&key);
+            if this.engines.lock().unwrap().remove(&key).is_some_and(|engine| engine.exists_since.is_some()) {
+                this.refusals.lock().unwrap().retain(|_, (refusal, _)| !matches!(refusal, Refusal::Full(_)));
+            }
             this.report(Report::Gone { key });
         });
         true
+    }
+
+    fn refused(&self, launch: Launch, refusal: Refusal) {
+        let (reason, time) = match &refusal {
+            Refusal::Passing(reason) => (reason.clone(), Duration::ZERO),
+            Refusal::Full(reason) => (reason.clone(), FULL_TIME),
+            Refusal::Lasting(reason) => (reason.clone(), FORBIDDEN_TIME),
+        };
+        if !time.is_zero() {
+            self.refusals.lock().unwrap().insert(launch.needs, (refusal, Instant::now() + time));
+            let reports = self.reports.clone();
+            tokio::spawn(async move {
+                sleep(time).await;
+                _ = reports.send(Report::Room);
+            });
+        }
+        self.report(Report::Unaccounted { key: launch.key, reason });
     }
 
     async fn supervise(&self, key: Key, launch: Option<Launch>, mut wish: watch::Receiver<Wish>) {
@@ -119,7 +167,7 @@ impl<P: Provider> Remote<P> {
                 Ok(()) => {
                     _ = self.engines.lock().unwrap().entry(key).and_modify(|it| it.exists_since = Some(Instant::now()))
                 }
-                Err(reason) => self.report(Report::Unaccounted { key, reason }),
+                Err(refusal) => self.refused(launch, refusal),
             }
         }
         Wish::time_up(&mut wish).await;
@@ -137,6 +185,13 @@ impl<P: Provider> Backend for Arc<Remote<P>> {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
         if let Some(reason) = self.provider.forbids(&launch.needs) {
             return Placement::Refused { reason, permanent: true };
+        }
+        let mut refusals = self.refusals.lock().unwrap();
+        refusals.retain(|_, (_, until)| Instant::now() < *until);
+        match refusals.get(&launch.needs).map(|(refusal, _)| refusal.clone()) {
+            Some(Refusal::Full(reason)) => return Placement::Full { reason, among: Needs::default() },
+            Some(Refusal::Lasting(reason)) => return Placement::Refused { reason, permanent: true },
+            _ => drop(refusals),
         }
         self.track(launch.key, Wish::Run, Some(launch.clone()));
         Placement::Started

@@ -112,6 +112,15 @@ impl<B: Backend> Scheduler<B> {
         self.postings.pop_front()
     }
 
+    /// The engines that runs wait for, and that aren't on their way.
+    pub fn unmet(&self) -> BTreeMap<Needs, u64> {
+        let mut unmet = BTreeMap::new();
+        for (needs, count) in self.runs.values().flat_map(|run| &run.unmet) {
+            *unmet.entry(needs.clone()).or_default() += u64::from(*count);
+        }
+        unmet
+    }
+
     pub fn usage(&self) -> Usage {
         let Stock { used_time, warm_time, .. } = self.stock;
         Usage { runs: self.runs.len(), used: self.limits.held(), warm: self.stock.ready(), used_time, warm_time }
@@ -202,6 +211,7 @@ impl<B: Backend> Scheduler<B> {
                     self.backend.arrived(machine);
                 }
             }
+            Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
             Request::Noted { engine } => {
                 let bootstrap = self.runs.get(&session).and_then(|run| run.bootstrap.clone()).unwrap_or_default();
                 let machine = self.stock.confirm(Key { session, engine });

@@ -26,6 +26,8 @@ pub(super) struct Run {
     pub tidied_at: Option<Duration>,
     /// When it was asked for a working engine, if it has released none since.
     pub pressed_at: Option<Duration>,
+    /// What it last said that it lacks.
+    pub unmet: Vec<(Needs, u32)>,
     waiting: BTreeMap<EngineId, Waiting>,
     /// The same requests by kind, most urgent first.
     kinds: BTreeMap<Needs, BTreeSet<(Reverse<Priority>, EngineId)>>,
@@ -90,6 +92,7 @@ impl Run {
     }
 
     pub fn clear_waiting(&mut self) {
+        self.unmet.clear();
         self.waiting.clear();
         self.kinds.clear();
     }

@@ -2,6 +2,7 @@
 
 mod gate;
 mod lobby;
+pub(crate) mod monitor;
 
 use crate::backend::{Backend, Key, Report};
 use crate::protocol::{Hello, Reply, Request, Session};
@@ -29,6 +30,7 @@ const QUIET_ACCEPT_FAILURES_MAX: u64 = 10;
 enum Input {
     /// With this machine's address, as the run reached it.
     Connected(Box<Hello>, SocketAddr, mpsc::Sender<Reply>),
+    Inspect(oneshot::Sender<monitor::Snapshot>),
     /// A blank engine is at the desk.
     Waiting(Key, oneshot::Sender<Posting>),
     /// It went without a posting.
@@ -46,19 +48,22 @@ pub(crate) struct Server<B> {
     at_desk: HashMap<Key, oneshot::Sender<Posting>>,
     /// The stock's share, and a desk that is at whatever address the latest run reached.
     pub roaming_desk: Option<(f64, Desk)>,
+    pub monitor: Option<monitor::Monitor>,
     pub usage: watch::Sender<Usage>,
 }
 
 impl<B: Backend> Server<B> {
     pub fn new(scheduler: Scheduler<B>, close_awaits_engines: bool) -> Self {
-        let (connections, at_desk, roaming_desk, usage) = Default::default();
-        Self { scheduler, close_awaits_engines, connections, at_desk, roaming_desk, usage }
+        let (connections, at_desk, roaming_desk, monitor, usage) = Default::default();
+        Self { scheduler, close_awaits_engines, connections, at_desk, roaming_desk, monitor, usage }
     }
 
     /// Never returns. Dropping it ends every connection.
-    pub async fn run(self, listener: TcpListener, reports: mpsc::UnboundedReceiver<Report>, gate: Gate) {
+    pub async fn run(mut self, listener: TcpListener, reports: mpsc::UnboundedReceiver<Report>, gate: Gate) {
         let gate = Arc::new(gate);
         let (sender, inputs) = mpsc::channel(INPUTS_QUEUED_MAX);
+        let hosts = gate.hosts.as_ref().map(|(hosts, _)| hosts.clone());
+        let monitor = monitor::serve(self.monitor.take(), sender.clone(), hosts);
         let accept = async {
             let (lobby, mut connections, mut failures) = (Lobby::new(), JoinSet::new(), 0);
             loop {
@@ -79,7 +84,7 @@ impl<B: Backend> Server<B> {
                 while connections.try_join_next().is_some() {}
             }
         };
-        tokio::join!(accept, self.schedule(inputs, reports));
+        tokio::join!(accept, monitor, self.schedule(inputs, reports));
     }
 
     async fn schedule(mut self, mut inputs: mpsc::Receiver<Input>, mut reports: mpsc::UnboundedReceiver<Report>) {
@@ -104,6 +109,10 @@ impl<B: Backend> Server<B> {
 
     fn handle(&mut self, now: Duration, input: Input) {
         match input {
+            Input::Inspect(asker) => {
+                self.scheduler.tick(now);
+                _ = asker.send(monitor::Snapshot { usage: self.scheduler.usage(), unmet: self.scheduler.unmet() });
+            }
             Input::Waiting(machine, posting) => {
                 if self.scheduler.admit(now, machine) {
                     self.at_desk.insert(machine, posting);
@@ -123,7 +132,7 @@ impl<B: Backend> Server<B> {
                 self.deliver(now);
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
-                    _ = replies.try_send(Reply::Welcome { hears_arrivals: true });
+                    _ = replies.try_send(Reply::Welcome { wants_news: true });
                     self.connections.insert(hello.session, replies);
                 } else {
                     _ = replies.try_send(Reply::Denied { reason: "the session is another run's".to_owned() });

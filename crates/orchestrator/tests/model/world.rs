@@ -239,6 +239,7 @@ impl World {
                     Request::Start { engine, needs, priority }
                 }
                 Order::Start { engine, priority, .. } => Request::Prioritize { engine, priority },
+                Order::Unmet { engines } => Request::Unmet { engines },
                 Order::Arrived { engine } => Request::Arrived { engine },
                 Order::Release { engine, unused } => Request::Release { engine, unused },
             };

@@ -1,7 +1,8 @@
 use crate::support::{HOST_TOKEN, Orchestrator, Process, Stage, TOKEN, assert_refused, parse, words};
 use offshoot_fleet::Notice;
 use offshoot_graph::Needs;
-use offshoot_orchestrator::{HostOptions, run_host};
+use offshoot_orchestrator::{Departure, HostOptions, run_host};
+use tokio::sync::mpsc::unbounded_channel;
 
 fn options(orchestrator: &Orchestrator, stage: &Stage, line: &str) -> HostOptions {
     let arguments = words(&format!("{} {line} --scratch", orchestrator.url), &[&stage.scratch()]);
@@ -10,7 +11,7 @@ fn options(orchestrator: &Orchestrator, stage: &Stage, line: &str) -> HostOption
 
 fn join(orchestrator: &Orchestrator, stage: &Stage, line: &str) -> Process {
     let host = Process::new();
-    host.spawn(run_host(options(orchestrator, stage, line), HOST_TOKEN.into(), std::future::pending()));
+    host.spawn(run_host(options(orchestrator, stage, line), HOST_TOKEN.into(), unbounded_channel().1));
     host
 }
 
@@ -47,7 +48,7 @@ async fn engines_go_to_hosts_that_fit_and_have_their_gpus_to_themselves() {
 #[tokio::test]
 async fn a_host_needs_the_token_for_hosts() {
     let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
-    let error = run_host(options(&orchestrator, &stage, ""), TOKEN.into(), std::future::pending()).await.unwrap_err();
+    let error = run_host(options(&orchestrator, &stage, ""), TOKEN.into(), unbounded_channel().1).await.unwrap_err();
     assert!(error.to_string().contains("token"), "{error}");
 }
 
@@ -75,12 +76,12 @@ async fn engines_and_their_gpus_outlast_the_orchestrator_and_the_agent() {
 #[tokio::test]
 async fn a_host_that_leaves_tells_its_engines_to_drain() {
     let (stage, orchestrator) = (Stage::new(), Orchestrator::start(Vec::new()).await);
-    let (leave, left) = tokio::sync::oneshot::channel::<()>();
-    let host = tokio::spawn(run_host(options(&orchestrator, &stage, ""), HOST_TOKEN.into(), async { _ = left.await }));
+    let (leave, left) = unbounded_channel();
+    let host = tokio::spawn(run_host(options(&orchestrator, &stage, ""), HOST_TOKEN.into(), left));
     let mut run = orchestrator.run();
     run.start_eventually(1, Needs::default()).await;
     stage.started(1).await;
-    drop(leave);
+    leave.send(Departure::Drain).unwrap();
     assert!(run.expect_exit(1).await.contains("SIGTERM"));
     host.await.unwrap().unwrap();
     assert_refused(run.start(2, Needs::default()).await, "no host", false);

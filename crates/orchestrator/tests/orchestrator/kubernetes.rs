@@ -165,3 +165,61 @@ async fn the_orchestrator_may_run_under_the_restricted_standard() {
     let pod = json!({"metadata": {"name": "orchestrator"}, "spec": spec});
     assert_eq!(nodes.call(Method::POST, "api/v1/namespaces/strict/pods", pod).await["status"]["phase"], "Pending");
 }
+
+impl Nodes {
+    /// Starts the only engine, and gives its container's resources.
+    async fn resources(&mut self, engine: EngineId, needs: Needs) -> Value {
+        self.run.start_eventually(engine, needs).await;
+        let resources = pods(&self.cluster, 1).await[0]["spec"]["containers"][0]["resources"].take();
+        self.run.release(engine);
+        pods(&self.cluster, 0).await;
+        resources
+    }
+
+    /// The answer to a second request, once the first has failed.
+    async fn second_answer(&mut self, engine: EngineId, needs: Needs) -> Notice {
+        self.run.start_eventually(engine, needs.clone()).await;
+        assert_refused(self.run.next_about(engine).await, "Kubernetes answered", false);
+        self.run.release(engine);
+        self.run.start(engine + 1, needs).await
+    }
+}
+
+fn cpus(count: u64) -> Needs {
+    Needs { cpus: Some(count), ..Needs::default() }
+}
+
+/// For admission to learn of a new rule, which nothing reports.
+async fn settle() {
+    tokio::time::sleep(Duration::from_secs(2)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn pods_have_requests_and_fit_a_limit_range() {
+    let mut nodes = Nodes::start().await;
+    assert_eq!(nodes.resources(1, Needs::default()).await, json!({"requests": {"cpu": "100m", "memory": "256Mi"}}));
+    let limits = json!({"type": "Container", "min": {"cpu": "200m"}, "default": {"cpu": "500m"}, "max": {"cpu": "4"}});
+    let range = json!({"metadata": {"name": "range"}, "spec": {"limits": [limits]}});
+    nodes.call(Method::POST, "api/v1/namespaces/offshoot/limitranges", range).await;
+    settle().await;
+    assert_eq!(nodes.resources(2, Needs::default()).await["requests"]["cpu"], "500m");
+    assert_eq!(nodes.resources(3, cpus(2)).await["limits"]["cpu"], "2");
+    assert_refused(nodes.second_answer(4, cpus(8)).await, "maximum cpu", true);
+}
+
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn a_quota_is_met_or_queued_for_or_refused_for_good() {
+    const QUOTAS: &str = "api/v1/namespaces/offshoot/resourcequotas";
+    let mut nodes = Nodes::start().await;
+    let hard = json!({"limits.cpu": "4", "limits.memory": "100Gi"});
+    nodes.call(Method::POST, QUOTAS, json!({"metadata": {"name": "q"}, "spec": {"hard": hard}})).await;
+    // There is no controller to count what is in use.
+    let status = json!({"status": {"hard": hard, "used": {"limits.cpu": "2", "limits.memory": "0"}}});
+    nodes.call(Method::PATCH, &format!("{QUOTAS}/q/status"), status).await;
+    settle().await;
+    assert_eq!(nodes.resources(1, Needs::default()).await["limits"], json!({"cpu": "1", "memory": "2Gi"}));
+    assert_refused(nodes.second_answer(2, cpus(8)).await, "exceeded quota", true);
+    assert!(matches!(nodes.second_answer(4, cpus(3)).await, Notice::Queued { .. }));
+}

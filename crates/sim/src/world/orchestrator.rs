@@ -51,7 +51,7 @@ impl World<'_> {
             Order::Start { engine, priority, .. } => {
                 self.orchestrator.queued.entry(engine).and_modify(|queued| *queued = priority);
             }
-            Order::Arrived { .. } => {}
+            Order::Arrived { .. } | Order::Unmet { .. } => {}
             Order::Release { engine, unused } => {
                 self.orchestrator.seen.insert(engine);
                 self.orchestrator.queued.remove(&engine);

@@ -9,6 +9,7 @@ mod placement;
 use super::{Backend, Key, Launch, Placement, Report, Reports};
 use crate::protocol::{Reply, Session};
 use crate::transport::{Reader, Writer, within};
+use health::Trust;
 use offshoot_graph::Needs;
 pub(crate) use placement::Offer;
 use placement::{Choice, Fleet, Machine};
@@ -59,6 +60,17 @@ pub(crate) enum FromHost {
     Ping,
 }
 
+/// A host, as an operator sees it.
+#[derive(Serialize)]
+pub(crate) struct HostState {
+    name: String,
+    pub state: &'static str,
+    tags: Vec<String>,
+    os: String,
+    offered: BTreeMap<&'static str, u64>,
+    reserved: BTreeMap<&'static str, u64>,
+}
+
 #[derive(Clone)]
 pub(crate) struct Hosts(Arc<Mutex<Table>>);
 
@@ -92,6 +104,22 @@ impl Hosts {
         Self(Arc::new(Mutex::new(table)))
     }
 
+    pub fn list(&self) -> Vec<HostState> {
+        let table = self.0.lock().unwrap();
+        let named = |amounts| ["engines", "cpus", "memory", "disk", "gpus"].into_iter().zip(amounts).collect();
+        let describe = |Host { machine, leaving, .. }: &Host| {
+            let state = match machine.health.trust(table.born.elapsed()) {
+                _ if *leaving => "leaving",
+                _ if machine.health.is_troubled() => "failing",
+                Trust::Sound => "ready",
+                Trust::Slow | Trust::Failing => "slow",
+            };
+            let Offer { name, tags, os, amounts } = machine.offer.clone();
+            HostState { name, state, tags, os, offered: named(amounts), reserved: named(machine.used) }
+        };
+        table.hosts.values().map(describe).collect()
+    }
+
     pub async fn serve(&self, mut reader: Reader, mut writer: Writer, join: Join) -> io::Result<()> {
         let name = join.offer.name.clone();
         log!("host {name:?} joined, with {} engines running", join.engines.len());
@@ -104,7 +132,7 @@ impl Hosts {
             }
         };
         let write = async {
-            writer.send(&[Reply::Welcome { hears_arrivals: false }]).await?;
+            writer.send(&[Reply::Welcome { wants_news: false }]).await?;
             writer.forward(&mut orders).await
         };
         let outcome = tokio::select! {

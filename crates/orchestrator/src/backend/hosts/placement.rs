@@ -64,7 +64,7 @@ pub(super) struct Machine {
     pub offer: Offer,
     pub health: Health,
     engines: BTreeMap<Key, Needs>,
-    used: Amounts,
+    pub used: Amounts,
     /// The kind of engine that a run had it cleared for, and until when that counts.
     kept_for: BTreeMap<Session, (Needs, Duration)>,
 }

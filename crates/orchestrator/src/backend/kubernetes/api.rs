@@ -1,5 +1,7 @@
 //! Requests to one namespace of an API server, as a service account.
 
+use super::refusal::judge;
+use crate::backend::remote::Refusal;
 use backon::{ConstantBuilder, Retryable};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode};
@@ -45,6 +47,12 @@ impl Api {
 
     pub async fn call(&self, request: RequestBuilder) -> Result<Value, String> {
         self.send(request).await?.json().await.map_err(describe)
+    }
+
+    pub async fn create(&self, kind: &str, object: &Value) -> Result<Value, Refusal> {
+        let response = send_patiently(self.request(Method::POST, kind)?.json(object)).await?;
+        let status = response.status();
+        Ok(check(response).await.map_err(|reason| judge(status, reason))?.json().await.map_err(describe)?)
     }
 
     /// It is no error if the object doesn't exist.

@@ -4,8 +4,9 @@ mod api;
 mod fate;
 mod labels;
 mod pod;
+mod refusal;
 
-use super::remote::{Provider, Remote};
+use super::remote::{Provider, Refusal, Remote};
 use super::{Key, Launch};
 use api::Api;
 use fate::{Fate, fate};
@@ -64,6 +65,19 @@ impl Kubernetes {
         };
         Ok(Self { api: Api::new(&options.kube_url, &options.kube_account)?, image, template, listen })
     }
+
+    /// The namespace's rules aren't read, which would take more rights. Each sizing is tried until one is admitted.
+    async fn create_pod(&self, launch: &Launch) -> Result<Value, Refusal> {
+        let mut reasons = Vec::new();
+        for sizing in pod::SIZINGS {
+            match self.api.create("pods", &pod::pod(&self.template, launch, &self.image, sizing)).await {
+                Err(Refusal::Lasting(reason)) if !reasons.contains(&reason) => reasons.push(reason),
+                Err(Refusal::Lasting(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Refusal::Lasting(reasons.join("; sized otherwise, ")))
+    }
 }
 
 impl Provider for Kubernetes {
@@ -74,11 +88,10 @@ impl Provider for Kubernetes {
     }
 
     /// The pod comes first and owns the secret, so Kubernetes removes both however the orchestrator ends.
-    async fn create(&self, launch: &Launch) -> Result<(), String> {
-        let pod = pod::pod(&self.template, launch, &self.image);
-        let pod = self.api.call(self.api.request(Method::POST, "pods")?.json(&pod)).await?;
+    async fn create(&self, launch: &Launch) -> Result<(), Refusal> {
+        let pod = self.create_pod(launch).await?;
         let secret = pod::secret(launch, self.listen, &pod).map_err(|error| error.to_string())?;
-        self.api.call(self.api.request(Method::POST, "secrets")?.json(&secret)).await.map(drop)
+        self.api.create("secrets", &secret).await.map(drop)
     }
 
     /// With no grace at all, the pod's room would go to another while its node is still stopping it.

@@ -12,8 +12,28 @@ const NEEDS_ANNOTATION: &str = "offshoot/needs";
 const TICKET_FOLDER: &str = "/run/offshoot";
 const SCRATCH_FOLDER: &str = "/scratch";
 
+/// The request and the limit of an engine that says nothing. The first is an engine's own default memory.
+const DEFAULTS: [(&str, &str, &str); 2] = [("memory", "256Mi", "2Gi"), ("cpu", "100m", "1")];
+
+/// What is added to the amounts that the engine and the template give.
+#[derive(Clone, Copy)]
+pub(super) struct Sizing {
+    /// Without these, a LimitRange's apply.
+    defaults: bool,
+    /// A quota may demand them, and a LimitRange's default may be below a request.
+    limits: bool,
+}
+
+/// Limits throttle and kill, so they are set only where a pod isn't admitted without.
+pub(super) const SIZINGS: [Sizing; 4] = [
+    Sizing { defaults: true, limits: false },
+    Sizing { defaults: false, limits: false },
+    Sizing { defaults: false, limits: true },
+    Sizing { defaults: true, limits: true },
+];
+
 /// The template's first container is the engine's.
-pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str) -> Value {
+pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str, sizing: Sizing) -> Value {
     let (name, needs) = (launch.key.to_string(), &launch.needs);
     let mut pod = json!({"spec": {"automountServiceAccountToken": false, "enableServiceLinks": false}});
     merge(&mut pod, template.clone());
@@ -26,6 +46,7 @@ pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str) -> Val
     if engine["command"].is_null() {
         merge(&mut engine, json!({"command": ["offshoot", "engine"]}));
     }
+    size(&mut engine, sizing);
     containers[0] = engine;
     let own = json!({
         "apiVersion": "v1",
@@ -45,6 +66,22 @@ pub(super) fn pod(template: &Value, launch: &Launch, default_image: &str) -> Val
     });
     merge(&mut pod, own);
     pod
+}
+
+fn size(engine: &mut Value, Sizing { defaults, limits }: Sizing) {
+    let given = engine["resources"].clone();
+    let unlimited = |name: &str| given["limits"][name].is_null();
+    for (name, request) in
+        given["requests"].as_object().into_iter().flatten().filter(|(name, _)| limits && unlimited(name))
+    {
+        merge(engine, json!({"resources": {"limits": {name: request}}}));
+    }
+    for (name, request, limit) in DEFAULTS {
+        if defaults && unlimited(name) && given["requests"][name].is_null() {
+            let limit = limits.then(|| json!({name: limit}));
+            merge(engine, json!({"resources": {"requests": {name: request}, "limits": limit}}));
+        }
+    }
 }
 
 fn container(needs: &Needs, default_image: &str) -> Value {
