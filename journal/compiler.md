@@ -35,7 +35,23 @@ and a hand-off.
 
 ## Editions
 
-`resume` compiles the stored text again, and marks are kept by the numbers of steps. Giving `fail` on the right of `??` a
-branch of its own renumbers steps, so an earlier run's marks would have met the wrong ones. A fingerprint of the graph would
-only have refused such runs, and harmless changes too. So the record names an edition, which switches three rules. The
-first lazy `??` wrote its left side out twice, which refused a chain of 16 links; it now groups to the right.
+`resume` compiles the stored text again, and marks are kept by the numbers of steps. Giving the right side of `&&` a branch
+of its own renumbers steps, and so does a `try` that catches expressions, so an earlier run's marks would have met the wrong
+ones. A fingerprint of the graph would only have refused such runs. Dropping the marks would have run acknowledged commands
+again. So the record names an edition, which keeps the released layout of steps, and there are never more than those of the
+releases that still open. The first lazy `??` wrote its left side out twice, which refused a chain of 16 links; it now groups
+to the right.
+
+## Checking the passes
+
+A pass that pruned a shared graph's outputs twice gave a caller its neighbour's stream, with exit code 0. The rule about who
+may share a graph was a comment. Now a verifier checks wires, shapes, variables and sharing after every pass, and a random
+test compares a program with one in which each call has its own copy of the treatment. What a built-in or a function can do
+(fail, take files, take one value) is a field of its row with no default, in place of lists of names that a new one could miss.
+
+## Folding in place
+
+`insert(m, k, v)` copied the map, since the accumulator's variable still held it, so a `fold` was quadratic. Persistent maps
+and lists would have slowed every other use, and changed how values are stored. Instead the evaluator recognises a lambda
+whose result is an update of its accumulator, works out the other operands first, and then changes the only copy. Folding
+30,000 keys took 24.8 s in the released binary and takes 0.13 s in a development build, on 32 cores at a load of 55.

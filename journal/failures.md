@@ -41,7 +41,13 @@ repeatable. Three things stood in the way:
 - A missing file may be there on the next attempt. A step of its own looks first and journals the answer. Had `read`
   itself reported, `ok` would have waited for the whole file, and `if t.ok { t.value }` would have spooled it.
 
-The keyed built-ins are still left out: where `fold_by` meets an error depends on the memory limit.
+**Any expression.** An argument that fails has no step to report it. So in a `try`, a step of its own tries each expression
+that could fail, and a built-in's arguments are tried before it starts. A file is passed on only once it is whole, since its
+reader can't take back a header.
+
+**A command whose input fails.** What it had printed by then was down to timing. Holding its output until its input ends
+would stop a pipeline from streaming. So it streams, reads a failing input to the end even after it has exited, and takes its
+output back if that input fails, as after a lost engine. The price is that a command downstream may start twice.
 
 **A wrong output.** One seed in a million ended as a success with a short output. A `repeatable` command that kept going
 failed, its engine was lost, and the next attempt passed. The first attempt's failed end had reached a reader, and nothing
