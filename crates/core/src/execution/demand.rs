@@ -177,9 +177,12 @@ impl Execution {
             State::Each(_) => self.need_of_each(id, reader, trace),
             State::Builtin(run) if !node.is_sink() => {
                 let waits = run.awaited_input().is_some_and(|port| node.inputs()[port] == reader);
+                let hidden = Hidden::of(&node.step().node.op);
                 // What reads the result of a `try` may itself wait for its `ok`, and so for this answer.
-                let leaves_try = trace.insists && Hidden::of(&node.step().node.op) == Some(Hidden::Recover);
-                if !waits || !self.streams.is_drained(reader) {
+                let leaves_try = trace.insists && hidden == Some(Hidden::Recover);
+                // A `try` hears out all that could fail, and what it listens to first may wait for this answer too.
+                let is_next = hidden == Some(Hidden::Failures) || (waits && self.streams.is_drained(reader));
+                if !is_next {
                     self.clear_the_way(&outs, trace);
                     Need::Unsure
                 } else if leaves_try || self.streams.is_block(outs[0]) {

@@ -1,6 +1,7 @@
 //! What a step or a graph holds, at any depth.
 
-use super::bodies;
+use super::risks::{self, UNCHECKED_COMMAND, Unending};
+use super::{Wire, bodies};
 use offshoot_graph::CommandOption::{Live, Once, Repeatable, Retries};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
@@ -36,7 +37,7 @@ impl Contents {
     pub const BREAKS_OFF: Self = Self(1 << 18);
     /// One whose output may do so only before it has begun.
     pub const STILLBORN: Self = Self(1 << 19);
-    /// A command that may be stopped once its readers have, and so needn't end by itself.
+    /// Only of a wire: it comes from a command that may be stopped once its readers have, and so needn't end by itself.
     pub const UNCHECKED: Self = Self(1 << 20);
     /// An `each` with `stop_early`.
     pub const SEARCH: Self = Self(1 << 21);
@@ -61,13 +62,17 @@ pub(super) struct Inventory<'a> {
     /// Whether an input may be a person's answer to what a command asks.
     is_interactive: bool,
     graphs: Vec<Contents>,
+    /// For each output of each of the program's own graphs.
+    unending: Vec<Vec<Unending>>,
 }
 
 impl<'a> Inventory<'a> {
     pub fn new(graphs: &[Graph], registry: &'a Registry, single: bool) -> Self {
         let mut ops = graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
         let is_interactive = ops.any(|op| matches!(op, Op::Builtin { name, .. } if name == "stdin"));
-        let mut inventory = Self { registry, single, is_interactive, graphs: vec![Contents::default(); graphs.len()] };
+        let unending = graphs.iter().map(|graph| vec![0; graph.outputs.len()]).collect();
+        let mut inventory =
+            Self { registry, single, is_interactive, graphs: vec![Contents::default(); graphs.len()], unending };
         let mut callers = vec![Vec::new(); graphs.len()];
         for (caller, graph) in graphs.iter().enumerate() {
             graph.nodes.iter().flat_map(|node| bodies(&node.op)).for_each(|body| callers[body as usize].push(caller));
@@ -76,7 +81,9 @@ impl<'a> Inventory<'a> {
         while let Some(id) = stale.pop_first() {
             let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op).with(inventory.risks(node), true));
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
-            if std::mem::replace(&mut inventory.graphs[id], contents) != contents {
+            let unending = risks::unending_outputs(&graphs[id], &inventory.unending);
+            if (inventory.graphs[id], &inventory.unending[id]) != (contents, &unending) {
+                (inventory.graphs[id], inventory.unending[id]) = (contents, unending);
                 stale.extend(&callers[id]);
             }
         }
@@ -98,9 +105,9 @@ impl<'a> Inventory<'a> {
         let is_early = Hidden::of(&node.op).is_some_and(|hidden| hidden.is_trial() || hidden == Hidden::Failure);
         let rejects = matches!(self.registry.fails(&node.op), Fails::OnInput | Fails::InLambdas);
         match &node.op {
-            Op::Command(command) => Contents::default()
-                .with(Contents::BREAKS_OFF, command.on_failure == OnFailure::Catch)
-                .with(Contents::UNCHECKED, command.may_be_unchecked()),
+            Op::Command(command) => {
+                Contents::default().with(Contents::BREAKS_OFF, command.on_failure == OnFailure::Catch)
+            }
             Op::Each { stop_early, .. } => Contents::REJECTS
                 .with(Contents::SEARCH, stop_early.is_some())
                 .with(Contents::BREAKS_OFF, self.of(&node.op).has(Contents::STILLBORN)),
@@ -108,6 +115,16 @@ impl<'a> Inventory<'a> {
             _ if rejects && node.outputs.len() > 1 => Contents::BREAKS_OFF,
             _ => Contents::default().with(Contents::REJECTS, rejects),
         }
+    }
+
+    /// Whether this output may come from an unchecked command, with nothing between that is known to end.
+    pub fn is_unending(&self, node: &Node, port: usize, wires: &[Wire]) -> bool {
+        let inputs: Vec<_> = node
+            .inputs
+            .iter()
+            .map(|&wire| Unending::from(wires[wire as usize].risks.has(Contents::UNCHECKED)))
+            .collect();
+        risks::unending(node, port, &inputs, &self.unending) & UNCHECKED_COMMAND != 0
     }
 
     pub fn of(&self, op: &Op) -> Contents {

@@ -1,38 +1,60 @@
 //! Which failures can come down a connection. Where one can, a step may have to read further than it needs to, or timing
 //! would decide whether the failure is seen.
 
-use super::{Contents, Wire};
-use offshoot_graph::{Graph, Node, Op, WireId};
+use super::{Contents, Wire, bodies};
+use offshoot_graph::{Graph, Node, Op, Shape, WireId};
 use offshoot_treatment::Hidden;
 
-/// How many scopes deep a command is looked for. It ends the search in a recursion.
-const DEPTH_MAX: u32 = 8;
-
 /// The risks of a node's outputs. `own` is what it holds or does itself.
-pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire], graphs: &[Graph]) -> Contents {
+pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents {
     use Contents as C;
     let all = |read: &[WireId]| read.iter().fold(C::default(), |all, &wire| all.with(wires[wire as usize].risks, true));
     let caught = C::BREAKS_OFF.with(C::STILLBORN, true);
     let (blocks, inputs) = (all(&node.blocks), all(&node.inputs));
-    // A command sees to its own inputs, and is known to end unless it is unchecked itself.
-    let inputs = if passes_inputs_on(node, graphs, 0) { inputs } else { inputs.only(caught) };
+    // A command sees to its own inputs.
+    let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true);
+    let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
     let joins = matches!(node.op, Op::Builtin { .. }) && node.inputs.len() > 1 && Hidden::of(&node.op).is_none();
-    own.only([C::REJECTS, C::UNCHECKED, C::SEARCH].into_iter().fold(caught, |all, one| all.with(one, true)))
+    own.only(passed)
         .with(inputs, true)
         .with(C::STILLBORN, blocks.has(caught))
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))
 }
 
-/// Whether an input may reach an output with no command between them.
-fn passes_inputs_on(node: &Node, graphs: &[Graph], depth: u32) -> bool {
-    let Op::Scope { body, .. } = node.op else { return !matches!(node.op, Op::Command(_)) };
-    let graph = &graphs[body as usize];
-    let mut reached: Vec<WireId> = (0..graph.inputs).collect();
-    for inner in &graph.nodes {
-        let reads_one = inner.inputs.iter().any(|wire| reached.contains(wire));
-        if reads_one && (depth == DEPTH_MAX || passes_inputs_on(inner, graphs, depth + 1)) {
-            reached.extend(&inner.outputs);
+/// What may keep a stream from ending: an unchecked command, in the lowest bit, or any of its graph's inputs.
+pub(super) type Unending = u64;
+pub(super) const UNCHECKED_COMMAND: Unending = 1;
+
+fn input_bit(input: usize) -> Unending {
+    2 << input.min(62)
+}
+
+/// For each output of a graph, given what is known so far for those of every graph.
+pub(super) fn unending_outputs(graph: &Graph, graphs: &[Vec<Unending>]) -> Vec<Unending> {
+    let mut wires: Vec<Unending> = (0..graph.inputs as usize).map(input_bit).collect();
+    wires.resize(graph.wires.len(), 0);
+    for node in &graph.nodes {
+        let inputs: Vec<Unending> = node.inputs.iter().map(|&wire| wires[wire as usize]).collect();
+        for (port, &wire) in node.outputs.iter().enumerate() {
+            let is_stream = matches!(graph.wires[wire as usize], Shape::Stream(_));
+            wires[wire as usize] = if is_stream { unending(node, port, &inputs, graphs) } else { 0 };
         }
     }
-    graph.outputs.iter().any(|wire| reached.contains(wire))
+    graph.outputs.iter().map(|&wire| wires[wire as usize]).collect()
+}
+
+/// For one output of a node, given the same for its inputs. What runs to its end anyway is known to end.
+pub(super) fn unending(node: &Node, port: usize, inputs: &[Unending], graphs: &[Vec<Unending>]) -> Unending {
+    let of_inputs = |which: Unending| {
+        inputs.iter().enumerate().filter(|&(at, _)| which & input_bit(at) != 0).fold(0, |all, (_, one)| all | one)
+    };
+    // The planner's own graphs hold one built-in.
+    let of_body = |body: u32| graphs.get(body as usize).map_or(!UNCHECKED_COMMAND, |outputs| outputs[port]);
+    let inside = bodies(&node.op).fold(0, |all, body| all | of_body(body));
+    match &node.op {
+        Op::Command(command) => Unending::from(command.may_be_unchecked()),
+        Op::Builtin { .. } if node.outputs.len() > 1 => 0,
+        Op::Scope { .. } | Op::If { .. } => (inside & UNCHECKED_COMMAND) | of_inputs(inside),
+        Op::Value | Op::Builtin { .. } | Op::Each { .. } => (inside & UNCHECKED_COMMAND) | of_inputs(Unending::MAX),
+    }
 }

@@ -278,7 +278,7 @@ impl Planner<'_> {
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
     fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], outer: &Context) -> Step {
         let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
-        let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires, &self.graphs);
+        let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires);
         let composite = super::bodies(&node.op).next().is_some();
         let nondeterministic_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].nondeterministic);
         let nondeterministic_in = blanket || reads(&node).any(|wire| wires[wire as usize].nondeterministic);
@@ -289,7 +289,8 @@ impl Planner<'_> {
         let costly = contents.has(Contents::COMMAND) || (costly_in && !contents.has(Contents::HAND_OFF));
         let itemised = contents.has(Contents::EACH) || node.inputs.iter().any(|&wire| wires[wire as usize].itemised);
         let mut uses = Vec::new();
-        for &id in &node.outputs {
+        for (port, &id) in node.outputs.iter().enumerate() {
+            let risks = risks.with(Contents::UNCHECKED, self.inventory.is_unending(&node, port, wires));
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.nondeterministic = wire.read && (varies || demand.nondeterministic_outside);
             (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);

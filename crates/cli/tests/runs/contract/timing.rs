@@ -94,6 +94,17 @@ fn a_try_hears_only_of_the_needed_failure_of_a_search() {
 }
 
 #[test]
+fn a_search_ends_although_its_reader_is_skipped() {
+    let body = r#"
+        let t = try {
+            let late = sh('''sleep 0.3; exit 1''').status
+            range(3) | each(n => sh('''exit 2''').status, stop_early: true) | to_json() | exec(["cat"], env: { N: late })
+        }
+        "{len(t.failures)}" | bytes() | stdout()"#;
+    assert_eq!(printed(body), "2");
+}
+
+#[test]
 fn resume_tries_the_needed_item_of_a_search_again() {
     for options in ["", "--keep-going"] {
         let folder = Folder::new();
@@ -120,6 +131,18 @@ fn a_command_whose_input_fails_gives_nothing() {
         );
         assert_eq!(printed(&body), "-1 1", "{reader}");
     }
+}
+
+#[test]
+fn it_gives_nothing_although_an_unchecked_command_is_further_up() {
+    let body = r#"
+        let endless = exec(["yes"], check: false)
+        let t = try {
+            let failing = endless | sh('''head -3; sleep 0.3; exit 3''')
+            failing | exec(["head", "-1"])
+        }
+        concat(t.stdout | exec(["cat"]), "{t.status ?? -1}" | bytes()) | stdout()"#;
+    assert_eq!(printed(body), "-1");
 }
 
 #[test]
