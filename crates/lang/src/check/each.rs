@@ -54,9 +54,13 @@ impl Checker<'_> {
     /// How many items an `each` with `stop_early` runs is down to timing, so none may leave anything behind.
     pub fn reject_searches_with_effects(&mut self) {
         for (body, span) in std::mem::take(&mut self.searches) {
-            let runs_once = |op: &Op| matches!(op, Op::Command(command) if command.has(CommandOption::Once));
+            let runs_once =
+                |op: &Op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live));
             if self.builder.reaches(body, |op| runs_once(op) || is_sink(op, self.registry)) {
-                let error = Diagnostic::at(span, "with `stop_early`, the body can't hold a sink or a `once` command");
+                let error = Diagnostic::at(
+                    span,
+                    "with `stop_early`, the body can't hold a sink, or a `once` or `live` command",
+                );
                 self.report(error.help("its items may be stopped at any point: give their results, and save those"));
             }
         }

@@ -156,7 +156,7 @@ fn a_command_in_a_try_still_stops_an_input_that_cannot_break_off() {
 
 #[test]
 fn a_search_may_hold_no_sink_or_once_command() {
-    for item in ["save(n)", "sh('''true''', once: true)"] {
+    for item in ["save(n)", "sh('''true''', once: true)", "sh('''true''', live: true)"] {
         let program = format!(
             "treatment save(n: Int) {{ bytes(\"\") | write(\"{{n}}\") }}
             treatment main() {{ range(3) | each(n => {item}, stop_early: true) }}"
@@ -164,7 +164,7 @@ fn a_search_may_hold_no_sink_or_once_command() {
         let folder = Folder::new();
         folder.write("p.flow", program);
         let said = folder.offshoot("check p.flow");
-        assert!(String::from_utf8_lossy(&said.stderr).contains("can't hold a sink or a `once` command"));
+        assert!(String::from_utf8_lossy(&said.stderr).contains("can't hold a sink, or a `once` or `live` command"));
     }
 }
 
