@@ -47,7 +47,8 @@ reader can't take back a header.
 
 **A command whose input fails.** What it had printed by then was down to timing. Holding its output until its input ends
 would stop a pipeline from streaming. So it streams, reads a failing input to the end even after it has exited, and takes its
-output back if that input fails, as after a lost engine. The price is that a command downstream may start twice.
+output back if that input fails, as after a lost engine. The price is that a command downstream may start twice, or start on
+output that is then taken back. The meaning check met the second in one of some thousands of programs.
 
 **A wrong output.** One seed in a million ended as a success with a short output. A `repeatable` command that kept going
 failed, its engine was lost, and the next attempt passed. The first attempt's failed end had reached a reader, and nothing
