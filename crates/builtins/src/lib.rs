@@ -13,16 +13,16 @@ mod support;
 mod text;
 pub mod typed;
 
-use offshoot_treatment::{Builtin, Cost, Fails, Registry, Role, Start, Takes};
+use offshoot_treatment::{Builtin, Cost, Fails, Reads, Registry, Role, Start, Takes};
 pub use reference::reference_page;
 use std::sync::Arc;
 use support::Started;
 
 /// Adds every pure built-in.
 pub fn register(registry: &mut Registry) {
-    for &Entry { signature, doc, cost, fails, takes, start } in entries() {
+    for &Entry { signature, doc, cost, fails, takes, reads, start } in entries() {
         let start = Arc::new(move |given: Start<'_>| start(&given));
-        registry.add(Builtin { signature, doc, role: Role::Pure, cost, fails, takes, start });
+        registry.add(Builtin { signature, doc, role: Role::Pure, cost, fails, takes, reads, start });
     }
 }
 
@@ -37,5 +37,6 @@ struct Entry {
     cost: Cost,
     fails: Fails,
     takes: Takes,
+    reads: Reads,
     start: fn(&Start<'_>) -> Started,
 }

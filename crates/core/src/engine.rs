@@ -179,7 +179,9 @@ impl Engine {
             Body::Climbing { origin, message } => self.pass_up(origin, message),
             Body::Lease(message) => self.execution.placement_mut().on_lease(from, message),
             Body::Upstream(message) => self.execution.streams_mut().on_upstream(from, message),
-            Body::Downstream { channel, news } => self.execution.streams_mut().on_downstream(channel, news),
+            Body::Downstream { channel, news } => self.execution.streams_mut().on_downstream(from, channel, news),
+            Body::Lending(notes) => self.execution.streams_mut().on_notes(from, notes),
+            Body::Chunk { name, pieces } => self.execution.streams_mut().on_chunk(from, name, pieces),
             Body::ToDelegate { attempt, order } => self.execution.on_order(from, attempt, order),
             Body::ToOwner { attempt, news } => self.execution.on_delegate_news(attempt, news),
         }
@@ -189,12 +191,14 @@ impl Engine {
         match body {
             Body::Upstream(message) => self.execution.streams().validate_upstream(from, message),
             Body::Downstream { channel, news } => self.execution.streams().validate_downstream(from, *channel, news),
+            // A note about a chunk or a loan that is unknown is one that comes late.
+            Body::Lending(_) | Body::Chunk { .. } => Ok(()),
             // A false address can join two connections of this engine's own. Nothing else that it tells itself can be
             // wrong.
             _ if from.id == self.me.id => Ok(()),
             Body::ToDelegate { attempt, order } => self.execution.validate_order(from, *attempt, order),
             Body::ToOwner { attempt, news } => self.execution.validate_delegate_news(from, *attempt, news),
-            Body::Lease(message) => self.execution.placement().validate_lease(message),
+            Body::Lease(message) => self.execution.placement().validate_lease(from, message),
             Body::ToRoot(message) => self.coordinator().validate_engine_message(from, message),
             Body::Climbing { origin, message } => {
                 require(message.climbs_tree() && origin.id != self.root.id, "a message that isn't passed on")
@@ -305,7 +309,7 @@ impl Engine {
         match directive {
             Directive::KeepIdle(peer) => self.execution.placement_mut().keep_idle(peer),
             Directive::StopKeeping(engine) => self.execution.placement_mut().stop_keeping_idle(engine),
-            Directive::Forget(engine) => self.execution.placement_mut().forget(engine),
+            Directive::Forget(engine) => self.execution.forget(engine),
             Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
             Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
             Directive::FlushCheckpoints => self.execution.flush_checkpoints(),

@@ -6,7 +6,7 @@ use crate::sinks::{self, Kind};
 use crate::sources;
 use crate::store::Store;
 use offshoot_graph::Location;
-use offshoot_treatment::{Builtin, Cost, Fails, Fault, Hidden, Registry, Role, Start, Takes, Treatment};
+use offshoot_treatment::{Builtin, Cost, Fails, Fault, Hidden, Reads, Registry, Role, Start, Takes, Treatment};
 use std::sync::Arc;
 
 type Starter = fn(&Arc<Store>, Start) -> Result<Box<dyn Treatment>>;
@@ -100,6 +100,7 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
             cost: Cost::Blocking,
             fails,
             takes: Takes::Declared,
+            reads: Reads::All,
             start,
         });
     }
@@ -114,6 +115,7 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
             cost: Cost::Blocking,
             fails: Fails::Never,
             takes: Takes::Declared,
+            reads: Reads::All,
             start,
         });
     }

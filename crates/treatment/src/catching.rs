@@ -38,6 +38,10 @@ impl Treatment for Catching {
         matches!(self, Self::Running(treatment) if treatment.saves_between_items())
     }
 
+    fn skim(&mut self, length: u64) -> Option<crate::Skim> {
+        if let Self::Running(treatment) = self { treatment.skim(length) } else { None }
+    }
+
     fn failing(&self) -> Option<Failing> {
         if let Self::Failed(message) = self { Some(Failing::Own(message.clone())) } else { None }
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use catching::catching;
 pub use hidden::Hidden;
 use offshoot_graph::{EvalError, Expr, Piece, Shape, Value};
-pub use registry::{Builtin, Cost, Fails, Registry, Role, Takes};
+pub use registry::{Builtin, Cost, Fails, Reads, Registry, Role, Takes};
 use std::path::Path;
 
 pub trait Treatment: Send {
@@ -35,6 +35,12 @@ pub trait Treatment: Send {
         false
     }
 
+    /// Stands in for a step with `length` bytes of data, whole items or part of a body, that it needn't see. They may then
+    /// stay on another engine. With `None` it is given them as usual. It is asked only if its [`Reads`] allows.
+    fn skim(&mut self, _length: u64) -> Option<Skim> {
+        None
+    }
+
     /// Comes in place of [`Input::End`] when the input was cut short by a failure inside a `try`, as
     /// [`Failing::Caught`] describes. Says whether it carries on. If not, it is dropped and its output ends the same way.
     fn take_failure(&mut self, _level: u16, _out: &mut Output) -> bool {
@@ -45,6 +51,14 @@ pub trait Treatment: Send {
     fn failing(&self) -> Option<Failing> {
         None
     }
+}
+
+/// What a treatment does with data that it needn't see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Skim {
+    /// It goes to the output as it is.
+    Pass,
+    Drop,
 }
 
 /// A failure that skips what depends on it, and lets the rest of the run go on. Unlike a [`Fault`], it must come at

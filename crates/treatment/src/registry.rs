@@ -19,6 +19,7 @@ pub struct Builtin {
     pub cost: Cost,
     pub fails: Fails,
     pub takes: Takes,
+    pub reads: Reads,
     pub start: Arc<Starter>,
 }
 
@@ -68,6 +69,16 @@ pub enum Role {
         /// Whether somebody watches it grow, so that it should be acknowledged as often as can be.
         live: bool,
     },
+}
+
+/// How much of its inputs a built-in looks at. What it doesn't can cross its engine by reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reads {
+    All,
+    /// Of files, only the headers. It passes on some bodies, or none.
+    Headers,
+    /// It passes all data on as it comes.
+    Nothing,
 }
 
 /// Decides which thread runs a step.

@@ -9,7 +9,7 @@ use crate::support::{Stage, drive};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, max_subtree_len, merge_subtrees_non_root, merge_subtrees_root};
 use blake3::{CHUNK_LEN, Hasher};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 
 pub const BLAKE3: Entry = Entry {
@@ -18,6 +18,7 @@ pub const BLAKE3: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| drive(start, Blake3::default()),
 };
 

@@ -10,7 +10,7 @@ use crate::support::{Stage, Started, drive, int_within, room, state};
 use bytes::Bytes;
 use libdeflater::{CompressionLvl, Compressor};
 use offshoot_graph::FileForm;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 use std::io;
 use zlib_rs::{Deflate, DeflateFlush};
 
@@ -24,6 +24,7 @@ pub const ZSTD: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let level = int_within(&start.args[0], "the level", -7..=22)? as i32;
         let mut compressor = zstd::bulk::Compressor::new(level).map_err(fault)?;
@@ -38,6 +39,7 @@ pub const GZIP: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let level = int_within(&start.args[0], "the level", 0..=9)? as i32;
         if FileForm::of_arguments(start.args) != FileForm::First {

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Limit, Stage, Started, drive, emit, emit_and_fail, room};
 use bytes::{Buf, Bytes};
 use flate2::{Decompress, FlushDecompress, Status};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
 use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
 
@@ -15,6 +15,7 @@ pub const UNZSTD: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| decompress(start, Zstd::new(Limit::of(start))?),
 };
 
@@ -25,6 +26,7 @@ pub const GUNZIP: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| decompress(start, Gzip::default()),
 };
 

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Stage, drive};
 use bytes::Bytes;
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 use serde::de::{Deserialize, Deserializer, Error};
 use serde::ser::{Serialize, Serializer};
 use sha2::Digest;
@@ -16,6 +16,7 @@ pub const SHA256: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| drive(start, Sha256::default()),
 };
 

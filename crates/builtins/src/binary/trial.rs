@@ -3,7 +3,7 @@
 use crate::Entry;
 use crate::support::{Stage, at_least, drive, int_within, room, source};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Takes};
 
 pub const RANDOM_BYTES: Entry = Entry {
     signature: "random_bytes(size: Int, seed: Int = 0) -> Stream<Byte>",
@@ -11,6 +11,7 @@ pub const RANDOM_BYTES: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let seed = start.args[1].as_int().to_le_bytes();
         source(start, at_least(0, &start.args[0], "the size")?, move |left, out| {
@@ -31,6 +32,7 @@ pub const XOR: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| drive(start, Xor(int_within(&start.args[0], "the mask", 0..=255)? as u8)),
 };
 

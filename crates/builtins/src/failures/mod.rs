@@ -7,7 +7,7 @@ use crate::Entry;
 use crate::support::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{Failure, Piece, Shape, Type, Value, item};
-use offshoot_treatment::{Cost, Failing, Fails, Fault, Input, Output, Start, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Failing, Fails, Fault, Input, Output, Reads, Skim, Start, Takes, Treatment, Want};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const ALL: &[Entry] = &[
@@ -20,6 +20,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::Nothing,
         start: |start| forward(start, Rule::Salvage),
     },
     Entry {
@@ -28,6 +29,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::All,
         start: |start| Ok(Box::new(Fail(start.args[0].to_text()))),
     },
     Entry {
@@ -37,6 +39,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Blocking,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::All,
         start: |start| Ok(Box::new(Describe(Some(Failure::new(start.name, &start.args[0].to_text(), None))))),
     },
     Entry {
@@ -45,6 +48,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::All,
         start: |start| forward(start, Rule::Gather { kept: start.args[0].as_int() as usize }),
     },
     Entry {
@@ -53,6 +57,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::Nothing,
         start: |start| forward(start, Rule::Unless),
     },
     Entry {
@@ -61,6 +66,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::Nothing,
         start: |start| forward(start, Rule::Until),
     },
     Entry {
@@ -69,6 +75,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::Nothing,
         start: |start| forward(start, Rule::Enter),
     },
     Entry {
@@ -77,6 +84,7 @@ pub(crate) const ALL: &[Entry] = &[
         cost: Cost::Light,
         fails: Fails::Never,
         takes: Takes::Declared,
+        reads: Reads::Nothing,
         start: |start| forward(start, Rule::Recover { block: matches!(start.output, Shape::Block(_)) }),
     },
 ];
@@ -174,6 +182,16 @@ impl Treatment for Forward {
             (Input::Piece(piece), _) => out.piece(piece),
         }
         Ok(())
+    }
+
+    fn skim(&mut self, _length: u64) -> Option<Skim> {
+        let passes = match self.rule {
+            Rule::Gather { .. } | Rule::Recover { block: true } => false,
+            Rule::Unless => self.place.input + 1 < self.inputs,
+            Rule::Until => self.place.input == 0,
+            Rule::Salvage | Rule::Enter | Rule::Recover { .. } => true,
+        };
+        passes.then_some(Skim::Pass)
     }
 
     fn saves_between_items(&self) -> bool {

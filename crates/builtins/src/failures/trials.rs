@@ -3,7 +3,7 @@
 use crate::support::{Started, lambda};
 use crate::{Entry, entries};
 use offshoot_graph::{Arena, Shape, Type, Value};
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Start, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Start, Takes, Treatment, Want};
 
 pub const EVALUATE: Entry = Entry {
     signature: "_evaluate() -> Block<Bool>",
@@ -11,6 +11,7 @@ pub const EVALUATE: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let evaluate = |index| lambda(start, index).call(&[], &Arena::new()).map(drop);
         report((0..start.lambdas.len()).try_for_each(evaluate).map_err(Fault::from))
@@ -23,6 +24,7 @@ pub const STARTS: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         const BYTES: Shape = Shape::Stream(Type::Byte);
         let (name, args) = start.args.split_last().expect("it is given a name");

@@ -3,7 +3,7 @@
 use crate::Entry;
 use crate::support::{room, scratch_fault};
 use offshoot_graph::Piece;
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Takes, Treatment, Want};
 use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 use tempfile::{SpooledTempFile, spooled_tempfile_in};
@@ -17,6 +17,7 @@ pub const WHOLE_FILES: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let memory_bytes_max = BODY_BYTES_IN_MEMORY_MAX.min(start.value_bytes_max);
         Ok(Box::new(WholeFiles { scratch: start.scratch.into(), memory_bytes_max, stage: Stage::Between }))

@@ -5,7 +5,7 @@ use crate::support::{Stage, Started, at_least, drive, room};
 use bytes::Bytes;
 use memchr::memmem;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -15,6 +15,7 @@ pub const CHUNKS: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let size = size(start)?;
         chunks(start, move |(), filled| filled < size, move |(), filled, data| within(size - filled, data))
@@ -28,6 +29,7 @@ pub const CHUNKS_AT: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         const DELIMITER_BYTES_MAX: usize = 1024;
         let (size, delimiter) = (size(start)?, start.args[1].as_bytes().clone());
@@ -54,6 +56,7 @@ pub const CONTENT_CHUNKS: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let size = size(start)?;
         let (least, most) = (size / 4, size.saturating_mul(4));

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Stage, drive, zeros};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, FileLayout};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const CONTENT: Entry = Entry {
     signature: "_content(file: Stream<File>) -> Stream<Byte>",
@@ -12,6 +12,7 @@ pub const CONTENT: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| drive(start, Content::default()),
 };
 
@@ -41,6 +42,12 @@ impl Stage for Content {
         self.offset += length;
         out.data(data.split_to(length as usize));
         Ok(())
+    }
+
+    fn passes(&mut self, length: u64) -> bool {
+        let has_no_hole = self.layout.run_at(self.offset).1 >= length;
+        self.offset += if has_no_hole { length } else { 0 };
+        has_no_hole
     }
 
     fn has_backlog(&self) -> bool {

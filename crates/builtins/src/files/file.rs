@@ -5,7 +5,7 @@ use crate::Entry;
 use crate::support::{Stage, Started, drive};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece, Value, item};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const FILE: Entry = Entry {
     signature: "file(data: Stream<Byte>, path: String, executable: Bool = false) -> Stream<File>",
@@ -13,6 +13,7 @@ pub const FILE: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| {
         let mut header = FileHeader::plain(paths::normalize(start.args[0].as_bytes())?);
         if header.path.is_empty() {
@@ -31,6 +32,7 @@ pub const REFILE: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| {
         // Such a header is the start of that record.
         let basics = Value::Record(start.args[0].as_slice().iter().take(4).cloned().collect());
@@ -62,6 +64,10 @@ impl Stage for OneFile {
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         out.data(std::mem::take(data));
         Ok(())
+    }
+
+    fn passes(&mut self, _length: u64) -> bool {
+        true
     }
 
     fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {

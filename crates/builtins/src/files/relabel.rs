@@ -5,7 +5,7 @@ use crate::Entry;
 use crate::support::{Stage, Started, drive};
 use bytes::Bytes;
 use offshoot_graph::{EachItem, FileHeader, Piece};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const UNDER: Entry = Entry {
     signature: "under(files: Stream<File>, folder: String) -> Stream<File>",
@@ -14,6 +14,7 @@ pub const UNDER: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| {
         let folder = paths::normalize(start.args[0].as_bytes())?;
         let depth = folder.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
@@ -38,6 +39,7 @@ pub const ITEM: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| {
         let (each, number) = if let [each @ .., number, _] = start.path { (each, *number) } else { (&[][..], 0) };
         let each = blake3::hash(&each.iter().flat_map(|part| part.to_le_bytes()).collect::<Vec<_>>());
@@ -74,6 +76,10 @@ impl<Change: Fn(&mut FileHeader) -> Result<(), Fault> + Send + 'static> Stage fo
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         out.data(std::mem::take(data));
         Ok(())
+    }
+
+    fn passes(&mut self, _length: u64) -> bool {
+        true
     }
 
     fn end_file(&mut self, out: &mut Output) -> Result<(), Fault> {

@@ -13,7 +13,7 @@ use crate::support::{Encoding, Limit, folding};
 use by_key::{Consumer, by_key};
 use fold::Fold;
 use offshoot_graph::{Arena, View, item};
-use offshoot_treatment::{Cost, Fails, Fault, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Reads, Takes};
 
 pub(crate) const ALL: &[Entry] = &[FOLD_BY, GROUP_BY, JOIN_BY, SORT_BY];
 
@@ -25,6 +25,7 @@ const SORT_BY: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| by_key(start, Sort(Encoding::of_values(start.output)?)),
 };
 
@@ -47,6 +48,7 @@ const GROUP_BY: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| by_key(start, Group { limit: Limit::of(start), key: Vec::new(), items: ListBuilder::default() }),
 };
 
@@ -83,6 +85,7 @@ const FOLD_BY: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| by_key(start, Fold::new(folding(start, 1), start.args[0].clone(), start.value_bytes_max)),
 };
 
@@ -94,6 +97,7 @@ const JOIN_BY: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| by_key(start, Join { limit: Limit::of(start), rights: Vec::new(), paired_bytes: 0 }),
 };
 

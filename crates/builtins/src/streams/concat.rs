@@ -2,7 +2,7 @@
 
 use crate::Entry;
 use crate::support::{Started, state};
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Start, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Skim, Start, Takes, Treatment, Want};
 
 pub const CONCAT: Entry = Entry {
     signature: "concat<T>(streams: Stream<T>...) -> Stream<T>",
@@ -10,6 +10,7 @@ pub const CONCAT: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Files,
+    reads: Reads::Nothing,
     start,
 };
 
@@ -19,6 +20,7 @@ pub const COPY: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start,
 };
 
@@ -43,6 +45,10 @@ impl Treatment for Concat {
             Input::Room => {}
         }
         Ok(())
+    }
+
+    fn skim(&mut self, _length: u64) -> Option<Skim> {
+        Some(Skim::Pass)
     }
 
     fn saves_between_items(&self) -> bool {

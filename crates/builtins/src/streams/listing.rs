@@ -3,7 +3,7 @@
 use crate::Entry;
 use crate::support::{Encoding, emit, room, source};
 use offshoot_graph::View;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Takes};
 
 pub const RANGE: Entry = Entry {
     signature: "range(n: Int) -> Stream<Int>",
@@ -11,6 +11,7 @@ pub const RANGE: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         source(start, start.args[0].as_int().try_into().unwrap_or(0), |left, out| {
             fill(left.map(|number| View::Int(number as i64)), Encoding::Items, out)
@@ -24,6 +25,7 @@ pub const ITEMS: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let (list, to) = (start.args[0].clone(), Encoding::of_values(start.output)?);
         source(start, list.as_slice().len() as u64, move |left, out| {

@@ -3,7 +3,7 @@
 use crate::Entry;
 use crate::support::{Encoding, Started, lambda, per_item};
 use offshoot_graph::{Shape, Type, View, item};
-use offshoot_treatment::{Cost, Fails, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Reads, Start, Takes};
 
 pub const MAP: Entry = Entry {
     signature: "map<T, U>(items: Stream<T>, f: (T) => U) -> Stream<U>",
@@ -11,6 +11,7 @@ pub const MAP: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::InLambdas,
     takes: Takes::Files,
+    reads: Reads::Headers,
     start: |start| {
         let (from, f) = (Encoding::of(&start.inputs[0]), lambda(start, 0));
         let keeps_bodies = start.inputs[0] == Shape::Stream(Type::File);
@@ -25,6 +26,7 @@ pub const FILTER: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::InLambdas,
     takes: Takes::Files,
+    reads: Reads::Headers,
     start: |start| {
         let (from, keep) = (Encoding::of(&start.inputs[0]), lambda(start, 0));
         per_item(start, move |batch, _, arena, out| {
@@ -43,6 +45,7 @@ pub const ENUMERATE: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let from = Encoding::of(&start.inputs[0]);
         per_item(start, move |batch, index, _, out| {
@@ -60,6 +63,7 @@ pub const FLATTEN: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let to = Encoding::of_values(start.output)?;
         per_item(start, move |batch, _, arena, out| {
@@ -74,6 +78,7 @@ pub const WIDEN: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| recode(start, Encoding::Raw, Encoding::Items),
 };
 
@@ -83,6 +88,7 @@ pub const NARROW: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::Nothing,
     start: |start| recode(start, Encoding::Items, Encoding::Raw),
 };
 

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Encoding, Limit, Stage, drive, folding, item_type, over_headers, state};
 use bytes::Bytes;
 use offshoot_graph::{Arena, Folded, Folding, Type, Value, View, item};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const COUNT: Entry = Entry {
     signature: "count<T>(items: Stream<T>) -> Block<Int>",
@@ -12,6 +12,7 @@ pub const COUNT: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Files,
+    reads: Reads::Headers,
     start: |start| over_headers(start, |start| drive(start, Count { from: Encoding::of(&start.inputs[0]), count: 0 })),
 };
 
@@ -48,6 +49,7 @@ pub const FIRST: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         over_headers(start, |start| drive(start, First { from: Encoding::of(&start.inputs[0]), found: false }))
     },
@@ -92,6 +94,7 @@ pub const COLLECT: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let (from, limit) = (Encoding::of(&start.inputs[0]), Limit::of(start));
         over_headers(start, |start| drive(start, Collect { from, limit, list: ListBuilder::default() }))
@@ -168,6 +171,7 @@ pub const FOLD: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::InLambdas,
     takes: Takes::Files,
+    reads: Reads::Headers,
     start: |start| {
         let (f, result) = (folding(start, 0), item_type(start.output).clone());
         let fold = Fold {

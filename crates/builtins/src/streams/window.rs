@@ -3,7 +3,7 @@
 use crate::Entry;
 use crate::support::{Encoding, Stage, Started, at_least, drive, over_headers};
 use bytes::Bytes;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const TAKE: Entry = Entry {
     signature: "take<T>(items: Stream<T>, n: Int) -> Stream<T>",
@@ -11,6 +11,7 @@ pub const TAKE: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Files,
+    reads: Reads::Headers,
     start: |start| window(start, Keep::Head),
 };
 
@@ -20,6 +21,7 @@ pub const SKIP: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Files,
+    reads: Reads::Headers,
     start: |start| window(start, Keep::Tail),
 };
 

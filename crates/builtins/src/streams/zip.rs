@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Encoding, emit, over_headers, room, state};
 use bytes::{Buf, Bytes};
 use offshoot_graph::{Piece, item};
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Takes, Treatment, Want};
 
 pub const ZIP: Entry = Entry {
     signature: "zip<A, B>(left: Stream<A>, right: Stream<B>) -> Stream<{ left: A, right: B }>",
@@ -12,6 +12,7 @@ pub const ZIP: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         over_headers(start, |start| {
             let encodings = [0, 1].map(|side| Encoding::of(&start.inputs[side]));

@@ -6,7 +6,7 @@
 use super::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{Piece, Shape, Type, file, item};
-use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Output, Skim, Start, Treatment, Want};
 
 pub fn over_headers(start: &Start<'_>, start_inner: impl FnOnce(&Start<'_>) -> Started) -> Started {
     let is_files = |shape: &Shape| matches!(shape, Shape::Stream(Type::File));
@@ -56,6 +56,11 @@ impl Treatment for OverHeaders {
             input => self.inner.step(input, out)?,
         }
         Ok(())
+    }
+
+    fn skim(&mut self, _length: u64) -> Option<Skim> {
+        let from_files = matches!(self.wants(), Want::Input(index) if self.takes_files[index]);
+        from_files.then_some(if self.passing { Skim::Pass } else { Skim::Drop })
     }
 
     fn saves_between_items(&self) -> bool {

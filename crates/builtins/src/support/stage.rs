@@ -3,7 +3,7 @@
 use super::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Output, Skim, Start, Treatment, Want};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,6 +17,11 @@ pub trait Stage: Send + 'static {
 
     /// Takes some of `data`, which isn't empty. The rest comes again at the next step.
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault>;
+
+    /// Whether feeding it `length` more bytes would only pass them on. If so, it counts them as fed.
+    fn passes(&mut self, _length: u64) -> bool {
+        false
+    }
 
     /// The input has ended.
     fn finish(&mut self, _out: &mut Output) -> Result<(), Fault> {
@@ -115,6 +120,10 @@ impl<S: Stage> Treatment for Driver<S> {
 
     fn saves_between_items(&self) -> bool {
         !S::MAY_HOLD_MUCH
+    }
+
+    fn skim(&mut self, length: u64) -> Option<Skim> {
+        self.stage.passes(length).then_some(Skim::Pass)
     }
 
     fn save(&self) -> Option<Vec<u8>> {

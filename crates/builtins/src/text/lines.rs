@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Limit, Stage, Started, batch_for, drive, emit, emit_and_fail, per_item, state};
 use bytes::{Buf, Bytes};
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 
 pub const LINES: Entry = Entry {
     signature: "lines(data: Stream<Byte>) -> Stream<String>",
@@ -13,6 +13,7 @@ pub const LINES: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         per_line(start, |line, _, out| {
             item::put_string(line, out);
@@ -27,6 +28,7 @@ pub const UNLINES: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         per_item(start, |batch, _, _, out| {
             out.extend_from_slice(item::take_string(batch));

@@ -4,7 +4,7 @@ use super::lines::per_line;
 use crate::Entry;
 use crate::support::{Encoding, Limit, item_type};
 use offshoot_graph::{Arena, Type, View, json};
-use offshoot_treatment::{Cost, Fails, Fault, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Reads, Takes};
 
 pub const PARSE_JSON: Entry = Entry {
     signature: "parse_json<T>(data: Stream<Byte>) -> Stream<T>",
@@ -15,6 +15,7 @@ pub const PARSE_JSON: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let (to, ty, limit) = (Encoding::of_values(start.output)?, item_type(start.output).clone(), Limit::of(start));
         let mut arena = Arena::new();

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Encoding, item_type, per_item};
 use offshoot_graph::json::is_object_key;
 use offshoot_graph::{Type, View};
-use offshoot_treatment::{Cost, Fails, Fault, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Reads, Takes};
 use serde::ser::{Error, Serialize, Serializer};
 
 pub const TO_JSON: Entry = Entry {
@@ -14,6 +14,7 @@ pub const TO_JSON: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::OneValue,
+    reads: Reads::All,
     start: |start| {
         let (from, ty) = (Encoding::of(&start.inputs[0]), item_type(&start.inputs[0]).clone());
         per_item(start, move |batch, index, arena, out| {

@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Limit, Stage, drive, room, source, state};
 use bytes::Bytes;
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Takes};
 
 pub const BYTES: Entry = Entry {
     signature: "bytes(text: String) -> Stream<Byte>",
@@ -12,6 +12,7 @@ pub const BYTES: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let text = start.args[0].as_bytes().clone();
         source(start, text.len() as u64, move |left, out| {
@@ -29,6 +30,7 @@ pub const TEXT: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| drive(start, Text { limit: Limit::of(start), so_far: Vec::new() }),
 };
 

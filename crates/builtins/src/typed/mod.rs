@@ -74,6 +74,7 @@ pub fn transform<T: Transform>(name: &str) -> Builtin {
         cost: Cost::Blocking,
         fails: Fails::OnInput,
         takes: Takes::Declared,
+        reads: offshoot_treatment::Reads::All,
         start: Arc::new(|given| start::<T>(&given)),
     }
 }

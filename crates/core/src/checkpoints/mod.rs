@@ -5,11 +5,13 @@
 
 pub(crate) mod cuts;
 mod position;
+mod span;
 mod store;
 mod uncaught;
 mod validation;
 
 pub(crate) use position::{End, OFFSET_MAX, Pos, digest_of};
+pub(crate) use span::Span;
 pub(crate) use store::{CheckpointStore, Update};
 pub(crate) use uncaught::Uncaught;
 pub(crate) use validation::{Territory, validate_ending, validate_files};

@@ -19,7 +19,7 @@ pub(crate) fn digest_of(value: &impl Serialize) -> u64 {
     crc_fast::crc64_nvme(&postcard::to_extend(value, Vec::with_capacity(128)).expect("it always encodes"))
 }
 
-fn crc(state: u64, bytes: &[u8]) -> u64 {
+pub(super) fn crc(state: u64, bytes: &[u8]) -> u64 {
     let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, state);
     digest.update(bytes);
     digest.get_state()
@@ -78,7 +78,7 @@ pub(crate) struct Pos {
 impl Pos {
     pub const START: Self = Self { offset: 0, digest: u64::MAX, end: End::NotYet };
 
-    /// Each unit of offset is one byte to the CRC, and no piece counts its own offset. So [`Self::combine`] works.
+    /// Each unit of offset is one byte to the CRC, and no piece counts its own offset. So a [`super::Span`] works.
     pub fn after(self, piece: &Piece) -> Self {
         let digest = match piece {
             Piece::Data(bytes) => crc(self.digest, bytes),
@@ -96,15 +96,6 @@ impl Pos {
             _ => return self.after(piece),
         };
         Self { offset: self.offset + Self::length_of(piece), digest, end: End::NotYet }
-    }
-
-    /// The position after the data that leads here, and then the data that leads from [`Self::START`] to `next`.
-    /// Either may stop or start inside a file, so a body's position can stand in for its bytes.
-    #[cfg_attr(not(test), expect(dead_code, reason = "streams don't travel by reference yet"))]
-    pub fn combine(self, next: Self) -> Self {
-        // A finished CRC is the complement of its state.
-        let digest = !crc_fast::checksum_combine(CrcAlgorithm::Crc64Nvme, !self.digest, !next.digest, next.offset);
-        Self { offset: self.offset + next.offset, digest, end: next.end }
     }
 
     /// How far a piece moves the offset.
@@ -152,15 +143,6 @@ mod tests {
     fn file(header: &FileHeader, body: &[u8]) -> Vec<Piece> {
         let data = body.chunks(700).map(|part| Piece::Data(part.to_vec().into()));
         [header.to_piece()].into_iter().chain(data).chain([Piece::FileEnd]).collect()
-    }
-
-    #[test]
-    fn two_positions_combine_wherever_a_stream_of_files_is_cut() {
-        let body = |n: usize| (0..n * n * 37).map(|at| (at * 31 + n) as u8).collect::<Vec<_>>();
-        let pieces: Vec<_> = (0..12).flat_map(|n| file(&FileHeader::plain("x".repeat(n + 1)), &body(n))).collect();
-        for cut in 0..=pieces.len() {
-            assert_eq!(end_of(&pieces[..cut]).combine(end_of(&pieces[cut..])), end_of(&pieces), "at {cut}");
-        }
     }
 
     #[test]

@@ -203,6 +203,9 @@ impl Coordinator {
         }
         if !engines.is_empty() {
             self.broker.lost(self.now, &engines);
+            // Any engine may be waiting for a chunk that one of them held.
+            let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
+            at_work.collect::<Vec<_>>().into_iter().for_each(|to| self.tell(to, FromRoot::Gone(engines.clone())));
         }
     }
 

@@ -6,10 +6,10 @@ use crate::checkpoints::{self, Checkpoint, Cut, End, Pos};
 use crate::execution::Execution;
 use crate::io::{Stepped, Unstarted, Work};
 use crate::plan::Contents;
-use crate::streams::{Next, ReaderId};
+use crate::streams::{Next, Part, ReaderId};
 use crate::{Action, Job, JobDone, Outcome, Status, Time, Wait};
 use offshoot_graph::{Failure, Piece, Value, item};
-use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Output, Role, Treatment, Want};
+use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Output, Reads, Role, Skim, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ pub(crate) struct BuiltinRun {
     feeding: Option<(ReaderId, Pos, Vec<Pos>)>,
     cost: Cost,
     role: Role,
+    reads: Reads,
     /// Bytes read and written: in all, and at the last checkpoint.
     moved: u64,
     checkpointed: u64,
@@ -64,7 +65,7 @@ impl Execution {
     pub(super) fn begin_builtin(&mut self, id: NodeId, name: &str, args: Vec<Value>) -> Result<(), Fault> {
         let unknown = || Fault::Failed(format!("this engine's binary has no treatment called `{name}`"));
         let start = self.registry.get(name).ok_or_else(unknown)?.clone();
-        let (cost, role) = (start.cost, start.role);
+        let (cost, role, reads) = (start.cost, start.role, start.reads);
         if self.nodes[id].is_sink() {
             self.on_sink_starting(id);
             self.raise_to_acknowledged(id);
@@ -92,6 +93,7 @@ impl Execution {
             feeding,
             cost,
             role,
+            reads,
             moved: 0,
             checkpointed: 0,
             checkpointed_at,
@@ -140,9 +142,11 @@ impl Execution {
         let inputs = match wants {
             Want::Input(port) => {
                 let reader = self.nodes[id].inputs()[port];
+                if self.skim(id, reader, room) {
+                    return Ok(true);
+                }
                 let from = self.streams.pos(reader);
-                let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.streams.peek(reader, self.batch_bytes(id, room))
-                {
+                let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.peek_input(id, reader, room) {
                     Next::Wait => return Ok(false),
                     Next::Barrier => return Ok(self.checkpoint_at_barrier(id)),
                     Next::End if self.is_cut_short(id, reader) => {
@@ -295,6 +299,11 @@ impl Execution {
             self.streams.advance(reader, pos);
         }
         self.streams.produce(self.nodes[id].outs[0], pieces);
+        self.note_moved(id, moved);
+        Ok(())
+    }
+
+    fn note_moved(&mut self, id: NodeId, moved: u64) {
         self.settle_outputs(id);
         self.has_worked = true;
         let (now, every) = (self.now, self.limits.checkpoint_every_bytes);
@@ -306,7 +315,40 @@ impl Execution {
         if due || run.role == (Role::Sink { live: true }) {
             self.checkpoint_builtin(id, false);
         }
-        Ok(())
+    }
+
+    /// Passes on or drops the references that come next, if the treatment needn't see their bytes. Says whether it did.
+    fn skim(&mut self, id: NodeId, reader: ReaderId, room: u64) -> bool {
+        let (out, from) = (self.nodes[id].outs[0], self.streams.pos(reader));
+        let reading = self.streams.passing(reader, out);
+        if self.builtin(id).reads == Reads::All || !self.streams.may_skim(reader, reading) {
+            return false;
+        }
+        let Next::Pieces(parts) = self.streams.look(reader, self.batch_bytes(id, room), reading) else { return false };
+        let mut at = from;
+        for (part, end) in parts.into_iter().take_while(|(part, _)| matches!(part, Part::Far(_))) {
+            let treatment = self.builtin(id).treatment.as_mut().expect("it isn't in a job");
+            let Some(skim) = treatment.skim(end.offset - at.offset) else { break };
+            self.streams.advance(reader, end);
+            self.pass_news(id, reader, at);
+            if skim == Skim::Pass {
+                self.streams.forward(out, at, [(part, end)]);
+            }
+            at = end;
+        }
+        if at != from {
+            self.note_moved(id, at.offset - from.offset);
+        }
+        at != from
+    }
+
+    fn peek_input(&mut self, id: NodeId, reader: ReaderId, room: u64) -> Next {
+        let bytes_max = self.batch_bytes(id, room);
+        if self.builtin(id).reads == Reads::All || self.streams.is_opened(self.streams.stream_of(reader)) {
+            self.streams.peek(reader, bytes_max)
+        } else {
+            self.streams.peek_headers(reader, bytes_max)
+        }
     }
 
     /// A step that has no checkpoint where an item ends goes further back when the next item is lost. Without their

@@ -64,7 +64,8 @@ pub(crate) struct CommandRun {
     logging: bool,
     /// The end of the current step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
-    spawned_at: Time,
+    /// Since when it has waited for neither input nor a reader, if it does neither.
+    working_since: Option<Time>,
     /// How it ended, while an input is still draining.
     exit: Option<Exit>,
 }
@@ -127,7 +128,7 @@ impl Execution {
             stage: Stage::AwaitingSecrets(spec.into()),
             logging: false,
             last_logged: Vec::new(),
-            spawned_at: self.now,
+            working_since: None,
             exit: None,
         };
         self.commands.insert(run.id, id);
@@ -175,6 +176,11 @@ impl Execution {
             node.outs.iter().enumerate().for_each(|(port, &out)| self.streams.roll_back(out, start(port)));
         }
         self.seek_inputs(id);
+        // When an item is lost the command starts again. Earlier items may be only on engines that are lost too.
+        let node = &self.nodes[id];
+        for (&wire, &reader) in node.step().node.inputs.iter().zip(node.inputs()) {
+            self.streams.set_keeps_fetched(reader, node.plan.wires[wire as usize].itemised);
+        }
         let run = self.command(id);
         let Stage::AwaitingSecrets(spec) = std::mem::replace(&mut run.stage, Stage::LayingOut) else {
             unreachable!("it is spawned once")
@@ -189,7 +195,7 @@ impl Execution {
 
     fn note_start(&mut self, id: NodeId) {
         self.command(id).stage = Stage::Started;
-        self.command(id).spawned_at = self.now;
+        (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
         self.begin_log(id);
     }
 
@@ -302,7 +308,17 @@ impl Execution {
             }
         }
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
+        if matches!(&self.nodes[id].state, State::Command(run) if matches!(run.stage, Stage::Started)) {
+            self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing));
+        }
         self.claim_if_due(id);
+    }
+
+    /// Adds up the time that the command works, as its `timeout` does.
+    fn count_work(&mut self, id: NodeId, is_working: bool) {
+        let now = self.now;
+        let since = std::mem::replace(&mut self.command(id).working_since, is_working.then_some(now));
+        self.nodes[id].worked += since.map_or(Time::ZERO, |since| now - since);
     }
 
     /// Whether timing would decide the result if the command stopped reading this input here.
@@ -454,7 +470,7 @@ impl Execution {
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
         let is_accepted = matches!(outcome, CommandOutcome::Accepted(_));
         self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
-        self.nodes[id].worked = self.now - self.command(id).spawned_at;
+        self.count_work(id, false);
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
                 let (run, last) = (self.command(id), Value::Int(code));

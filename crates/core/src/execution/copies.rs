@@ -149,14 +149,14 @@ impl Execution {
         if self.frames[frame].copies_due.is_none_or(|due| due < self.now + SPARE_COPY_PATIENCE) {
             let due = self.now + SPARE_COPY_PATIENCE + SPARE_COPY_SLACK;
             self.frames[frame].copies_due = Some(due);
-            self.lingering.push_back((due, frame));
+            self.copies_due.push_back((due, frame));
         }
     }
 
     pub(super) fn consider_due_copies(&mut self) {
         let is_gone = |(_, frame): &mut (Time, FrameId)| !self.frames.contains_key(*frame);
-        while self.lingering.pop_front_if(is_gone).is_some() {}
-        while let Some((_, frame)) = self.lingering.pop_front_if(|(due, _)| *due <= self.now) {
+        while self.copies_due.pop_front_if(is_gone).is_some() {}
+        while let Some((_, frame)) = self.copies_due.pop_front_if(|(due, _)| *due <= self.now) {
             if self.frames.contains_key(frame) && self.premises(frame).settled {
                 self.consider_copies(frame);
             }

@@ -5,6 +5,7 @@
 //! its outputs there, so that redoing one item takes nothing downstream further back.
 
 mod joining;
+mod lingering;
 mod splitting;
 mod stopping;
 
@@ -29,6 +30,10 @@ pub(crate) struct Each {
     /// The number of the first of `items`.
     head: u64,
     items: VecDeque<Item>,
+    /// The items just before the head.
+    lingering: VecDeque<lingering::Joined>,
+    /// If its outputs have ended, how long it waits for those.
+    ended_until: Option<crate::Time>,
     /// How many of `items` aren't done.
     running: u64,
     /// The number of the first item that isn't done. Those after it run ahead.
@@ -70,6 +75,11 @@ impl Each {
     }
 }
 
+/// The first item that an `each` had not joined at a checkpoint.
+fn head_of(checkpoint: &Checkpoint) -> u64 {
+    u64::from_le_bytes(checkpoint.state[..].try_into().expect("8 bytes"))
+}
+
 struct Item {
     /// Where it begins in the stream of items.
     start: Pos,
@@ -105,20 +115,20 @@ impl Execution {
             self.streams.idle(witness);
             let keeper = self.streams.add_reader(self.streams.stream_of(witness));
             self.streams.seek(keeper, Pos::START);
+            self.streams.set_shared(self.streams.stream_of(keeper));
             keeper
         });
         let keepers = keepers.collect();
         let node = &mut self.nodes[id];
-        let head = node
-            .checkpoints
-            .last()
-            .map_or(0, |checkpoint| u64::from_le_bytes(checkpoint.state[..].try_into().expect("8 bytes")));
+        let head = node.checkpoints.last().map_or(0, |checkpoint| head_of(checkpoint));
         node.state = State::Each(Box::new(Each {
             body,
             width,
             args,
             head,
             items: VecDeque::new(),
+            lingering: VecDeque::new(),
+            ended_until: None,
             running: 0,
             front: head,
             filling: None,
@@ -140,7 +150,11 @@ impl Execution {
     }
 
     pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
-        each.items.into_iter().for_each(|item| self.drop_item(id, item));
+        each.lingering
+            .into_iter()
+            .map(|joined| joined.item)
+            .chain(each.items)
+            .for_each(|item| self.drop_item(id, item));
         each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
     }
 
@@ -155,6 +169,11 @@ impl Execution {
     }
 
     pub(super) fn run_each(&mut self, id: NodeId) {
+        if self.each(id).ended_until.is_some() {
+            return self.finish_each(id);
+        }
+        let most = if self.each(id).stopping { 0 } else { usize::MAX };
+        self.drop_lingering(id, most);
         if !self.stop_if_unwanted(id) || !self.join_items(id) {
             return;
         }
@@ -168,6 +187,9 @@ impl Execution {
     }
 
     fn finish_each(&mut self, id: NodeId) {
+        if self.stays_for_last_items(id) {
+            return;
+        }
         let read = self.streams.pos(self.items_reader(id)).end;
         let each = self.each(id);
         let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
@@ -178,13 +200,18 @@ impl Execution {
     }
 
     pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Checkpoint>) {
+        if number < self.each(id).head {
+            self.rejoin(id, number);
+        }
         let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let each = self.each(id);
         let item = &mut each.items[(number - each.head) as usize];
         each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
         item.done = done;
         // What a finished item read needn't be kept any longer.
-        if let Some(body) = item.body.filter(|_| !runs_once && each.rereads == 0) {
+        let body = item.body.filter(|_| !runs_once && each.rereads == 0);
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        if let Some(body) = body.filter(|_| !self.is_item_at_risk(&each.items[(number - each.head) as usize])) {
             self.streams.set_retained(body, false);
         }
         self.move_front(id, number);
@@ -285,7 +312,8 @@ impl Execution {
     /// again.
     pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        let below = if each.has_failed() { each.checkpointed } else { each.head };
+        let first_kept = each.head - each.lingering.len() as u64;
+        let below = if each.has_failed() { each.checkpointed.min(first_kept) } else { first_kept };
         (below > 0 && !self.remembers_items(id)).then(|| Update::ForgetItems { each: self.body_path(id), below })
     }
 
@@ -327,6 +355,9 @@ impl Execution {
 
     /// An item needs its body again, which the spool no longer holds.
     pub(super) fn reread_item(&mut self, id: NodeId, number: u64) {
+        if number < self.each(id).head {
+            self.rejoin(id, number);
+        }
         // Starting items again may cut a `once` command short. If the quota is to blame, it is better to say so.
         let hopeless = self.nodes[id].step().contents.has(Contents::ONCE) && self.streams.is_at_quota();
         let each = self.each(id);
@@ -346,7 +377,7 @@ impl Execution {
         let each = self.each(id);
         let dropped = each.items.split_off((number - each.head) as usize);
         each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
-        (each.exhausted, each.front) = (false, each.front.min(number));
+        (each.exhausted, each.ended_until, each.front) = (false, None, each.front.min(number));
         if !dropped.is_empty() {
             (each.filling, each.cut_short) = (None, false);
         }

@@ -96,7 +96,11 @@ impl Execution {
             // those that this attempt found void, which would mislead every later attempt in the same way.
             self.flush_checkpoints();
         }
-        self.tell_owner(id, ToOwner::Aligned { checkpoint: Arc::new(checkpoint), worked: self.worked_in(id) });
+        let may_hold = self.streams.is_needed() || self.placement.has_holders();
+        self.tell_owner(
+            id,
+            ToOwner::Aligned { checkpoint: Arc::new(checkpoint), worked: self.worked_in(id), may_hold },
+        );
         if done {
             self.drop_guest(id);
         }

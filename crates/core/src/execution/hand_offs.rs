@@ -53,20 +53,21 @@ impl Execution {
     }
 
     pub(super) fn on_placement_event(&mut self, event: Event) {
-        let (Event::Unplaced(hand_off) | Event::Placed(hand_off) | Event::MayMove(hand_off)) = event else {
-            let Event::PoolDue(pool) = event else { unreachable!("the others are about a hand-off") };
-            return self.agenda.defer(Errand::Pool(pool));
-        };
-        let Some(&id) = self.hand_offs.get(hand_off) else { return };
         match event {
-            Event::Unplaced(_) => self.unplace(id),
-            Event::Placed(_) => {
+            Event::PoolDue(pool) => self.agenda.defer(Errand::Pool(pool)),
+            Event::Gone(engine) => self.streams.on_gone(engine),
+            Event::Dismissed => self.streams.close(),
+            Event::Recalled => self.streams.recall(),
+            Event::Unplaced(it) | Event::Placed(it) | Event::MayMove(it) if !self.hand_offs.contains_key(it) => {}
+            Event::Unplaced(hand_off) => self.unplace(self.hand_offs[hand_off]),
+            Event::Placed(hand_off) => {
+                let id = self.hand_offs[hand_off];
                 self.scope(id).site = Site::Away;
                 self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_sender(input));
                 self.agenda.defer(Errand::Ship(hand_off));
             }
-            _ if self.nodes[id].done => self.placement.cancel_move(hand_off),
-            _ => {
+            Event::MayMove(it) if self.nodes[self.hand_offs[it]].done => self.placement.cancel_move(it),
+            Event::MayMove(hand_off) => {
                 self.flush_checkpoints();
                 self.placement.complete_move(hand_off);
             }
@@ -176,10 +177,10 @@ impl Execution {
             ToOwner::Output { port, source } => self.streams.set_source(node.outs[port as usize], source),
             ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
-            ToOwner::Aligned { checkpoint, worked } if checkpoint.done => {
+            ToOwner::Aligned { checkpoint, worked, may_hold } if checkpoint.done => {
                 self.nodes[id].worked = worked;
                 self.placement.credit_delegate(hand_off);
-                self.placement.note_finished(hand_off);
+                self.placement.note_finished(hand_off, may_hold);
                 self.on_attempt_finished(id, Arc::unwrap_or_clone(checkpoint));
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),

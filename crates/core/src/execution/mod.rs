@@ -47,7 +47,7 @@ use offshoot_graph::Value;
 use offshoot_treatment::Registry;
 use slotmap::{SecondaryMap, SlotMap};
 use staging::Staged;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 slotmap::new_key_type! {
@@ -119,7 +119,10 @@ pub(crate) struct Execution {
     stopped_commands: BTreeMap<u64, Option<String>>,
     commits: BTreeMap<u64, groups::Committing>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
-    lingering: VecDeque<(Time, FrameId)>,
+    copies_due: VecDeque<(Time, FrameId)>,
+    /// The `each` nodes that keep items whose output has yet to be fetched, and when to wake those that only wait for that.
+    lingering_eaches: BTreeSet<NodeId>,
+    alarms: VecDeque<(Time, NodeId)>,
     /// Gates whose sinks have staged everything, and when to say what holds them up.
     held_gates: VecDeque<(Time, NodeId)>,
     flush: Flush,
@@ -161,7 +164,9 @@ impl Execution {
             commands: BTreeMap::new(),
             stopped_commands: BTreeMap::new(),
             commits: BTreeMap::new(),
-            lingering: VecDeque::new(),
+            copies_due: VecDeque::new(),
+            lingering_eaches: BTreeSet::new(),
+            alarms: VecDeque::new(),
             held_gates: VecDeque::new(),
             flush: Flush::default(),
             askers: demand::Askers::default(),

@@ -158,6 +158,9 @@ impl Execution {
 
     /// A reader needs one of the node's outputs again from `offset`.
     pub(super) fn rewind_node(&mut self, id: NodeId, out: StreamId, offset: u64) {
+        if self.rejoin_from(id, out, offset) {
+            return;
+        }
         let node = &self.nodes[id];
         if node.is_scope() {
             self.reset(id);

@@ -4,7 +4,7 @@ use super::agenda::{Errand, Task};
 use super::{Consumer, Event, Execution, Producer};
 use crate::streams::{self, Backlog, StreamId};
 use crate::wire::{FromRoot, ToRoot};
-use crate::{Action, Outcome, Status, Time};
+use crate::{Action, EngineId, Outcome, Status, Time};
 
 impl Execution {
     pub fn begin_turn(&mut self, now: Time) {
@@ -15,23 +15,25 @@ impl Execution {
     }
 
     pub fn tick(&mut self) {
+        self.streams.tick_shelf();
         self.review_stalls();
         self.wake_askers();
         self.flush_on_time();
         self.consider_due_copies();
         self.explain_held_gates();
+        while let Some((_, node)) = self.alarms.pop_front_if(|(due, _)| *due <= self.now) {
+            self.wake(node);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let (lingering, gate) = (self.lingering.front().map(|it| it.0), self.held_gates.front().map(|it| it.0));
-        [self.streams.poll_timeout(), self.flush.poll_timeout(), lingering, gate, self.askers.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        let alarms = [&self.alarms, &self.held_gates].map(|alarms| alarms.front().map(|it| it.0));
+        let others = [self.streams.poll_timeout(), self.flush.poll_timeout(), self.copies_due.front().map(|it| it.0)];
+        alarms.into_iter().chain(others).chain([self.askers.poll_timeout()]).flatten().min()
     }
 
     pub fn has_work(&self) -> bool {
-        !self.agenda.is_empty()
+        !self.agenda.is_empty() || self.streams.has_shelf_work()
     }
 
     /// Does one thing, if there is any to do in this turn.
@@ -48,6 +50,10 @@ impl Execution {
                 Errand::Ship(hand_off) => self.ship(hand_off),
                 Errand::Pool(pool) => self.placement.serve_pool(pool),
             }
+        } else if self.streams.has_shelf_work() {
+            self.streams.serve_shelf();
+        } else if self.placement.is_holding() && !self.streams.is_needed() {
+            self.placement.report_empty();
         } else if self.flush.is_urgent() {
             self.flush_checkpoints();
         } else {
@@ -78,6 +84,12 @@ impl Execution {
         self.events.pop_front()
     }
 
+    /// The engine is gone.
+    pub fn forget(&mut self, engine: EngineId) {
+        self.streams.on_gone(engine);
+        self.placement.forget(engine);
+    }
+
     /// Its own actions, and those of the parts below.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.outbox.poll().or_else(|| self.streams.poll_action()).or_else(|| self.placement.poll_action())
@@ -93,6 +105,7 @@ impl Execution {
         match event {
             Due(stream) => self.agenda.push(Task::Stream(stream)),
             Unannounced(stream) => self.agenda.defer(Errand::Announce(stream)),
+            Fetched => self.wake_lingering(),
             Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),
             Readable(reader) | Checked(reader) | RolledBack(reader) | Delivering(reader) => {
                 match (event, self.consumers.get(reader)) {
@@ -152,7 +165,7 @@ impl Execution {
             FromRoot::Revoked { engine, reason, charged } => self.placement.lose_child(engine, reason, charged),
             FromRoot::Vacate { engine } => self.placement.vacate(engine),
             FromRoot::Frozen { id } => self.placement.on_frozen(id),
-            FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.placement.forget(engine)),
+            FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),
             FromRoot::Shed => self.placement.shed_idle_members(),
             FromRoot::Unload { engine } => self.unload(engine),
             FromRoot::KeepInputs { engine } => self.keep_inputs(engine),

@@ -78,7 +78,7 @@ impl Execution {
     }
 
     /// `None` for a scope whose own steps speak for it.
-    fn wait_of(&self, id: NodeId) -> Option<Wait> {
+    pub(super) fn wait_of(&self, id: NodeId) -> Option<Wait> {
         let node = &self.nodes[id];
         let waiting = |what| node.readers.iter().any(|&reader| self.streams.waiting(reader) == what);
         Some(match &node.state {
@@ -95,7 +95,7 @@ impl Execution {
             _ => match node.outs.iter().find_map(|&out| self.streams.held_by(out)) {
                 Some(wait) => wait,
                 None if waiting(Waiting::Disk) => Wait::Disk,
-                None if waiting(Waiting::Data) => Wait::Input,
+                None if waiting(Waiting::Data) || waiting(Waiting::Chunk) => Wait::Input,
                 None if matches!(node.state, State::Waiting | State::Holding(_)) => Wait::Reader,
                 None => Wait::Nothing,
             },

@@ -53,6 +53,8 @@ pub struct Limits {
     pub whole_bytes_max: u64,
     /// A finished command's output is copied to the run's state if it is at most this much for each second of its work.
     pub copy_bytes_a_worked_second: u64,
+    /// The smallest piece that travels by reference.
+    pub lend_bytes_min: u64,
     /// How many finished items one `each` may have to remember, because they saved output. A count, not a size.
     pub saved_items_max: u64,
 }
@@ -76,6 +78,7 @@ impl Limits {
             checkpoint_every_bytes: 4 * MIB,
             whole_bytes_max: 4 * KIB,
             copy_bytes_a_worked_second: 5_000_000,
+            lend_bytes_min: 2 * KIB,
             // An item with a command and a sink takes 3 KiB while the journal is being rewritten.
             saved_items_max: memory.saturating_sub(32 * MIB) / (4 * KIB),
         }

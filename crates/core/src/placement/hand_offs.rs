@@ -106,9 +106,10 @@ impl Placement {
     }
 
     /// The delegate says that it has run the subgraph to its end.
-    pub fn note_finished(&mut self, id: HandOffId) {
-        if let Site::On { stage, .. } = &mut self.hand_offs[id].site {
+    pub fn note_finished(&mut self, id: HandOffId, may_hold: bool) {
+        if let Site::On { stage, delegate, .. } = &mut self.hand_offs[id].site {
             *stage = Stage::Finished;
+            self.children.get_mut(&delegate.id).into_iter().for_each(|child| child.may_hold |= may_hold);
         }
     }
 
@@ -159,7 +160,7 @@ impl Placement {
                     Site::Here | Site::On { .. } => self.begin_move(id, engine),
                 }
             }
-            Purpose::Idle => unreachable!("nobody wants an idle engine"),
+            Purpose::Idle | Purpose::Holder => unreachable!("nobody asks for an engine that does nothing"),
         }
     }
 
@@ -238,17 +239,11 @@ impl Placement {
         }
     }
 
-    pub(super) fn release_child(&mut self, engine: EngineId) {
-        if self.children.remove(&engine).is_some() {
-            self.outbox.tell_root(ToRoot::Release { engine });
-        }
-    }
-
     /// Gives a child up, and finds another for whatever it ran.
     pub fn lose_child(&mut self, engine: EngineId, reason: String, charged: bool) {
         let Some(child) = self.children.remove(&engine) else { return };
         let lost = match child.purpose {
-            Purpose::Idle => Vec::new(),
+            Purpose::Idle | Purpose::Holder => Vec::new(),
             Purpose::Pool(pool) => self.leave_pool(pool, engine),
             Purpose::HandOff(id) if self.delegate_of(id) == Some(engine) => vec![id],
             Purpose::HandOff(id) => {

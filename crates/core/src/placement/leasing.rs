@@ -62,7 +62,15 @@ impl Placement {
         self.next_expiry = self.next_expiry.min(lease.expiry(self.lease_length));
         self.children.insert(
             peer.id,
-            Child { peer, purpose, lease, plans: BTreeSet::new(), working: false, worked_at: self.now },
+            Child {
+                peer,
+                purpose,
+                lease,
+                plans: BTreeSet::new(),
+                working: false,
+                worked_at: self.now,
+                may_hold: false,
+            },
         );
     }
 
@@ -104,6 +112,12 @@ impl Placement {
                     self.children.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.answer(id));
                 }
             }
+            Lease::Dismiss => self.on_dismissed(),
+            Lease::Recall => {
+                self.recall_holders();
+                self.events.push_back(super::Event::Recalled);
+            }
+            Lease::Empty => self.on_empty(from.id),
             Lease::Leaving => self.vacate(from.id),
             Lease::ShortOfDisk => self.on_short_of_disk(from.id),
         }

@@ -7,6 +7,7 @@
 
 mod guests;
 mod hand_offs;
+mod holders;
 mod lease;
 mod leasing;
 mod moving;
@@ -42,6 +43,12 @@ pub(crate) enum Event {
     MayMove(HandOffId),
     /// [`Placement::serve_pool`] has something to look at.
     PoolDue(PoolId),
+    /// A child has been let go, with whatever it held.
+    Gone(EngineId),
+    /// This engine will be given no more work.
+    Dismissed,
+    /// Its chunks are to be taken off it now.
+    Recalled,
 }
 
 /// What an engine was asked for.
@@ -51,6 +58,8 @@ enum Purpose {
     Idle,
     HandOff(HandOffId),
     Pool(PoolId),
+    /// It has finished, and stays until nobody needs its chunks.
+    Holder,
 }
 
 #[derive(Debug)]
@@ -63,6 +72,8 @@ struct Child {
     /// Whether it has made progress since the root was last told.
     working: bool,
     worked_at: Time,
+    /// Whether it has said that other engines may fetch from it.
+    may_hold: bool,
 }
 
 pub(crate) struct Placement {
@@ -93,6 +104,7 @@ pub(crate) struct Placement {
     /// Every engine that it has exchanged messages with and doesn't know to be gone.
     peers: BTreeSet<EngineId>,
     leaving: bool,
+    service: holders::Service,
 }
 
 impl Placement {
@@ -117,6 +129,7 @@ impl Placement {
             freezes: BTreeMap::new(),
             peers: BTreeSet::new(),
             leaving: false,
+            service: holders::Service::Working,
         }
     }
 

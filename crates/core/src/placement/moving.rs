@@ -46,7 +46,7 @@ impl Placement {
         let may_move = match self.children.get(&engine).map(|child| child.purpose) {
             Some(Purpose::HandOff(id)) => !std::mem::replace(&mut self.hand_offs[id].ran_short, true),
             Some(Purpose::Pool(pool)) => self.count_bad_member(pool),
-            Some(Purpose::Idle) | None => false,
+            Some(Purpose::Idle | Purpose::Holder) | None => false,
         };
         if may_move {
             self.vacate(engine);
@@ -59,6 +59,7 @@ impl Placement {
                 self.ask_to_move(id);
             }
             Some(Purpose::Pool(pool)) => self.vacate_member(pool, engine),
+            Some(Purpose::Holder) => self.recall_holder(engine),
             Some(Purpose::Idle | Purpose::HandOff(_)) => self.lose_child(engine, "it was drained".into(), false),
             None => {}
         }

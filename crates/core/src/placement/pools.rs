@@ -136,7 +136,7 @@ impl Placement {
     /// Its command has failed and has retries left, and its delegate has dropped it.
     pub fn retry_elsewhere(&mut self, id: HandOffId) {
         let delegate = self.delegate_of(id);
-        self.note_finished(id);
+        self.note_finished(id, false);
         self.hand_offs[id].failed_on.extend(delegate);
         self.hand_offs[id].move_reason = MoveReason::Retry;
         self.requeue(id);
@@ -178,6 +178,7 @@ impl Placement {
         let idle = pools.flat_map(|pool| pool.members.extract_if(.., |_, member| member.running.is_empty()));
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
         idle.into_iter().for_each(|engine| self.release_child(engine));
+        self.recall_holders();
     }
 
     fn review_pool(&mut self, id: PoolId) {
@@ -204,7 +205,7 @@ impl Placement {
         self.pools_of(each).into_iter().for_each(|pool| self.remove_pool(pool));
     }
 
-    fn remove_pool(&mut self, id: PoolId) {
+    pub(super) fn remove_pool(&mut self, id: PoolId) {
         let pool = self.pools.remove(id).expect("the pool exists");
         pool.wants.into_iter().for_each(|request| self.unwant(request.want));
         pool.members.into_keys().for_each(|engine| self.release_child(engine));

@@ -36,14 +36,18 @@ impl Placement {
         require(!matches!(news, ToOwner::Displaced) || from.id == self.outbox.root.id, "what only the root may say")
     }
 
-    pub fn validate_lease(&self, message: &Lease) -> Validity {
+    pub fn validate_lease(&self, from: Peer, message: &Lease) -> Validity {
         match message {
             Lease::Adopt => {
                 let is_free = self.parent.id == self.outbox.root.id && self.latest_attempts.is_empty();
                 require(is_free && !self.outbox.is_root(), "the adoption of an engine that has a parent")
             }
             Lease::Grant { length, .. } => require(*length <= self.lease_length, "a lease that is too long"),
-            Lease::Ask { .. } | Lease::Leaving | Lease::ShortOfDisk => Ok(()),
+            Lease::Dismiss => {
+                let is_idle = self.guests.is_empty() && !self.outbox.is_root();
+                require(from.id == self.parent.id && is_idle, "the dismissal of an engine that is at work")
+            }
+            Lease::Recall | Lease::Empty | Lease::Ask { .. } | Lease::Leaving | Lease::ShortOfDisk => Ok(()),
         }
     }
 

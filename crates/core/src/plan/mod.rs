@@ -6,6 +6,7 @@
 
 mod contents;
 mod groups;
+mod opening;
 mod rewrite;
 mod risks;
 mod settling;
@@ -68,6 +69,8 @@ pub(crate) struct Wire {
     pub direct: bool,
     /// The kinds of step upstream that bear on how it may fail.
     pub risks: Contents,
+    /// Whether a step on the engine that runs the plan reads its bytes, and does not only pass them on.
+    pub opened: bool,
     /// If it is nondeterministic, and produced in this plan.
     pub copying: Option<Copying>,
 }

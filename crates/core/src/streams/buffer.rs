@@ -1,7 +1,9 @@
 //! The data that one connection holds: older pages on disk, then newer cells in memory. There may be gaps.
 
+use super::shelf::Reference;
 use crate::checkpoints::Pos;
-use offshoot_graph::Piece;
+use crate::wire::ChunkName;
+use offshoot_graph::{FileForm, Piece};
 use std::collections::VecDeque;
 
 /// What holding one piece costs beyond its bytes.
@@ -10,20 +12,49 @@ const CELL_OVERHEAD_BYTES: u64 = 128;
 const JOIN_BYTES_MAX: usize = 1024;
 
 #[derive(Clone, Debug)]
+pub(crate) enum Part {
+    Here(Piece),
+    /// Stands in for a piece of data.
+    Far(Reference),
+}
+
+#[derive(Clone, Debug)]
 pub(crate) struct Cell {
     pub start: Pos,
     pub end: Pos,
-    pub piece: Piece,
+    pub part: Part,
 }
 
 impl Cell {
-    fn weight(&self) -> u64 {
-        self.piece.size() as u64 + CELL_OVERHEAD_BYTES
+    fn piece(&self) -> Option<&Piece> {
+        let Part::Here(piece) = &self.part else { return None };
+        Some(piece)
     }
 
-    /// The part between two offsets. Only `Data` has offsets inside it.
-    pub fn slice(&self, from: u64, to: u64) -> Piece {
-        match &self.piece {
+    fn reference(&self) -> Option<(u64, &Reference)> {
+        let Part::Far(reference) = &self.part else { return None };
+        Some((self.start.offset, reference))
+    }
+
+    fn pass(&mut self) {
+        if let Part::Far(reference) = &mut self.part {
+            reference.pass();
+        }
+    }
+
+    /// As the copy of a reference that is in a page's own list, which says whether it has been read.
+    fn passed(mut self) -> Self {
+        self.pass();
+        self
+    }
+
+    fn weight(&self) -> u64 {
+        self.piece().map_or(0, Piece::size) as u64 + CELL_OVERHEAD_BYTES
+    }
+
+    /// The part of the cell's piece between two offsets. Only `Data` has offsets inside it.
+    pub fn slice(&self, piece: &Piece, from: u64, to: u64) -> Piece {
+        match piece {
             Piece::Data(data) => {
                 Piece::Data(data.slice((from - self.start.offset) as usize..(to - self.start.offset) as usize))
             }
@@ -31,12 +62,13 @@ impl Cell {
         }
     }
 
-    /// `None` if no reader of this data could be there.
-    pub fn pos_at(&self, offset: u64) -> Option<Pos> {
+    /// `None` if no reader of the cell's piece could be there.
+    pub fn pos_at(&self, piece: Option<&Piece>, offset: u64) -> Option<Pos> {
         if offset == self.start.offset {
             return Some(self.start);
         }
-        matches!(self.piece, Piece::Data(_)).then(|| self.start.after(&self.slice(self.start.offset, offset)))
+        let data = piece.filter(|piece| matches!(piece, Piece::Data(_)))?;
+        Some(self.start.after(&self.slice(data, self.start.offset, offset)))
     }
 }
 
@@ -51,6 +83,23 @@ pub(crate) struct Page {
     /// False while it is being written, and for good if that failed.
     pub saved: bool,
     pub loading: bool,
+    /// The cells of its references, which stay in memory.
+    far: VecDeque<Cell>,
+}
+
+impl Page {
+    /// Its cells, given the pieces that were written.
+    pub fn cells_of(&self, form: FileForm, pieces: Vec<Piece>) -> VecDeque<Cell> {
+        let (mut pieces, mut far, mut start) = (pieces.into_iter(), self.far.iter().peekable(), self.start);
+        let next = || {
+            let (end, part) = match far.next_if(|cell| cell.start == start) {
+                Some(cell) => (cell.end, cell.clone().passed().part),
+                None => pieces.next().map(|piece| (start.after_in(form, &piece), Part::Here(piece)))?,
+            };
+            Some(Cell { start: std::mem::replace(&mut start, end), end, part })
+        };
+        std::iter::from_fn(next).collect()
+    }
 }
 
 pub(crate) enum Found<'a> {
@@ -73,6 +122,9 @@ pub(crate) struct Buffer {
     paged_cells: usize,
     /// Whether readers have passed part of the last cell. Joining more to it would keep that part too.
     is_last_begun: bool,
+    /// Whether it has ever held a reference, and the offset before which none counts as unread.
+    has_references: bool,
+    passed: u64,
 }
 
 fn weigh(cells: &VecDeque<Cell>) -> u64 {
@@ -90,9 +142,14 @@ fn clip(cells: &mut VecDeque<Cell>, to: Pos) -> u64 {
     while let Some(cell) = cells.pop_back_if(|cell| cell.start.offset >= to.offset) {
         freed += cell.weight();
     }
-    if let Some(last) = cells.back_mut().filter(|last| last.end.offset > to.offset) {
-        freed += last.end.offset - to.offset;
-        (last.piece, last.end) = (last.slice(last.start.offset, to.offset), to);
+    if let Some(mut last) = cells.pop_back_if(|last| last.end.offset > to.offset) {
+        freed += last.weight();
+        // Part of a reference is nothing, so it leaves a gap.
+        if let Some(kept) = last.piece().map(|piece| last.slice(piece, last.start.offset, to.offset)) {
+            (last.part, last.end) = (Part::Here(kept), to);
+            freed -= last.weight();
+            cells.push_back(last);
+        }
     }
     freed
 }
@@ -119,23 +176,79 @@ impl Buffer {
     }
 
     /// Adds a piece that starts at `start`, and gives the position after it.
-    pub fn push(&mut self, start: Pos, form: offshoot_graph::FileForm, piece: Piece) -> Pos {
+    pub fn push(&mut self, start: Pos, form: FileForm, piece: Piece) -> Pos {
         let end = start.after_in(form, &piece);
-        if let (Piece::Data(new), Some(Cell { end: last_end, piece: Piece::Data(last), .. })) =
-            (&piece, self.cells.back_mut())
-            && *last_end == start
+        self.push_cell(Cell { start, end, part: Part::Here(piece) });
+        end
+    }
+
+    pub fn push_cell(&mut self, cell: Cell) {
+        if let (Some(Piece::Data(new)), Some(Cell { end: last_end, part: Part::Here(Piece::Data(last)), .. })) =
+            (cell.piece(), self.cells.back_mut())
+            && *last_end == cell.start
             && !self.is_last_begun
             && last.len() + new.len() <= JOIN_BYTES_MAX
         {
-            (*last, *last_end) = ([&last[..], &new[..]].concat().into(), end);
+            (*last, *last_end) = ([&last[..], &new[..]].concat().into(), cell.end);
             self.loose_bytes += new.len() as u64;
-            return end;
+            return;
         }
-        let cell = Cell { start, end, piece };
+        self.has_references |= cell.piece().is_none();
+        self.is_last_begun = false;
         self.loose_bytes += cell.weight();
         self.cells.push_back(cell);
-        self.is_last_begun = false;
-        end
+    }
+
+    pub fn has_references(&self) -> bool {
+        self.has_references
+    }
+
+    /// Puts a reference in the place of the cell that starts here, unless that is in a page.
+    pub fn replace(&mut self, start: u64, reference: Reference) {
+        if let Ok(at) = self.cells.binary_search_by_key(&start, |cell| cell.start.offset) {
+            self.loose_bytes -= self.cells[at].weight() - CELL_OVERHEAD_BYTES;
+            (self.cells[at].part, self.has_references) = (Part::Far(reference), true);
+        }
+    }
+
+    /// Those that end after `offset`, each with its start.
+    pub fn references_from(&self, offset: u64) -> impl Iterator<Item = (u64, &Reference)> {
+        let offset = if self.has_references { offset } else { u64::MAX };
+        let pages = self.pages.range(self.pages.partition_point(|page| page.end.offset <= offset)..);
+        let paged = pages.flat_map(|page| &page.far).filter(move |cell| cell.end.offset > offset);
+        let loose = self.cells.range(self.cells.partition_point(|cell| cell.end.offset <= offset)..);
+        paged.chain(loose).filter_map(Cell::reference)
+    }
+
+    /// Says that every reader has passed `offset`.
+    pub fn pass(&mut self, offset: u64) {
+        let from = std::mem::replace(&mut self.passed, offset);
+        if !self.has_references || offset <= from {
+            return;
+        }
+        let pages = self.pages.range_mut(self.pages.partition_point(|page| page.end.offset <= from)..);
+        let paged = pages.take_while(|page| page.start.offset < offset).flat_map(|page| &mut page.far);
+        let loose = self.cells.range_mut(self.cells.partition_point(|cell| cell.end.offset <= from)..);
+        paged.chain(loose).take_while(|cell| cell.end.offset <= offset).for_each(Cell::pass);
+    }
+
+    /// Drops the references that `is_void` picks, with any page that has one. Gives where each gap starts and ends.
+    pub fn drop_references(&mut self, is_void: impl Fn(ChunkName) -> bool, dropped: &mut Vec<u64>) -> Vec<(Pos, u64)> {
+        let mut gaps = Vec::new();
+        for at in (0..self.pages.len()).rev() {
+            if self.pages[at].far.iter().filter_map(Cell::reference).any(|(_, it)| is_void(it.name)) {
+                gaps.push((self.pages[at].start, self.pages[at].end.offset));
+                dropped.push(self.remove_page(at));
+            }
+        }
+        gaps.reverse();
+        self.cells.retain(|cell| {
+            let is_void = cell.reference().is_some_and(|(_, reference)| is_void(reference.name));
+            gaps.extend(is_void.then_some((cell.start, cell.end.offset)));
+            self.loose_bytes -= if is_void { cell.weight() } else { 0 };
+            !is_void
+        });
+        gaps
     }
 
     pub fn find(&self, offset: u64) -> Found<'_> {
@@ -143,7 +256,9 @@ impl Buffer {
         match self.pages.get(at) {
             None => locate(&self.cells, offset),
             Some(page) if page.start.offset > offset => Found::Missing,
-            Some(page) => page.cells.as_ref().map_or(Found::OnDisk(at), |cells| locate(cells, offset)),
+            Some(Page { cells: Some(cells), .. }) => locate(cells, offset),
+            Some(page) if let found @ Found::Cells(..) = locate(&page.far, offset) => found,
+            Some(_) => Found::OnDisk(at),
         }
     }
 
@@ -151,7 +266,7 @@ impl Buffer {
     pub fn whole(&self, end: u64) -> Option<Vec<Piece>> {
         let mut reached = 0;
         let pieces = self.cells.iter().map(|cell| {
-            (std::mem::replace(&mut reached, cell.end.offset) == cell.start.offset).then(|| cell.piece.clone())
+            (std::mem::replace(&mut reached, cell.end.offset) == cell.start.offset).then(|| cell.piece().cloned())?
         });
         pieces.collect::<Option<Vec<Piece>>>().filter(|_| reached == end)
     }
@@ -177,11 +292,21 @@ impl Buffer {
     /// Drops what lies after `to`, and adds its pages to `dropped`.
     pub fn truncate(&mut self, to: Pos, dropped: &mut Vec<u64>) {
         self.loose_bytes -= clip(&mut self.cells, to);
+        self.passed = self.passed.min(to.offset);
         while self.pages.back().is_some_and(|page| page.start.offset >= to.offset) {
             dropped.push(self.remove_page(self.pages.len() - 1));
         }
         if let Some(last) = self.pages.back_mut().filter(|last| last.end.offset > to.offset) {
-            last.end = to;
+            // Part of a reference is nothing, so the page ends before it.
+            last.end = last
+                .far
+                .iter()
+                .find(|cell| cell.end.offset > to.offset)
+                .map_or(to, |cell| if cell.start.offset < to.offset { cell.start } else { to });
+            clip(&mut last.far, to);
+            if last.end == last.start {
+                return dropped.push(self.remove_page(self.pages.len() - 1));
+            }
             let at = self.pages.len() - 1;
             self.unload(at).into_iter().for_each(|cells| self.load(at, cells));
         }
@@ -208,9 +333,11 @@ impl Buffer {
     /// Turns the newest page, which couldn't be written, back into cells that can be tried again.
     pub fn undo_page(&mut self) {
         let cells = self.unload(self.pages.len() - 1).expect("an unsaved page is in memory");
-        self.pages.pop_back();
+        let mut far = self.pages.pop_back().expect("there is a page").far;
         self.loose_bytes += weigh(&cells);
-        cells.into_iter().rev().for_each(|cell| self.cells.push_front(cell));
+        for cell in cells.into_iter().rev() {
+            self.cells.push_front(far.pop_back_if(|far| far.start == cell.start).unwrap_or(cell));
+        }
     }
 
     /// Where its oldest page or cell ends.
@@ -229,16 +356,18 @@ impl Buffer {
     }
 
     pub fn next_page_bytes(&self, bytes_max: u64) -> u64 {
-        self.next_page(bytes_max).map(|cell| cell.piece.size() as u64).sum()
+        self.next_page(bytes_max).filter_map(Cell::piece).map(|piece| piece.size() as u64).sum()
     }
 
     /// Turns the oldest cells into a page that is being written, and gives their pieces.
     pub fn begin_page(&mut self, id: u64, bytes_max: u64) -> Vec<Piece> {
-        let pieces: Vec<Piece> = self.next_page(bytes_max).map(|cell| cell.piece.clone()).collect();
-        let cells: VecDeque<Cell> = self.cells.drain(..pieces.len()).collect();
+        let mut cells: VecDeque<Cell> = self.cells.drain(..self.next_page(bytes_max).count()).collect();
+        let pieces = cells.iter().filter_map(Cell::piece).cloned().collect();
+        let far = cells.iter().filter(|cell| cell.piece().is_none()).cloned().collect();
+        cells.iter_mut().for_each(Cell::pass);
         let (start, end, weight) = (cells[0].start, cells[cells.len() - 1].end, weigh(&cells));
         self.loose_bytes -= weight;
-        self.pages.push_back(Page { id, start, end, cells: None, saved: false, loading: false });
+        self.pages.push_back(Page { id, start, end, cells: None, saved: false, loading: false, far });
         self.load(self.pages.len() - 1, cells);
         pieces
     }

@@ -11,31 +11,39 @@
 mod buffer;
 mod reading;
 mod receiving;
+mod references;
 mod repair;
 mod routing;
 mod sending;
 mod settled;
+mod shelf;
 mod spool;
 mod stalls;
 mod stream;
 mod validation;
 mod windows;
 
+pub(crate) use buffer::Part;
 pub(crate) use reading::Next;
+pub(crate) use references::Reading;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 
-use crate::checkpoints::{End, Ending, Pos};
+use crate::checkpoints::{End, Ending, Pos, Span};
 use crate::outbox::Outbox;
 use crate::plan::Wire;
 use crate::{Action, Limits, Peer, Settings, Time};
 use offshoot_graph::{FileForm, Piece, Shape};
 use receiving::Inbound;
+use shelf::Shelf;
 use slotmap::SlotMap;
 use spool::Spool;
 use std::collections::{BTreeMap, VecDeque};
 use stream::{Check, Mode, Reader, Stream};
 use windows::Usage;
+
+/// Below this, going over the bytes again is faster than working their digest out.
+const SPAN_BYTES_MIN: u64 = 64 << 10;
 
 slotmap::new_key_type! {
     pub(crate) struct StreamId;
@@ -70,6 +78,8 @@ pub(crate) enum Event {
     Diverged(StreamId),
     /// The spool dropped data that can't be made again.
     Overflowed(StreamId),
+    /// Some chunks that were only on other engines have been read, or copied here.
+    Fetched,
     Refused(Peer, &'static str),
 }
 
@@ -101,6 +111,10 @@ pub(crate) struct Streams {
     backlog: Backlog,
     usage: Usage,
     spool: Spool,
+    shelf: Shelf,
+    /// What the shelf adds to `usage`, and had in the spool when that was worked out.
+    shelf_usage: Usage,
+    shelf_spooled: u64,
     produced_bytes: u64,
     /// The most that one of its streams has carried again.
     redone_bytes: u64,
@@ -109,6 +123,9 @@ pub(crate) struct Streams {
 impl Streams {
     pub fn new(outbox: Outbox, settings: &Settings, now: Time) -> Self {
         Self {
+            shelf: Shelf::new(outbox.me, settings.limits.clone(), now),
+            shelf_usage: Usage::default(),
+            shelf_spooled: 0,
             limits: settings.limits.clone(),
             direct: settings.direct,
             engine_deadline: settings.policy.deadline,
@@ -131,6 +148,7 @@ impl Streams {
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
+        self.shelf.set_time(now);
     }
 
     pub fn set_backlog(&mut self, backlog: Backlog) {
@@ -146,7 +164,7 @@ impl Streams {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.stall_review
+        self.stall_review.into_iter().chain(self.shelf.poll_timeout()).min()
     }
 
     /// How much its streams have been given since this was last asked.
@@ -160,12 +178,12 @@ impl Streams {
 
     /// Stream data in memory, without its overhead.
     pub fn payload_bytes(&self) -> u64 {
-        self.streams.values().map(|stream| stream.buffer.payload_bytes()).sum()
+        self.streams.values().map(|stream| stream.buffer.payload_bytes()).sum::<u64>() + self.shelf.payload_bytes()
     }
 
     /// What it holds in memory, and in the spool.
     pub fn held_bytes(&self) -> (u64, u64) {
-        (self.usage.memory, self.spool.bytes)
+        (self.usage.memory, self.spooled_bytes())
     }
 
     pub fn add_stream(&mut self, wire: &Wire) -> StreamId {
@@ -237,7 +255,9 @@ impl Streams {
     /// The lowest offset that the stream keeps although it has been read.
     fn retained_from(&self, stream: &Stream) -> Option<u64> {
         let rereads = stream.readers.iter().filter_map(|&reader| self.readers[reader].rereads_from);
-        if stream.retained || stream.may_be_copied(self.now, &self.limits) {
+        let keeps_fetched =
+            stream.buffer.has_references() && stream.readers.iter().any(|&it| self.readers[it].keeps_fetched);
+        if stream.retained || keeps_fetched || stream.may_be_copied(self.now, &self.limits) {
             Some(0)
         } else if stream.nondeterministic {
             rereads.min()
@@ -261,6 +281,29 @@ impl Streams {
         for piece in pieces {
             stream.head = stream.buffer.push(stream.head, stream.file_form, piece);
         }
+        self.note_produced(id, before);
+    }
+
+    /// Adds what a reader has taken from `from` on, each part with the position after it. No byte is looked at again.
+    pub fn forward(&mut self, id: StreamId, mut from: Pos, parts: impl IntoIterator<Item = (Part, Pos)>) {
+        let stream = &mut self.streams[id];
+        assert!(!stream.head.ended(), "data follows the end of a connection");
+        let before = stream.head.offset;
+        for (part, to) in parts {
+            let (start, is_long) = (stream.head, to.offset - from.offset >= SPAN_BYTES_MIN);
+            stream.head = match &part {
+                Part::Far(reference) => reference.span.end_from(start),
+                Part::Here(Piece::Data(_)) if is_long => Span::between(from, to).end_from(start),
+                Part::Here(piece) => start.after_in(stream.file_form, piece),
+            };
+            stream.buffer.push_cell(buffer::Cell { start, end: stream.head, part });
+            from = to;
+        }
+        self.note_produced(id, before);
+    }
+
+    fn note_produced(&mut self, id: StreamId, before: u64) {
+        let stream = &mut self.streams[id];
         if stream.head.offset == before {
             return;
         }
@@ -345,7 +388,7 @@ impl Streams {
         let stream = &self.streams[reader.stream];
         let has_news = match (reader.waiting, reader.mode) {
             (Waiting::No, _) => false,
-            (Waiting::Disk, _) => true,
+            (Waiting::Disk | Waiting::Chunk, _) => true,
             (Waiting::Data, Mode::Stopped) => stream.last().ended(),
             (Waiting::Data, _) => reader.pos != stream.head || stream.head.ended() || stream.has_barrier_for(reader),
         };

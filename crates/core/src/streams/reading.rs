@@ -1,7 +1,8 @@
 //! What a step or a sender does with its reader.
 
-use super::buffer::Found;
-use super::{Check, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting};
+use super::Reading;
+use super::buffer::{Found, Part};
+use super::{Check, Event, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
 use bytes::Bytes;
 use offshoot_graph::Piece;
@@ -9,9 +10,9 @@ use offshoot_graph::Piece;
 /// Keeps the work of one turn short when pieces are tiny.
 const BATCH_PIECES_MAX: usize = 256;
 
-pub(crate) enum Next {
+pub(crate) enum Next<T = Piece> {
     /// Each with the position after it. The reader stays where it is until it is advanced.
-    Pieces(Vec<(Piece, Pos)>),
+    Pieces(Vec<(T, Pos)>),
     /// An item of an `each` ended here. This is said once.
     Barrier,
     /// The reader is now past the end.
@@ -42,6 +43,8 @@ impl Streams {
             stream,
             sender: None,
             rereads_from: None,
+            keeps_fetched: false,
+            fetched_to: 0,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -68,6 +71,7 @@ impl Streams {
         let reader = &mut self.readers[id];
         let stream = &mut self.streams[reader.stream];
         (reader.pos, reader.pin, reader.barrier) = (pos, pos.offset, pos.offset);
+        reader.fetched_to = 0;
         reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
         (reader.rolled_back, reader.news_from) = (None, Some(stream.served));
         stream.furthest = stream.furthest.max(pos.offset);
@@ -123,6 +127,10 @@ impl Streams {
         self.readers[id].rereads_from = offset;
     }
 
+    pub fn set_keeps_fetched(&mut self, id: ReaderId, keeps: bool) {
+        self.readers[id].keeps_fetched = keeps;
+    }
+
     pub fn stream_of(&self, id: ReaderId) -> StreamId {
         self.readers[id].stream
     }
@@ -142,12 +150,46 @@ impl Streams {
 
     /// Looks at what comes next: about `bytes_max` of data at most, and none if that is 0.
     pub fn peek(&mut self, id: ReaderId, bytes_max: u64) -> Next {
+        self.peek_as(id, bytes_max, Reading::Bytes)
+    }
+
+    /// Like [`Self::peek`], for a reader that skims data. It asks for no bytes but those that come first.
+    pub fn peek_headers(&mut self, id: ReaderId, bytes_max: u64) -> Next {
+        self.peek_as(id, bytes_max, Reading::Headers)
+    }
+
+    fn peek_as(&mut self, id: ReaderId, bytes_max: u64, reading: Reading) -> Next {
+        let piece =
+            |(part, pos)| if let Part::Here(piece) = part { (piece, pos) } else { unreachable!("it has bytes") };
+        match self.look(id, bytes_max, reading) {
+            Next::Pieces(parts) => Next::Pieces(parts.into_iter().map(piece).collect()),
+            Next::Barrier => Next::Barrier,
+            Next::End => Next::End,
+            Next::Wait => Next::Wait,
+        }
+    }
+
+    /// Whether what comes next for the reader would be a reference. Looking then has no other effect.
+    pub fn may_skim(&self, id: ReaderId, reading: Reading) -> bool {
+        let reader = &self.readers[id];
+        let (stream, offset) = (&self.streams[reader.stream], reader.pos.offset);
+        if !(stream.buffer.has_references() || reading == Reading::Lending) || stream.has_barrier_for(reader) {
+            return false;
+        }
+        let Found::Cells(cells, at) = stream.buffer.find(offset) else { return false };
+        let is_data = matches!(cells[at].part, Part::Here(Piece::Data(_)));
+        cells[at].start.offset == offset
+            && (matches!(cells[at].part, Part::Far(_)) || (is_data && reading == Reading::Lending))
+    }
+
+    /// Like [`Self::peek`], but with references in the place of data if the reader can use them.
+    pub fn look(&mut self, id: ReaderId, bytes_max: u64, reading: Reading) -> Next<Part> {
         let reader = &mut self.readers[id];
         let (stream_id, pos) = (reader.stream, reader.pos);
         let stream = &self.streams[stream_id];
         // The room that a reader had before it waited for the disk is still its own: the page itself may have used it
         // up.
-        let bytes_max = bytes_max.max((reader.waiting == Waiting::Disk).into());
+        let bytes_max = bytes_max.max(matches!(reader.waiting, Waiting::Disk | Waiting::Chunk).into());
         reader.abandoned &= bytes_max == 0;
         if reader.mode == Mode::Active && stream.fails_before(pos) {
             (reader.check, reader.barrier) = (Check::Good, u64::MAX);
@@ -179,41 +221,81 @@ impl Streams {
                 self.load_page(stream_id, page);
                 Next::Wait
             }
-            Found::Cells(cells, first) => {
-                reader.waiting = Waiting::No;
-                let stop = stream.barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
-                let (mut pieces, mut at) = (Vec::new(), pos);
-                for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
-                    let left = bytes_max.saturating_sub(at.offset - pos.offset);
-                    let mut to = cell.end.offset.min(stop);
-                    let too_large = to.saturating_sub(at.offset) > left;
-                    if cell.start.offset > at.offset || at.offset == stop || (too_large && !pieces.is_empty()) {
-                        break;
-                    }
-                    if too_large && stream.is_raw() && matches!(cell.piece, Piece::Data(_)) {
-                        to = at.offset + left;
-                    }
-                    let mut piece = cell.slice(at.offset, to);
-                    // A small slice would keep the whole cell alive after the budget has stopped counting it.
-                    if let Piece::Data(part) = &mut piece
-                        && stream.is_raw()
-                        && part.len() * 2 < cell.piece.size()
-                    {
-                        *part = Bytes::copy_from_slice(part);
-                    }
-                    at = if to == cell.end.offset { cell.end } else { at.after(&piece) };
-                    pieces.push((piece, at));
-                    if to < cell.end.offset {
-                        break;
-                    }
-                }
+            Found::Cells(..) => {
+                let parts = self.gather(stream_id, pos, bytes_max, reading);
+                self.readers[id].waiting = if parts.is_empty() { Waiting::Chunk } else { Waiting::No };
                 self.prefetch(stream_id, pos.offset);
-                Next::Pieces(pieces)
+                if reading == Reading::Bytes && self.streams[stream_id].buffer.has_references() {
+                    self.fetch_ahead(id);
+                }
+                if parts.is_empty() { Next::Wait } else { Next::Pieces(parts) }
             }
         }
     }
 
-    fn wait(&mut self, id: ReaderId, hungry: bool) -> Next {
+    /// What follows `pos` in memory, as far as the next barrier. Nothing, if the bytes of a reference must come first.
+    fn gather(&mut self, id: StreamId, pos: Pos, bytes_max: u64, reading: Reading) -> Vec<(Part, Pos)> {
+        let lends = reading == Reading::Lending && self.may_lend(id);
+        let stream = &self.streams[id];
+        let Found::Cells(cells, first) = stream.buffer.find(pos.offset) else { unreachable!("it is in memory") };
+        let stop = stream.barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
+        let (mut parts, mut at, mut lent) = (Vec::new(), pos, Vec::new());
+        for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
+            let left = bytes_max.saturating_sub(at.offset - pos.offset);
+            let mut to = cell.end.offset.min(stop);
+            let too_large = to.saturating_sub(at.offset) > left;
+            if cell.start.offset > at.offset || at.offset == stop || (too_large && !parts.is_empty()) {
+                break;
+            }
+            let is_lendable = stream.shared && cell.end.offset - cell.start.offset >= self.limits.lend_bytes_min;
+            if reading == Reading::Headers && !parts.is_empty() && (is_lendable || matches!(cell.part, Part::Far(_))) {
+                break;
+            }
+            let is_whole = cell.start.offset == at.offset && to == cell.end.offset;
+            let whole = match &cell.part {
+                Part::Far(reference) if is_whole && matches!(reading, Reading::References | Reading::Lending) => {
+                    at = cell.end;
+                    parts.push((Part::Far(self.shelf.refer(reference.name, reference.shared || stream.shared)), at));
+                    continue;
+                }
+                Part::Far(reference) => match self.shelf.want(reference.name, id, false).map(Piece::Data) {
+                    Some(piece) if piece.fits(&stream.shape) => piece,
+                    Some(_) => {
+                        self.events.push_back(Event::Diverged(id));
+                        break;
+                    }
+                    None => break,
+                },
+                Part::Here(piece) => piece.clone(),
+            };
+            let is_data = matches!(whole, Piece::Data(_));
+            if lends && is_whole && is_data && whole.size() as u64 >= self.limits.lend_bytes_min {
+                lent.push((parts.len(), at));
+            } else if too_large && stream.is_raw() && is_data {
+                to = at.offset + left;
+            }
+            let mut piece = cell.slice(&whole, at.offset, to);
+            // A small slice would keep the whole cell alive after the budget has stopped counting it.
+            if let Piece::Data(part) = &mut piece
+                && stream.is_raw()
+                && part.len() * 2 < whole.size()
+            {
+                *part = Bytes::copy_from_slice(part);
+            }
+            at = if to == cell.end.offset { cell.end } else { at.after(&piece) };
+            parts.push((Part::Here(piece), at));
+            if to < cell.end.offset {
+                break;
+            }
+        }
+        for (at, start) in lent {
+            let (Part::Here(Piece::Data(bytes)), end) = &parts[at] else { unreachable!("only data is lent") };
+            parts[at].0 = Part::Far(self.shelve(id, start, *end, &bytes.clone()));
+        }
+        parts
+    }
+
+    fn wait(&mut self, id: ReaderId, hungry: bool) -> Next<Part> {
         let reader = &mut self.readers[id];
         let waiting = if hungry { Waiting::Data } else { Waiting::No };
         if std::mem::replace(&mut reader.waiting, waiting) != waiting && hungry {

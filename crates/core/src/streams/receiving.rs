@@ -1,10 +1,12 @@
 //! The consumer's end of a channel: a stream whose data comes from another engine.
 
-use super::{Check, Event, Mode, Reader, StreamId, Streams};
+use super::shelf::Reference;
+use super::{Check, Event, Mode, Part, Reader, StreamId, Streams};
 use crate::checkpoints::{End, Pos, validate_files};
 use crate::validation::{Validity, require};
 use crate::wire::{Batch, Body, Credit, Downstream, Need, Source, Upstream};
 use crate::{Peer, Time};
+use offshoot_graph::Piece;
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -21,7 +23,7 @@ pub(super) struct Channel {
     id: u64,
     pub next_batch: u64,
     /// Batches that overtook an earlier one. Credit bounds them.
-    pub early: BTreeMap<u64, Batch>,
+    pub early: BTreeMap<u64, (Batch, Vec<Reference>)>,
     pub granted: Credit,
     owes_confirmation: bool,
     /// Whether the batches so far end inside a file, if that is known.
@@ -109,6 +111,7 @@ impl Streams {
             stopped: self.wants_only_the_end(id),
             stuck: stream.stall.stuck,
             need: Need::Unsure,
+            accepts: self.accepts(id),
             sent: self.now,
         }
     }
@@ -124,7 +127,7 @@ impl Streams {
         credit.stopped |= last.stopped;
         let more = credit.limit - last.limit;
         let worth_sending = more > credit.window / 2 || (more > 0 && last.limit <= credit.received.offset);
-        let changed = (credit.stopped, credit.stuck) != (last.stopped, last.stuck);
+        let changed = (credit.stopped, credit.stuck, credit.accepts) != (last.stopped, last.stuck, last.accepts);
         if std::mem::take(&mut channel.owes_confirmation) || changed || (worth_sending && !credit.stopped) {
             channel.granted = credit;
             let (to, message) =
@@ -143,7 +146,10 @@ impl Streams {
         self.outbox.send(to, Body::Upstream(message));
     }
 
-    pub fn on_downstream(&mut self, channel: u64, news: Downstream) {
+    pub fn on_downstream(&mut self, from: Peer, channel: u64, news: Downstream) {
+        // Loans must be given back, even those that come too late to be used.
+        let loans = if let Downstream::Batch(batch) = &news { &batch.loans[..] } else { &[] };
+        let borrowed: Vec<Reference> = loans.iter().map(|&(_, loan)| self.shelf.borrow(from, loan)).collect();
         let Some(&id) = self.channels.get(&channel) else { return };
         match news {
             Downstream::RollBack(offset) => self.take_rollback(id, offset),
@@ -157,10 +163,15 @@ impl Streams {
                     self.widen_if_starved(id, round_trip);
                 }
                 let channel = self.inbound_channel(id).expect("it has a channel");
-                channel.early.insert(batch.number, batch);
+                channel.early.insert(batch.number, (batch, borrowed));
                 while let Some(channel) = self.inbound_channel(id)
-                    && let Some(batch) = channel.early.remove(&channel.next_batch)
+                    && let Some((batch, _borrowed)) = channel.early.remove(&channel.next_batch)
                 {
+                    if batch.loans.iter().any(|(_, loan)| !self.shelf.contains(loan.name)) {
+                        self.close_channel(id);
+                        break;
+                    }
+                    let channel = self.inbound_channel(id).expect("it has a channel");
                     channel.next_batch += 1;
                     channel.owes_confirmation |= batch.confirm;
                     let (producer, settled) = (channel.producer, batch.settled);
@@ -181,7 +192,13 @@ impl Streams {
         let channel = self.inbound_channel(id).expect("it has a channel");
         let (skipping, mut in_file) = (channel.granted.stopped, channel.in_file);
         let end = batch.end.filter(|_| !skipping).map_or(End::NotYet, |end| end.end);
-        validate_files(&self.streams[id].shape, &mut in_file, &batch.pieces, end)?;
+        let (shape, mut checked) = (&self.streams[id].shape, 0);
+        for &(after, _) in &batch.loans {
+            let before = &batch.pieces[std::mem::replace(&mut checked, after as usize)..after as usize];
+            validate_files(shape, &mut in_file, before, End::NotYet)?;
+            validate_files(shape, &mut in_file, &[Piece::Data(Default::default())], End::NotYet)?;
+        }
+        validate_files(shape, &mut in_file, &batch.pieces[checked..], end)?;
         self.inbound_channel(id).expect("it has a channel").in_file = in_file;
         if batch.fresh {
             self.freshen(id);
@@ -189,7 +206,17 @@ impl Streams {
         if let Some(after) = batch.after {
             let before = self.streams[id].head;
             require(!before.ended(), "data after the end of its connection")?;
-            self.produce(id, batch.pieces);
+            let (mut pieces, mut taken) = (batch.pieces.into_iter(), 0);
+            for (after, loan) in batch.loans {
+                self.produce(id, pieces.by_ref().take((after - std::mem::replace(&mut taken, after)) as usize));
+                let (part, start) = (Part::Far(self.shelf.refer(loan.name, loan.shared)), self.streams[id].head);
+                self.forward(id, start, [(part, loan.span.end_from(start))]);
+                // Its chunks may be on many engines, which can all send at once.
+                if loan.shared {
+                    self.streams[id].window = self.limits.window_bytes_max;
+                }
+            }
+            self.produce(id, pieces);
             if self.streams[id].head != after {
                 self.truncate(id, before);
                 return Err("data that doesn't match its digest");

@@ -1,8 +1,9 @@
 //! Brings a stream's readers and its producer into agreement: checks, rewinds and rollbacks.
 
-use super::buffer::Found;
+use super::buffer::{Found, Part};
 use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
+use offshoot_graph::Piece;
 use offshoot_graph::{Shape, Type};
 
 /// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
@@ -86,9 +87,12 @@ impl Streams {
         if pos.ended() || pos.offset == head.offset {
             return verdict(pos == head.with_end(End::NotYet));
         }
+        if self.pos_at(stream_id, pos.offset).is_none() && self.awaits_chunk_at(stream_id, pos.offset) {
+            return Verdict::NotYet;
+        }
         match self.pos_at(stream_id, pos.offset) {
             Some(actual) => verdict(actual == pos),
-            None => match stream.buffer.find(pos.offset) {
+            None => match self.streams[stream_id].buffer.find(pos.offset) {
                 Found::Cells(..) => Verdict::Differs,
                 Found::Missing if stopped => Verdict::Differs,
                 Found::Missing => Verdict::NotYet,
@@ -104,7 +108,12 @@ impl Streams {
     pub(super) fn pos_at(&self, id: StreamId, offset: u64) -> Option<Pos> {
         let stream = &self.streams[id];
         match stream.buffer.find(offset) {
-            Found::Cells(cells, at) => cells[at].pos_at(offset),
+            Found::Cells(cells, at) => match &cells[at].part {
+                Part::Here(piece) => cells[at].pos_at(Some(piece), offset),
+                Part::Far(reference) => {
+                    cells[at].pos_at(self.shelf.bytes(reference.name).map(Piece::Data).as_ref(), offset)
+                }
+            },
             _ if offset == 0 => Some(Pos::START),
             _ if offset == stream.head.offset => Some(stream.head.with_end(End::NotYet)),
             _ => stream.barriers.iter().rfind(|barrier| barrier.offset == offset).copied(),
@@ -157,11 +166,13 @@ impl Streams {
 
     fn cut_back(&mut self, id: StreamId, keep: Pos, head: Pos) {
         let stream = &mut self.streams[id];
+        stream.log = None;
         stream.buffer.truncate(keep, &mut self.spool.dropped);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}
         (stream.head, stream.presumed, stream.settled) = (head, false, stream.settled.min(keep.offset * 2));
         for &reader in &stream.readers {
             let reader = &mut self.readers[reader];
+            reader.fetched_to = reader.fetched_to.min(keep.offset);
             if reader.check == Check::Good && reader.pos.is_past(keep.offset) && stream.fixed.is_none() {
                 reader.check = Check::Again;
             }

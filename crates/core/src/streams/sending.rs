@@ -1,8 +1,8 @@
 //! The producer's end of a channel: a reader that sends what it reads to another engine.
 
-use super::{Check, Mode, Next, ReaderId, Streams};
+use super::{Check, Mode, Next, Part, ReaderId, Reading, Streams};
 use crate::Peer;
-use crate::wire::{Batch, Body, Credit, Downstream, Need, Source, Upstream};
+use crate::wire::{Accepts, Batch, Body, Credit, Downstream, Need, Source, Upstream};
 
 #[derive(Debug)]
 pub(super) struct Sender {
@@ -34,6 +34,8 @@ impl Streams {
         let id = self.outbox.new_id();
         let sender = Sender { id, announced: Source::Unknown, token: Vec::new(), channel: None, asks: false };
         self.senders.insert(id, reader);
+        let stream = &mut self.streams[self.readers[reader].stream];
+        stream.shared = stream.shared || stream.readers.iter().any(|&other| self.readers[other].sender.is_some());
         self.readers[reader].sender = Some(Box::new(sender));
         self.set_mode(reader, Mode::Unsought);
     }
@@ -111,7 +113,7 @@ impl Streams {
     }
 
     fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
-        let Channel { credit, batches: sent, .. } = *self.channel(id)?;
+        let Channel { consumer, credit, batches: sent, .. } = *self.channel(id)?;
         let reader = &self.readers[id];
         let (stream, from) = (reader.stream, reader.pos);
         if reader.mode == Mode::Stopped {
@@ -126,15 +128,28 @@ impl Streams {
         }
         let window = self.shared_window(stream).min(credit.window);
         let has_credit = from.offset < credit.limit && from.offset - reader.pin < window;
+        let reading = match credit.accepts {
+            Accepts::OnlyBytes => Reading::Bytes,
+            Accepts::Either if !self.streams[stream].shared => Reading::References,
+            Accepts::Either | Accepts::References => Reading::Lending,
+        };
+        let has_credit = has_credit && !(reading == Reading::Lending && self.waits_to_lend(stream));
         let mut batch = Batch::default();
         let mut bytes_max = if has_credit { self.chunk(window) } else { 0 };
         while batch.end.is_none() {
-            match self.peek(id, std::mem::take(&mut bytes_max)) {
+            match self.look(id, std::mem::take(&mut bytes_max), reading) {
                 Next::Pieces(pieces) => {
                     let after = pieces.last().expect("there are pieces").1;
                     self.advance_pinned(id, after);
                     batch.after = Some(after);
-                    batch.pieces = pieces.into_iter().map(|(piece, _)| piece).collect();
+                    for (part, _) in pieces {
+                        match part {
+                            Part::Here(piece) => batch.pieces.push(piece),
+                            Part::Far(it) => {
+                                batch.loans.push((batch.pieces.len() as u32, self.shelf.lend(&it, consumer)))
+                            }
+                        }
+                    }
                 }
                 Next::Barrier => batch.barrier = true,
                 Next::End => batch.end = Some(self.readers[id].pos),

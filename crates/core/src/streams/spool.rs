@@ -3,11 +3,10 @@
 //! The spool is a cache. A page that is lost, damaged or evicted leaves a gap, and a reader that reaches a gap has
 //! the data made again. Pages that every reader has passed are evicted first.
 
-use super::buffer::Cell;
 use super::{Mode, StreamId, Streams};
 use crate::{Action, Time};
 use offshoot_graph::Piece;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const PAGE_BYTES_MIN: u64 = 32 << 10;
@@ -34,7 +33,8 @@ pub(super) struct Spool {
     pages: BTreeMap<u64, Record>,
     /// Pages that a buffer has just let go of.
     pub(super) dropped: Vec<u64>,
-    pub bytes: u64,
+    /// In the pages of streams.
+    bytes: u64,
     writes: usize,
     writing_bytes: u64,
     loading_bytes: u64,
@@ -56,6 +56,13 @@ impl Spool {
     pub(super) fn is_saturated(&self) -> bool {
         self.writes == WRITES_MAX
     }
+
+    /// Has the stream served again when a page has been written or read.
+    pub(super) fn wait_for_memory(&mut self, id: StreamId) {
+        if !self.waiting.contains(&id) {
+            self.waiting.push(id);
+        }
+    }
 }
 
 impl Streams {
@@ -64,9 +71,27 @@ impl Streams {
         lowered.map_or(self.limits.spool_bytes, |(quota, _)| quota)
     }
 
+    pub(super) fn spooled_bytes(&self) -> u64 {
+        self.spool.bytes + self.shelf.spooled_bytes()
+    }
+
+    /// Counts a write that is about to start, unless it would pass the quota.
+    pub(super) fn begin_write(&mut self, bytes: u64) -> bool {
+        self.spool.refused = self.spooled_bytes() + bytes > self.spool_quota();
+        if !self.spool.refused {
+            (self.spool.writes, self.spool.writing_bytes) = (self.spool.writes + 1, self.spool.writing_bytes + bytes);
+        }
+        !self.spool.refused
+    }
+
+    /// The shelf has dropped pages.
+    pub(super) fn note_room(&mut self) {
+        (self.spool.fruitless_at, self.spool.refused) = (None, false);
+    }
+
     /// Whether the next page may not fit.
     pub fn is_at_quota(&self) -> bool {
-        self.spool.refused || self.spool.bytes + self.limits.page_bytes > self.spool_quota()
+        self.spool.refused || self.spooled_bytes() + self.limits.page_bytes > self.spool_quota()
     }
 
     /// Lets go of what no reader needs.
@@ -74,6 +99,7 @@ impl Streams {
         let pin = self.pin(id);
         let retained_from = self.retained_from(&self.streams[id]);
         let stream = &mut self.streams[id];
+        stream.buffer.pass(pin.min(stream.head.offset));
         let kept_from = retained_from.filter(|_| stream.stall.overflows == 0);
         if kept_from != Some(0) && stream.head.offset > self.limits.whole_bytes_max {
             stream.buffer.trim(kept_from.map_or(pin, |from| from.min(pin)), &mut self.spool.dropped);
@@ -128,7 +154,16 @@ impl Streams {
                 return;
             }
             let pressed = memory.saturating_sub(self.spool.writing_bytes) >= buffer / 8 * 7;
-            let progress = self.unload_some(LOADED_PATIENCE) || self.write_page(pressed) || self.evict();
+            let progress = self.unload_some(LOADED_PATIENCE)
+                || self.shelf.unload_one()
+                || self.write_shelf_page(false)
+                || self.write_page(pressed)
+                || self.write_shelf_page(true)
+                || (self.is_at_quota() && self.shelf.evict(false))
+                || self.evict()
+                || (self.is_at_quota() && self.shelf.evict(true));
+            self.shelf.drop_pages(&mut self.outbox);
+            self.follow_shelf();
             self.spool.fruitless_at = (!progress).then_some(memory);
         }
     }
@@ -148,9 +183,7 @@ impl Streams {
         // index of pages must stay a small part of the buffer.
         let for_index = self.spool.bytes / (limits.buffer_bytes / BUFFER_BYTES_A_PAGE).max(1);
         let page_bytes = self.share().max(PAGE_BYTES_MIN).max(for_index).min(limits.page_bytes);
-        self.spool.refused =
-            self.spool.bytes + self.streams[id].buffer.next_page_bytes(page_bytes) > self.spool_quota();
-        if self.spool.refused {
+        if !self.begin_write(self.streams[id].buffer.next_page_bytes(page_bytes)) {
             return false;
         }
         let page = self.outbox.new_id();
@@ -160,8 +193,6 @@ impl Streams {
         let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
         self.spool.pages.insert(page, Record { stream: Some(id), start, bytes, busy: true });
         self.spool.bytes += bytes;
-        self.spool.writing_bytes += bytes;
-        self.spool.writes += 1;
         self.outbox.act(Action::WritePage { page, pieces });
         true
     }
@@ -216,7 +247,11 @@ impl Streams {
 
     pub fn on_page_written(&mut self, page: u64, saved: bool) {
         self.spool.writes -= 1;
-        self.spool.writing_bytes -= self.spool.pages[&page].bytes;
+        let is_shelfs = self.shelf.has_page(page);
+        self.spool.writing_bytes -=
+            if is_shelfs { self.shelf.on_page_written(page, saved) } else { self.spool.pages[&page].bytes };
+        std::mem::take(&mut self.spool.waiting).into_iter().for_each(|id| self.touch(id));
+        self.serve_shelf();
         self.spool.fruitless_at = None;
         if let Some((id, at)) = self.page_is_idle(page) {
             let stream = &mut self.streams[id];
@@ -231,7 +266,7 @@ impl Streams {
             }
         }
         if !saved {
-            self.spool.disk_full = Some((self.spool.bytes.min(self.spool_quota()), self.now));
+            self.spool.disk_full = Some((self.spooled_bytes().min(self.spool_quota()), self.now));
         }
         // Producers that wait for memory may go on.
         for at in 0..self.blocked.len() {
@@ -260,10 +295,7 @@ impl Streams {
         let page = &mut self.streams[id].buffer.pages[at];
         let record = self.spool.pages.get_mut(&page.id).expect("a saved page has a record");
         if self.spool.loading_bytes > 0 && !has_room {
-            if !self.spool.waiting.contains(&id) {
-                self.spool.waiting.push(id);
-            }
-            return;
+            return self.spool.wait_for_memory(id);
         }
         (page.loading, record.busy) = (true, true);
         self.spool.loading_bytes += record.bytes.max(1);
@@ -281,6 +313,11 @@ impl Streams {
     }
 
     pub fn on_page_read(&mut self, page: u64, pieces: Option<Vec<Piece>>) {
+        if self.shelf.has_page(page) {
+            self.shelf.on_page_read(page, pieces);
+            self.follow_shelf();
+            return self.serve_shelf();
+        }
         self.spool.loading_bytes -= self.spool.pages[&page].bytes.max(1);
         let place = self.page_is_idle(page);
         std::mem::take(&mut self.spool.waiting).into_iter().for_each(|id| self.touch(id));
@@ -288,12 +325,8 @@ impl Streams {
         let stream = &mut self.streams[id];
         let page = &mut stream.buffer.pages[at];
         page.loading = false;
-        let mut end = page.start;
-        let cell = |piece| {
-            let after = end.after_in(stream.file_form, &piece);
-            Cell { start: std::mem::replace(&mut end, after), end: after, piece }
-        };
-        let cells: VecDeque<Cell> = pieces.into_iter().flatten().map(cell).collect();
+        let cells = page.cells_of(stream.file_form, pieces.unwrap_or_default());
+        let end = cells.back().map_or(page.start, |last| last.end);
         if end == page.end || end.offset > page.end.offset {
             stream.loaded.push(page.start.offset);
             stream.loaded_at = self.now;

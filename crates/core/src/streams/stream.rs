@@ -49,6 +49,12 @@ pub(super) struct Stream {
     pub remaking: Remaking,
     pub retained: bool,
     pub direct: bool,
+    /// Whether a step on this engine reads its bytes.
+    pub opened: bool,
+    /// Whether several items or engines read it.
+    pub shared: bool,
+    /// The name of its present data, once some has been lent.
+    pub log: Option<u64>,
     /// Whether its producer should run ahead into the spool.
     pub eager: bool,
     /// It is eager for good, and is fetched even before any reader asks, so that its producer's engine can end.
@@ -102,6 +108,8 @@ pub(crate) enum Waiting {
     No,
     Data,
     Disk,
+    /// For the bytes of a reference.
+    Chunk,
 }
 
 #[derive(Debug)]
@@ -114,6 +122,10 @@ pub(super) struct Reader {
     pub pin: u64,
     /// Its step may have to go back to here, so what it has read since is retained.
     pub rereads_from: Option<u64>,
+    /// Whether what it has read by reference is retained too.
+    pub keeps_fetched: bool,
+    /// The chunks before this offset have been asked for.
+    pub fetched_to: u64,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.
@@ -151,6 +163,9 @@ impl Stream {
             remaking: Remaking::Cheap,
             retained: matches!(*wire.shape, Shape::Block(_)),
             direct: true,
+            opened: false,
+            shared: false,
+            log: None,
             eager: false,
             taken_in: false,
             window,
@@ -175,6 +190,7 @@ impl Stream {
         self.nondeterministic |= wire.nondeterministic;
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;
+        self.opened |= wire.opened;
         self.direct &= wire.direct;
     }
 

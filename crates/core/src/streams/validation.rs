@@ -5,15 +5,19 @@ use super::{StreamId, Streams};
 use crate::Peer;
 use crate::checkpoints::{OFFSET_MAX, Pos, validate_ending};
 use crate::validation::{Validity, require};
-use crate::wire::{Batch, Downstream, Upstream};
+use crate::wire::{Batch, Downstream, Loan, Upstream};
 use offshoot_graph::Shape;
 
 /// At one offset a producer sends at most a barrier, an end, word that it is settled, a request to confirm, and the data that starts there.
 const BATCHES_AN_OFFSET_MAX: u64 = 6;
 
+/// More than any message can carry.
+const CHUNK_BYTES_MAX: u64 = 1 << 32;
+
 /// Where a batch's pieces start, if it has any and that is possible.
 fn start_of(batch: &Batch) -> Option<u64> {
-    batch.after?.offset.checked_sub(batch.pieces.iter().map(Pos::length_of).sum())
+    let mut lengths = batch.pieces.iter().map(Pos::length_of).chain(batch.loans.iter().map(|(_, it)| it.span.length));
+    lengths.try_fold(batch.after?.offset, u64::checked_sub)
 }
 
 impl Streams {
@@ -38,6 +42,12 @@ impl Streams {
     }
 
     pub fn validate_downstream(&self, from: Peer, channel: u64, news: &Downstream) -> Validity {
+        if let Downstream::Batch(Batch { loans, pieces, .. }) = news {
+            let are_placed = loans.is_sorted_by_key(|it| it.0) && loans.iter().all(|it| it.0 as usize <= pieces.len());
+            let is_sound =
+                |(_, loan): &(u32, Loan)| (1..=CHUNK_BYTES_MAX).contains(&loan.span.length) && self.shelf.fits(loan);
+            require(are_placed && loans.iter().all(is_sound), "an impossible loan")?;
+        }
         let Some(&id) = self.channels.get(&channel) else { return self.outbox.validate_id(channel) };
         let channel = self.streams[id].inbound.as_ref().and_then(|it| it.channel.as_ref()).expect("it has a channel");
         require(channel.producer.id == from.id, "data on another engine's channel")?;
@@ -52,15 +62,16 @@ impl Streams {
         let (shape, head) = (&*self.streams[id].shape, self.streams[id].head.offset);
         require(batch.pieces.iter().all(|piece| piece.fits(shape)), "data that isn't of its connection's type")?;
         batch.end.into_iter().try_for_each(|end| validate_ending(shape, end, None))?;
-        require(batch.pieces.is_empty() == batch.after.is_none(), "data without a digest")?;
+        require((batch.pieces.is_empty() && batch.loans.is_empty()) == batch.after.is_none(), "data without a digest")?;
         if let Some(after) = batch.after {
             // Credit bounds the batches that overtook another only if none overlap.
-            let floor = channel.early.range(..batch.number).rev().find_map(|(_, before)| before.after);
-            let ceiling = channel.early.range(batch.number..).find_map(|(_, later)| start_of(later));
+            let floor = channel.early.range(..batch.number).rev().find_map(|(_, (before, _))| before.after);
+            let ceiling = channel.early.range(batch.number..).find_map(|(_, (later, _))| start_of(later));
             let room = floor.map_or(head, |floor| floor.offset)..channel.granted.limit;
             let is_inside = start_of(batch).is_some_and(|start| room.contains(&start));
             require(is_inside && ceiling.is_none_or(|ceiling| after.offset <= ceiling), "data out of its place")?;
-            let is_one = matches!(shape, Shape::Stream(_)) || (batch.pieces.len() == 1 && start_of(batch) == Some(0));
+            let is_one = matches!(shape, Shape::Stream(_))
+                || (batch.pieces.len() == 1 && batch.loans.is_empty() && start_of(batch) == Some(0));
             require(is_one && after.is_possible(), "data out of its place")?;
         }
         let reach = start_of(batch).unwrap_or(channel.granted.limit.max(head));

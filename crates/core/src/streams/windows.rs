@@ -51,6 +51,15 @@ impl Streams {
         let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
         let usage = Usage { memory: stream.buffer.memory(), paged: stream.buffer.paged_bytes, unread, flowing };
         self.usage.replace(std::mem::replace(&mut self.streams[id].usage, usage), usage);
+        self.account_shelf();
+    }
+
+    pub(super) fn account_shelf(&mut self) {
+        let usage = Usage { memory: self.shelf.memory(), ..Usage::default() };
+        self.usage.replace(std::mem::replace(&mut self.shelf_usage, usage), usage);
+        if std::mem::replace(&mut self.shelf_spooled, self.shelf.spooled_bytes()) > self.shelf.spooled_bytes() {
+            self.note_room();
+        }
     }
 
     /// The reader that holds the oldest data in the stream.

@@ -8,26 +8,33 @@ use offshoot_graph::Piece;
 const BULK_BYTES_MIN: usize = 16 << 10;
 
 impl Message {
-    fn batch(&self) -> Option<&Batch> {
-        let Body::Downstream { news: Downstream::Batch(batch), .. } = &self.0 else { return None };
-        Some(batch)
+    fn pieces(&self) -> &[Piece] {
+        match &self.0 {
+            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunk { pieces, .. } => {
+                pieces
+            }
+            _ => &[],
+        }
     }
 
-    /// Its stream data, if it is of the kind that has any.
+    /// Its stream data, if it is of a kind that has any.
     pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
-        let Body::Downstream { news: Downstream::Batch(batch), .. } = &mut self.0 else { return None };
-        Some(&mut batch.pieces)
+        match &mut self.0 {
+            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunk { pieces, .. } => {
+                Some(pieces)
+            }
+            _ => None,
+        }
     }
 
     /// Whether it is large stream data, which may overtake or fall behind other messages.
     pub fn is_bulk(&self) -> bool {
-        self.batch().is_some_and(|batch| batch.pieces.iter().map(Piece::size).sum::<usize>() >= BULK_BYTES_MIN)
+        self.pieces().iter().map(Piece::size).sum::<usize>() >= BULK_BYTES_MIN
     }
 
     /// Its bytes, in parts that share the stream data's memory.
     pub fn encode(&self) -> Vec<Bytes> {
-        let pieces = self.batch().map_or(&[][..], |batch| &batch.pieces);
-        let parts = pieces.iter().map(Piece::parts);
+        let parts = self.pieces().iter().map(Piece::parts);
         let table: Vec<(u8, usize)> = parts.clone().map(|(kind, payload)| (kind, payload.len())).collect();
         let head = postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
         std::iter::once(head.into())

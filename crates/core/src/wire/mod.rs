@@ -2,7 +2,10 @@
 
 mod encoding;
 pub(crate) mod journal;
+mod lending;
 mod shallow;
+
+pub(crate) use lending::{ChunkName, Loan, Note};
 
 use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
 use crate::io::{MoveReason, Outcome, Part, Peer, Time};
@@ -34,6 +37,13 @@ pub(crate) enum Body {
     ToOwner {
         attempt: u64,
         news: ToOwner,
+    },
+    Lending(Vec<Note>),
+    /// Answers a fetch, with one piece of data.
+    Chunk {
+        name: ChunkName,
+        #[serde(skip)]
+        pieces: Vec<Piece>,
     },
     Lease(Lease),
     ToRoot(ToRoot),
@@ -84,8 +94,19 @@ pub(crate) struct Credit {
     pub stuck: bool,
     /// Answers a [`Downstream::Ask`], for what would follow `received`.
     pub need: Need,
+    pub accepts: Accepts,
     /// On the consumer's clock.
     pub sent: Time,
+}
+
+/// In what form a consumer would like its data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Accepts {
+    /// It only passes the data on.
+    References,
+    /// It reads the data, and fetches what it is lent.
+    Either,
+    OnlyBytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +139,8 @@ pub(crate) struct Batch {
     pub fresh: bool,
     #[serde(skip)]
     pub pieces: Vec<Piece>,
+    /// Each stands in for a piece, and comes after this many of `pieces`.
+    pub loans: Vec<(u32, Loan)>,
     /// Where the pieces end, if there are any. Damage is then found before they are used, and not only at the end.
     pub after: Option<Pos>,
     /// An item of `each` ends after the pieces.
@@ -216,6 +239,8 @@ pub(crate) enum ToOwner {
         checkpoint: Arc<Checkpoint>,
         /// How long its commands ran, in all.
         worked: Time,
+        /// Whether other engines may still fetch chunks from it, or from engines below it.
+        may_hold: bool,
     },
     /// For the root, by way of every engine between.
     Commit(Commit),
@@ -272,6 +297,11 @@ pub(crate) enum Lease {
     Leaving,
     /// Move it, if it hasn't run short elsewhere too.
     ShortOfDisk,
+    /// There is no more work for you. Say when nobody needs your chunks.
+    Dismiss,
+    /// Have them taken off you now.
+    Recall,
+    Empty,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ mod rules;
 
 use offshoot_graph::{Program, View};
 use offshoot_lang::{Diagnostics, bind_arguments, compile, render};
-use offshoot_treatment::{Builtin, Cost, Fails, Fault, Registry, Role, Takes};
+use offshoot_treatment::{Builtin, Cost, Fails, Fault, Reads, Registry, Role, Takes};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -38,6 +38,7 @@ fn registry() -> Registry {
             cost: Cost::Light,
             fails: Fails::Never,
             takes: Takes::Declared,
+            reads: Reads::All,
             start,
         };
         let takes = real.get(builtin.name()).map_or(Takes::Declared, |real| real.takes);

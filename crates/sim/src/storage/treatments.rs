@@ -4,7 +4,9 @@ use super::{STORED, SinkState, Storage};
 use crate::scenario::BUILTINS;
 use bytes::Bytes;
 use offshoot_graph::{Piece, Shape, Type, Value};
-use offshoot_treatment::{Builtin, Cost, Fails, Fault, Input, Output, Registry, Role, Start, Takes, Treatment, Want};
+use offshoot_treatment::{
+    Builtin, Cost, Fails, Fault, Input, Output, Reads, Registry, Role, Start, Takes, Treatment, Want,
+};
 use std::sync::Arc;
 
 type Started = Result<Box<dyn Treatment>, Fault>;
@@ -34,6 +36,7 @@ pub fn registry(storage: Option<&Storage>) -> Registry {
             cost: Cost::Blocking,
             fails: Fails::Never,
             takes: Takes::Declared,
+            reads: Reads::All,
             start,
         });
     }

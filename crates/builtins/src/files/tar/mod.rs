@@ -9,7 +9,7 @@ use crate::support::state::Added;
 use crate::support::{Stage, drive, emit, room, scratch_fault};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, Value};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Takes};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::io::{self, Cursor, Read, Seek, Write};
@@ -32,6 +32,7 @@ pub const TAR: Entry = Entry {
     cost: Cost::Blocking,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let memory_bytes_max = BODY_BYTES_IN_MEMORY_MAX.min(start.value_bytes_max);
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use folders::{OpenFolders, is_inside};
 use offshoot_graph::file::MODE_BITS;
 use offshoot_graph::{FileForm, FileHeader, FileKind, FileTime, Piece};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
 use std::collections::{BTreeSet, VecDeque};
@@ -33,6 +33,7 @@ pub const UNTAR: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let is_first_form = FileForm::of_arguments(start.args) == FileForm::First;
         drive(start, Untar { limit: Limit::of(start), is_first_form, at: Place::default(), more: More::default() })

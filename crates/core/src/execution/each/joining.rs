@@ -1,10 +1,11 @@
 //! Copies the head item's outputs to the node's own, and moves on to the next item.
 
+use super::lingering::Joined;
 use super::{Item, Join};
 use crate::checkpoints::Pos;
 use crate::execution::Execution;
 use crate::execution::NodeId;
-use crate::streams::{Next, ReaderId};
+use crate::streams::{Next, Part, ReaderId, Reading};
 
 /// An item that is taken back further than this many of its own barriers starts its output again.
 const INNER_BARRIERS_MAX: usize = 64;
@@ -79,7 +80,7 @@ impl Execution {
         let dropping = each.ends[port].is_failure() || (each.stopping && is_result);
         loop {
             let (from, room) = (self.streams.pos(reader), if dropping { u64::MAX } else { self.streams.room(out) });
-            let next = self.streams.peek(reader, room);
+            let next = self.streams.look(reader, room, if is_result { Reading::References } else { Reading::Bytes });
             if matches!(next, Next::Pieces(_) | Next::End) && self.streams.take_news(reader, from) {
                 self.streams.freshen(out);
             }
@@ -95,10 +96,10 @@ impl Execution {
                 }
                 Next::Pieces(pieces) => {
                     self.streams.advance(reader, pieces[pieces.len() - 1].1);
-                    if !is_result {
-                        self.note_needed_failure(id, &pieces[0].0);
+                    if let (false, Part::Here(piece)) = (is_result, &pieces[0].0) {
+                        self.note_needed_failure(id, piece);
                     }
-                    self.streams.produce(out, pieces.into_iter().map(|(piece, _)| piece).filter(|_| !dropping));
+                    self.streams.forward(out, from, pieces.into_iter().filter(|_| !dropping));
                 }
             }
         }
@@ -118,16 +119,17 @@ impl Execution {
         self.streams.roll_back(self.nodes[id].outs[port], joined);
     }
 
-    /// Drops a joined item.
-    fn retire(&mut self, id: NodeId, mut item: Item) {
-        let checkpoint = item.done.take().expect("it is done");
+    /// Moves on from a joined item.
+    fn retire(&mut self, id: NodeId, item: Item) {
+        let checkpoint = item.done.clone().expect("it is done");
         let outer = &checkpoint.ins[usize::from(item.body.is_some())..];
         outer.iter().enumerate().for_each(|(at, &seen)| self.witness(self.nodes[id].inputs()[1 + at], seen));
-        self.drop_item(id, item);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
         let each = self.each(id);
-        (each.head, each.head_outs, each.rereads) = (each.head + 1, head_outs, 0);
-        each.head_is_needed = false;
+        let starts = std::mem::replace(&mut each.head_outs, head_outs);
+        (each.head, each.rereads, each.head_is_needed) = (each.head + 1, 0, false);
+        self.keep_or_drop(id, Joined { item, starts });
+        let each = self.each(id);
         each.sinks.extend(checkpoint.inner);
         if !each.stopping {
             (0..self.nodes[id].outs.len()).for_each(|port| self.streams.checkpoint_barrier(self.nodes[id].outs[port]));

@@ -6,7 +6,7 @@ use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::execution::{Consumer, NodeId, Parent};
 use crate::plan::Contents;
-use crate::streams::{Next, Remaking, StreamId};
+use crate::streams::{Next, Part, Remaking, StreamId, Streams};
 use offshoot_graph::{Piece, Shape, Type, Value, file, item};
 
 /// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
@@ -58,7 +58,9 @@ impl Execution {
         }
         let (reader, has_place) = (self.items_reader(id), self.has_place(id));
         let start = self.streams.pos(reader);
-        let piece = match self.streams.peek(reader, has_place.into()) {
+        let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
+        let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
+        let piece = match peek(&mut self.streams, reader, has_place.into()) {
             Next::Wait => return false,
             Next::Barrier => return true,
             Next::End => {
@@ -141,7 +143,7 @@ impl Execution {
         let eager = self.has_place(id) && (!self.each(id).stopping || self.runs_every_item(id));
         self.streams.set_eager(body, eager);
         let (from, room) = (self.streams.pos(reader), self.streams.room(body));
-        let pieces = match self.streams.peek(reader, room) {
+        let pieces = match self.streams.look(reader, room, self.streams.passing(reader, body)) {
             Next::Wait => return false,
             Next::Barrier => return true,
             // Only a failure ends a stream inside a file.
@@ -156,16 +158,17 @@ impl Execution {
         if self.streams.take_news(reader, from) {
             self.streams.freshen(body);
         }
-        for (piece, pos) in pieces {
+        for (part, pos) in pieces {
+            let from = self.streams.pos(reader);
             self.streams.advance(reader, pos);
-            if piece == Piece::FileEnd {
-                self.produce_file_edge(body, piece);
+            if matches!(part, Part::Here(Piece::FileEnd)) {
+                self.produce_file_edge(body, Piece::FileEnd);
                 self.streams.end_stream(body, End::Full);
                 self.each(id).filling = None;
                 self.wake(id);
                 break;
             }
-            self.streams.produce(body, [piece]);
+            self.streams.forward(body, from, [(part, pos)]);
         }
         true
     }

@@ -1,0 +1,110 @@
+//! Keeps a joined item for as long as its output is only on the engine that made it. If that engine is lost, this item
+//! alone runs again, from the input that it has kept.
+
+use super::Item;
+use crate::Time;
+use crate::checkpoints::{End, Pos};
+use crate::execution::{Execution, NodeId, State};
+use crate::plan::Contents;
+use crate::streams::StreamId;
+
+/// Past this many the oldest is dropped, and losing its engine would take the whole `each` back to it.
+const LINGERING_MAX: usize = 1024;
+/// The longest that an `each` whose outputs have ended waits for its items. Their reader may be waiting for it in turn.
+const LAST_ITEMS_PATIENCE: Time = Time::from_secs(10);
+
+pub(super) struct Joined {
+    pub item: Item,
+    /// Where its outputs begin in the node's.
+    pub starts: Vec<Pos>,
+}
+
+impl Execution {
+    pub(super) fn is_item_at_risk(&self, item: &Item) -> bool {
+        item.joins.iter().any(|join| self.streams.is_at_risk(self.streams.stream_of(join.reader)))
+    }
+
+    /// Takes the item that was the head. Going back to it must have nothing to undo but its place in the outputs.
+    pub(super) fn keep_or_drop(&mut self, id: NodeId, joined: Joined) {
+        let may_be_lost = self.nodes[id].step().contents.has(Contents::HAND_OFF) && self.is_item_at_risk(&joined.item);
+        let each = self.each(id);
+        let is_plain =
+            !each.stopping && !each.has_failed() && joined.item.done.as_ref().is_some_and(|it| it.inner.is_empty());
+        let keeps = is_plain && (may_be_lost || !each.lingering.is_empty());
+        each.lingering.push_back(joined);
+        self.drop_lingering(id, if keeps { LINGERING_MAX } else { 0 });
+    }
+
+    /// Drops the oldest items that are safe, and as many more as leaves `most`.
+    pub(super) fn drop_lingering(&mut self, id: NodeId, most: usize) {
+        while let Some(oldest) = self.each(id).lingering.pop_front() {
+            if self.each(id).lingering.len() < most && self.is_item_at_risk(&oldest.item) {
+                self.each(id).lingering.push_front(oldest);
+                self.lingering_eaches.insert(id);
+                return;
+            }
+            self.drop_item(id, oldest.item);
+        }
+    }
+
+    pub(in crate::execution) fn wake_lingering(&mut self) {
+        std::mem::take(&mut self.lingering_eaches).into_iter().for_each(|id| self.wake(id));
+    }
+
+    /// Once every item is joined: whether the node stays for those that linger, with its outputs ended. Inside another
+    /// item it doesn't, since that would hold up a place, and that item lingers itself.
+    pub(super) fn stays_for_last_items(&mut self, id: NodeId) -> bool {
+        let (now, read) = (self.now, self.streams.pos(self.items_reader(id)).end);
+        self.drop_lingering(id, LINGERING_MAX);
+        let each = self.each(id);
+        if each.lingering.is_empty() || read != End::Full || each.stopping {
+            return false;
+        }
+        if let Some(until) = each.ended_until {
+            return now < until;
+        }
+        if !self.item_numbers(id).is_empty() {
+            return false;
+        }
+        self.each(id).ended_until = Some(now + LAST_ITEMS_PATIENCE);
+        self.alarms.push_back((now + LAST_ITEMS_PATIENCE, id));
+        self.nodes[id].outs.iter().for_each(|&out| self.streams.end_stream(out, End::Full));
+        self.release_pools(id);
+        true
+    }
+
+    /// A reader needs an output again from `offset`. Says whether the items that linger can give it.
+    pub(in crate::execution) fn rejoin_from(&mut self, id: NodeId, out: StreamId, offset: u64) -> bool {
+        let port = self.nodes[id].port_of(out);
+        let State::Each(each) = &self.nodes[id].state else { return false };
+        let starts = each.lingering.iter().map(|joined| &joined.starts).chain([&each.head_outs]);
+        let before = starts.take_while(|starts| starts[port].offset <= offset).count() as u64;
+        let may_rejoin = before > 0 && !each.stopping && !each.has_failed() && self.streams.has_references(out);
+        if may_rejoin {
+            self.rejoin(id, each.head - each.lingering.len() as u64 + before - 1);
+        }
+        may_rejoin
+    }
+
+    /// Makes this item the head, with nothing of it joined.
+    pub(super) fn rejoin(&mut self, id: NodeId, number: u64) {
+        let each = self.each(id);
+        while each.head > number {
+            let Joined { item, starts } = each.lingering.pop_back().expect("it lingers");
+            each.items.push_front(item);
+            (each.head, each.head_outs) = (each.head - 1, starts);
+        }
+        (each.ended_until, each.checkpointed) = (None, each.checkpointed.min(number));
+        (each.head_is_needed, each.head_failure) = (false, None);
+        each.items.iter_mut().flat_map(|item| &mut item.joins).for_each(|join| join.barriers.clear());
+        let readers: Vec<_> = each.items.iter().flat_map(|item| &item.joins).map(|join| join.reader).collect();
+        let starts = each.head_outs.clone();
+        let node = &mut self.nodes[id];
+        while node.checkpoints.pop_if(|checkpoint| super::head_of(checkpoint) > number).is_some() {}
+        node.flushed = node.flushed.min(node.checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()));
+        node.outs.iter().zip(starts).for_each(|(&out, start)| self.streams.truncate(out, start));
+        readers.into_iter().for_each(|reader| self.streams.seek(reader, Pos::START));
+        self.note_dirty(id);
+        self.wake(id);
+    }
+}

@@ -1,0 +1,73 @@
+//! An engine that has finished its work stays as a *holder* while others may still fetch its output.
+
+use super::{Event, Placement, Purpose};
+use crate::EngineId;
+use crate::wire::{Body, Lease, ToRoot};
+
+/// How far this engine is from being let go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Service {
+    Working,
+    /// Its parent has no more work for it.
+    Holding,
+    /// It has told its parent that it holds nothing.
+    Empty,
+}
+
+impl Placement {
+    /// Lets a child go: at once, unless it has said that it may hold something.
+    pub(super) fn release_child(&mut self, engine: EngineId) {
+        match self.children.get_mut(&engine) {
+            Some(child) if child.may_hold => {
+                child.purpose = Purpose::Holder;
+                self.outbox.send(child.peer, Body::Lease(Lease::Dismiss));
+            }
+            Some(_) => self.remove_child(engine),
+            None => {}
+        }
+    }
+
+    fn remove_child(&mut self, engine: EngineId) {
+        self.children.remove(&engine);
+        self.outbox.tell_root(ToRoot::Release { engine });
+        self.events.push_back(Event::Gone(engine));
+    }
+
+    pub(super) fn on_empty(&mut self, engine: EngineId) {
+        if self.children.get(&engine).is_some_and(|child| child.purpose == Purpose::Holder) {
+            self.remove_child(engine);
+        }
+    }
+
+    /// Whether any engine below this one may hold something.
+    pub fn has_holders(&self) -> bool {
+        self.children.values().any(|child| child.may_hold)
+    }
+
+    /// Has a holder hand its chunks over now, because its place or its machine is wanted.
+    pub(super) fn recall_holder(&mut self, engine: EngineId) {
+        self.outbox.send(self.children[&engine].peer, Body::Lease(Lease::Recall));
+    }
+
+    pub(super) fn recall_holders(&mut self) {
+        let holders = self.children.iter().filter(|(_, child)| child.purpose == Purpose::Holder);
+        holders.map(|(&engine, _)| engine).collect::<Vec<_>>().into_iter().for_each(|it| self.recall_holder(it));
+    }
+
+    pub(super) fn on_dismissed(&mut self) {
+        self.service = Service::Holding;
+        self.pools.keys().collect::<Vec<_>>().into_iter().for_each(|pool| self.remove_pool(pool));
+        self.events.push_back(Event::Dismissed);
+        self.events.extend(self.leaving.then_some(Event::Recalled));
+    }
+
+    /// Whether it only waits to be rid of its own chunks.
+    pub fn is_holding(&self) -> bool {
+        self.service == Service::Holding && self.children.is_empty()
+    }
+
+    pub fn report_empty(&mut self) {
+        self.service = Service::Empty;
+        self.outbox.send(self.parent, Body::Lease(Lease::Empty));
+    }
+}

@@ -1,0 +1,213 @@
+//! Joins the streams to the shelf: lends their cells, fetches what readers need, and drops what is void.
+
+use super::buffer::{Found, Part};
+use super::shelf::{News, Reference};
+use super::{Event, ReaderId, StreamId, Streams};
+use crate::checkpoints::{Pos, Span};
+use crate::wire::{Accepts, ChunkName, Note};
+use crate::{Action, EngineId, Peer};
+use offshoot_graph::Piece;
+
+/// A stream is sent as bytes until it has this share of a chunk, so that a small result keeps no engine waiting.
+const INLINE_CHUNK_SHARE: u64 = 16;
+
+/// What a reader can use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reading {
+    Bytes,
+    /// Bytes, but it would rather stop before data that can be a reference.
+    Headers,
+    /// References too, where the stream has them.
+    References,
+    /// References in place of this engine's own bytes as well, since they are bound for other engines.
+    Lending,
+}
+
+impl Streams {
+    /// Whether some step on this engine reads the stream's bytes.
+    pub fn is_opened(&self, id: StreamId) -> bool {
+        self.streams[id].opened
+    }
+
+    /// Whether any of its data has ever been a reference.
+    pub fn has_references(&self, id: StreamId) -> bool {
+        self.streams[id].buffer.has_references()
+    }
+
+    /// Says that many items, or many engines, read the stream.
+    pub fn set_shared(&mut self, id: StreamId) {
+        self.streams[id].shared = true;
+    }
+
+    /// How a step that passes data on from `reader` to `out` should read.
+    pub fn passing(&self, reader: ReaderId, out: StreamId) -> Reading {
+        let is_shared = self.streams[self.readers[reader].stream].shared;
+        if is_shared && !self.is_opened(out) { Reading::Lending } else { Reading::References }
+    }
+
+    /// What an inbound stream would like to be sent.
+    pub(super) fn accepts(&self, id: StreamId) -> Accepts {
+        let stream = &self.streams[id];
+        match () {
+            () if self.shelf.is_crowded() || !self.direct => Accepts::OnlyBytes,
+            () if stream.opened || stream.taken_in || stream.is_block() => Accepts::Either,
+            () => Accepts::References,
+        }
+    }
+
+    pub(super) fn may_lend(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        let inline_bytes = (self.limits.chunk_bytes_max / INLINE_CHUNK_SHARE).max(self.limits.whole_bytes_max);
+        self.direct
+            && !stream.is_block()
+            && stream.head.offset > inline_bytes
+            && !self.shelf.is_crowded()
+            && !self.is_at_quota()
+    }
+
+    /// Whether lending must wait for the spool, because what is lent and not yet fetched has filled the memory.
+    pub(super) fn waits_to_lend(&mut self, id: StreamId) -> bool {
+        let waits = self.shelf.payload_bytes() > 0 && self.usage.memory >= self.limits.buffer_bytes;
+        if waits && !self.spool.is_idle() {
+            self.spool.wait_for_memory(id);
+        }
+        waits && !self.spool.is_idle()
+    }
+
+    /// Moves the bytes of one of a stream's cells to the shelf, and gives the reference that stands for them.
+    pub(super) fn shelve(&mut self, id: StreamId, start: Pos, end: Pos, bytes: &bytes::Bytes) -> Reference {
+        let stream = &mut self.streams[id];
+        let log = *stream.log.get_or_insert_with(|| self.outbox.new_id());
+        let name = ChunkName { engine: self.outbox.me.id, log, offset: start.offset };
+        let reference = self.shelf.shelve(name, Span::between(start, end), bytes, stream.shared);
+        stream.buffer.replace(start.offset, reference.clone());
+        self.account(id);
+        reference
+    }
+
+    /// Asks for the chunks that a reader will come to within its window.
+    pub(super) fn fetch_ahead(&mut self, id: ReaderId) {
+        let reader = &self.readers[id];
+        let stream = reader.stream;
+        let (from, to) = (reader.pos.offset.max(reader.fetched_to), reader.pos.offset + self.shared_window(stream));
+        let has_memory = self.usage.memory < self.limits.buffer_bytes / 8 * 7;
+        for (start, reference) in self.streams[stream].buffer.references_from(from) {
+            if start >= to || !has_memory || !self.shelf.may_prefetch() {
+                break;
+            }
+            self.shelf.want(reference.name, stream, true);
+            self.readers[id].fetched_to = start + reference.span.length;
+        }
+    }
+
+    /// For a check inside a chunk: whether its bytes are at hand. If not, the stream is served again when they are.
+    pub(super) fn awaits_chunk_at(&mut self, id: StreamId, offset: u64) -> bool {
+        let Found::Cells(cells, at) = self.streams[id].buffer.find(offset) else { return false };
+        matches!(&cells[at].part, Part::Far(reference) if self.shelf.want(reference.name, id, false).is_none())
+    }
+
+    /// Whether a reader has yet to read some of the stream whose bytes are only on other engines.
+    pub fn is_at_risk(&self, id: StreamId) -> bool {
+        self.streams[id].buffer.references_from(0).any(|(_, reference)| self.shelf.is_at_risk(reference.name))
+    }
+
+    /// Whether another engine may still come for something that this one holds or has lent.
+    pub fn is_needed(&self) -> bool {
+        self.shelf.is_needed()
+    }
+
+    pub fn close(&mut self) {
+        self.shelf.close();
+    }
+
+    pub fn recall(&mut self) {
+        self.shelf.recall();
+    }
+
+    pub fn on_gone(&mut self, engine: EngineId) {
+        self.shelf.on_gone(engine);
+        self.follow_shelf();
+    }
+
+    pub fn on_notes(&mut self, from: Peer, notes: Vec<Note>) {
+        notes.into_iter().for_each(|note| self.shelf.on_note(from, note));
+        self.follow_shelf();
+    }
+
+    pub fn on_chunk(&mut self, from: Peer, name: ChunkName, mut pieces: Vec<Piece>) {
+        let taken = match (pieces.pop(), pieces.is_empty()) {
+            (Some(Piece::Data(bytes)), true) => self.shelf.on_chunk(from, name, bytes),
+            _ => Err("a chunk that isn't one piece of data"),
+        };
+        self.events.extend(taken.err().map(|why| Event::Refused(from, why)));
+        self.follow_shelf();
+    }
+
+    pub fn tick_shelf(&mut self) {
+        self.shelf.tick();
+        self.serve_shelf();
+    }
+
+    pub fn has_shelf_work(&self) -> bool {
+        self.shelf.has_work()
+    }
+
+    pub fn serve_shelf(&mut self) {
+        while (self.shelf.has_excess_cache() || self.spooled_bytes() > self.spool_quota() / 2)
+            && self.shelf.evict(false)
+        {}
+        self.shelf.set_may_adopt(!self.is_at_quota());
+        self.shelf.work(&mut self.outbox, self.usage.memory, !self.spool.is_idle());
+        self.follow_shelf();
+    }
+
+    /// It must come after every call that may void a chunk, before any stream is read.
+    pub(super) fn follow_shelf(&mut self) {
+        let (mut has_voided, mut has_taken) = (false, false);
+        for news in self.shelf.take_news() {
+            match news {
+                News::Arrived(stream) => self.touch(stream),
+                News::Voided => has_voided = true,
+                News::Taken => has_taken = true,
+            }
+        }
+        if has_voided {
+            let lending = self.streams.iter().filter(|(_, stream)| stream.buffer.has_references()).map(|(id, _)| id);
+            lending.collect::<Vec<_>>().into_iter().for_each(|id| self.drop_void(id));
+        }
+        self.events.extend(has_taken.then_some(Event::Fetched));
+        self.account_shelf();
+    }
+
+    /// What is void leaves a gap. An inbound stream asks for it again at once, and keeps what came before.
+    fn drop_void(&mut self, id: StreamId) {
+        let pin = self.pin(id);
+        let stream = &mut self.streams[id];
+        let dropped = stream.buffer.drop_references(|name| !self.shelf.contains(name), &mut self.spool.dropped);
+        if dropped.is_empty() {
+            return;
+        }
+        let is_flowing = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
+        let unread = dropped.into_iter().find(|&(_, end)| end > pin).map(|(start, _)| start);
+        if let Some(start) = unread.filter(|_| is_flowing) {
+            self.close_channel(id);
+            self.truncate(id, start);
+        }
+        self.drop_pages();
+        self.account(id);
+        self.touch(id);
+    }
+
+    /// Spills the next chunks, if they have been read or `even_unread`.
+    pub(super) fn write_shelf_page(&mut self, even_unread: bool) -> bool {
+        let Some((bytes, _)) = self.shelf.next_page().filter(|&(_, is_read)| is_read || even_unread) else {
+            return false;
+        };
+        if !self.begin_write(bytes) {
+            return false;
+        }
+        let page = self.outbox.new_id();
+        self.outbox.act(Action::WritePage { page, pieces: self.shelf.begin_page(page) });
+        true
+    }
+}

@@ -1,0 +1,255 @@
+//! Gets the bytes of borrowed chunks: from their holder, or from an engine that it points to.
+
+use super::{News, Shelf};
+use crate::checkpoints::Span;
+use crate::streams::StreamId;
+use crate::validation::{Validity, require};
+use crate::wire::{ChunkName, Note};
+use crate::{EngineId, Peer, Time};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// An engine in a line that says nothing for this long is passed over. It isn't given up, so a mistake costs little.
+const SILENCE_MAX: Time = Time::from_secs(1);
+/// So is one that only ever says that the chunks are coming. Two engines may each have been pointed to the other.
+const COMING_MAX: Time = Time::from_secs(8);
+const SHUNNING: Time = Time::from_secs(10);
+const REVIEW_INTERVAL: Time = Time::from_millis(250);
+/// How often a lender is asked about a chunk that its holder doesn't have.
+const LOST_INTERVAL: Time = Time::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fetch {
+    No,
+    /// For memory.
+    Queued,
+    From(EngineId),
+    /// It waits for its lender to say where the chunk is.
+    Lost,
+}
+
+/// An engine that has been asked for chunks.
+#[derive(Debug)]
+struct Supplier {
+    asked: BTreeSet<ChunkName>,
+    heard_at: Time,
+    served_at: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Fetches {
+    /// Those that a reader waits for, and those that have been recalled.
+    urgent: VecDeque<ChunkName>,
+    recalled: VecDeque<ChunkName>,
+    /// The bytes that have been asked for.
+    pub bytes: u64,
+    suppliers: BTreeMap<EngineId, Supplier>,
+    /// Engines that were passed over, and until when.
+    shunned: BTreeMap<EngineId, Time>,
+    /// The holders that may point others to this engine.
+    referrers: BTreeSet<Peer>,
+    lost: BTreeSet<ChunkName>,
+    lost_at: Time,
+    review_at: Option<Time>,
+    /// Whether the spool has room for recalled chunks.
+    pub may_adopt: bool,
+}
+
+impl Fetches {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.review_at
+    }
+}
+
+impl Shelf {
+    /// Whether there is room to fetch what no reader waits for yet.
+    pub fn may_prefetch(&self) -> bool {
+        self.fetches.urgent.is_empty() && self.fetches.bytes < self.limits.buffer_bytes / 3
+    }
+
+    pub fn set_may_adopt(&mut self, may_adopt: bool) {
+        self.fetches.may_adopt = may_adopt;
+    }
+
+    /// Gives the chunk's bytes, or has the stream served again once they are in memory.
+    pub fn want(&mut self, name: ChunkName, place: StreamId, is_prefetch: bool) -> Option<Bytes> {
+        let entry = self.entries.get_mut(&name).expect("a void chunk is in no stream");
+        if entry.bytes.is_some() || entry.wanted.contains(&place) {
+            return entry.bytes.clone();
+        }
+        entry.wanted.push(place);
+        match entry.fetch {
+            _ if entry.page.is_some() => self.load_soon(name),
+            Fetch::No | Fetch::Queued if is_prefetch => self.ask(name, None, true),
+            Fetch::No | Fetch::Queued => {
+                entry.fetch = Fetch::Queued;
+                self.fetches.urgent.push_back(name);
+            }
+            Fetch::From(_) | Fetch::Lost => {}
+        }
+        self.touch(name);
+        None
+    }
+
+    pub(super) fn fetch_later(&mut self, name: ChunkName) {
+        if let Some(entry) = self.entries.get_mut(&name).filter(|it| it.fetch == Fetch::No && !it.is_here()) {
+            entry.fetch = Fetch::Queued;
+            self.fetches.recalled.push_back(name);
+        }
+    }
+
+    /// The chunk has a new holder, or its copy here is gone.
+    pub(super) fn fetch_again(&mut self, name: ChunkName) {
+        let entry = &self.entries[&name];
+        if !entry.is_here() && (entry.is_asked_for() || !matches!(entry.fetch, Fetch::No | Fetch::Queued)) {
+            self.ask(name, None, false);
+        }
+    }
+
+    pub(super) fn start_fetches(&mut self, memory: u64, is_spilling: bool) {
+        let buffer = self.limits.buffer_bytes;
+        // A full memory that nothing is about to free must not starve the reader that would.
+        while (self.fetches.bytes == 0 && !is_spilling)
+            || (self.fetches.bytes < buffer / 3 && memory + self.fetches.bytes < buffer)
+        {
+            let may_adopt = self.fetches.may_adopt && self.fetches.bytes <= buffer / 16 && memory < buffer / 4 * 3;
+            let next = self.fetches.urgent.pop_front().or_else(|| self.fetches.recalled.pop_front_if(|_| may_adopt));
+            let Some(name) = next else { break };
+            if self.entries.get(&name).is_some_and(|entry| entry.fetch == Fetch::Queued) {
+                self.ask(name, None, true);
+            }
+        }
+        if !self.fetches.recalled.is_empty() {
+            self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
+        }
+    }
+
+    /// Asks `other` for a chunk, or else its holder.
+    fn ask(&mut self, name: ChunkName, other: Option<Peer>, may_redirect: bool) {
+        self.cancel_fetch(name);
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        let (from, may_redirect) = (other.unwrap_or(entry.holder), may_redirect && entry.shared);
+        entry.fetch = Fetch::From(from.id);
+        self.fetches.bytes += entry.span.length;
+        if entry.shared {
+            self.fetches.referrers.insert(entry.holder);
+        }
+        let fresh = || Supplier { asked: BTreeSet::new(), heard_at: self.now, served_at: self.now };
+        self.fetches.suppliers.entry(from.id).or_insert_with(fresh).asked.insert(name);
+        if other.is_some() {
+            self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
+        }
+        self.tell(from, Note::Fetch { name, may_redirect });
+    }
+
+    pub(super) fn cancel_fetch(&mut self, name: ChunkName) {
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        match std::mem::replace(&mut entry.fetch, Fetch::No) {
+            Fetch::From(engine) => {
+                self.fetches.bytes -= entry.span.length;
+                let supplier = self.fetches.suppliers.get_mut(&engine).expect("it has been asked");
+                supplier.asked.remove(&name);
+                if supplier.asked.is_empty() {
+                    self.fetches.suppliers.remove(&engine);
+                }
+            }
+            Fetch::Lost => _ = self.fetches.lost.remove(&name),
+            Fetch::No | Fetch::Queued => {}
+        }
+    }
+
+    fn is_asked(&self, engine: EngineId, name: ChunkName) -> bool {
+        self.entries.get(&name).is_some_and(|entry| entry.fetch == Fetch::From(engine))
+    }
+
+    pub(super) fn hear_from(&mut self, engine: EngineId) {
+        self.fetches.suppliers.get_mut(&engine).into_iter().for_each(|supplier| supplier.heard_at = self.now);
+    }
+
+    pub(super) fn on_redirect(&mut self, from: Peer, name: ChunkName, to: Peer) {
+        if self.is_asked(from.id, name) {
+            let is_shunned = self.fetches.shunned.get(&to.id).is_some_and(|&until| self.now < until);
+            self.ask(name, Some(to).filter(|_| !is_shunned && to.id != self.me.id), false);
+        }
+    }
+
+    pub(super) fn on_missing(&mut self, from: Peer, name: ChunkName) {
+        if self.is_asked(from.id, name) {
+            self.pass_over(from.id, name);
+        }
+    }
+
+    /// The chunk is not to be had from the engine that was asked.
+    fn pass_over(&mut self, engine: EngineId, name: ChunkName) {
+        if self.entries[&name].holder.id != engine {
+            return self.ask(name, None, false);
+        }
+        self.cancel_fetch(name);
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        entry.fetch = Fetch::Lost;
+        entry.lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
+        self.fetches.lost.insert(name);
+        self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
+    }
+
+    pub(super) fn stop_fetching_from(&mut self, engine: EngineId) {
+        self.fetches.referrers.retain(|referrer| referrer.id != engine);
+        self.fetches.shunned.insert(engine, self.now + SHUNNING);
+        let asked = self.fetches.suppliers.get(&engine).map(|supplier| supplier.asked.clone());
+        asked.into_iter().flatten().for_each(|name| self.pass_over(engine, name));
+    }
+
+    pub(super) fn review_fetches(&mut self) {
+        let now = self.now;
+        if self.fetches.review_at.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        self.fetches.shunned.retain(|_, until| now < *until);
+        let (mut late, mut in_line) = (Vec::new(), false);
+        for (&engine, supplier) in &self.fetches.suppliers {
+            let redirected = supplier.asked.iter().filter(|name| self.entries[name].holder.id != engine);
+            if now >= (supplier.heard_at + SILENCE_MAX).min(supplier.served_at + COMING_MAX) {
+                late.extend(redirected.map(|&name| (engine, name)));
+            } else {
+                in_line |= redirected.count() > 0;
+            }
+        }
+        for (engine, name) in late {
+            self.fetches.shunned.insert(engine, now + SHUNNING);
+            self.ask(name, None, false);
+        }
+        if !self.fetches.lost.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL {
+            self.fetches.lost_at = now;
+            for name in self.fetches.lost.clone() {
+                self.entries[&name].lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
+            }
+        }
+        if in_line || !self.fetches.lost.is_empty() {
+            self.fetches.review_at = Some(now + REVIEW_INTERVAL);
+        }
+    }
+
+    pub(super) fn withdraw(&mut self) {
+        std::mem::take(&mut self.fetches.referrers).into_iter().for_each(|holder| self.tell(holder, Note::Withdrawn));
+    }
+
+    pub fn on_chunk(&mut self, from: Peer, name: ChunkName, bytes: Bytes) -> Validity {
+        self.tell(from, Note::Received(bytes.len() as u64));
+        if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
+            (supplier.heard_at, supplier.served_at) = (self.now, self.now);
+        }
+        let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch != Fetch::No) else { return Ok(()) };
+        require(Span::of(&bytes) == entry.span, "data that doesn't match its digest")?;
+        self.store(name, bytes);
+        self.deliver(name);
+        Ok(())
+    }
+
+    /// Gives a chunk that has come into memory to all that wait for it.
+    pub(super) fn deliver(&mut self, name: ChunkName) {
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        self.news.extend(entry.wanted.drain(..).map(News::Arrived));
+        std::mem::take(&mut entry.askers).into_iter().for_each(|asker| self.queue_chunk(asker, name));
+        self.touch(name);
+    }
+}

@@ -1,0 +1,161 @@
+//! Who has lent a chunk to whom, and what becomes of it when one of them is gone.
+
+use super::{News, Party, Reference, Shelf};
+use crate::checkpoints::Span;
+use crate::wire::{ChunkName, Loan, Note};
+use crate::{EngineId, Peer, Time};
+use bytes::Bytes;
+
+/// An engine that has no more work stays for its chunks until nobody has touched them for this long.
+const IDLE_HOLDER_PATIENCE: Time = Time::from_secs(5);
+
+impl Shelf {
+    /// Takes in bytes of this engine's own, unless it has them already.
+    pub fn shelve(&mut self, name: ChunkName, span: Span, bytes: &Bytes, shared: bool) -> Reference {
+        if !self.entry(Loan { name, span, holder: self.me, shared }).is_here() {
+            self.store(name, bytes.clone());
+            self.deliver(name);
+        }
+        self.refer(name, shared)
+    }
+
+    pub fn lend(&mut self, reference: &Reference, to: Peer) -> Loan {
+        let entry = self.entries.get_mut(&reference.name).expect("a void chunk is in no stream");
+        self.lent += usize::from(entry.borrowers.is_empty());
+        match entry.borrowers.iter_mut().find(|borrower| borrower.peer.id == to.id) {
+            Some(borrower) => (borrower.loans, borrower.taken) = (borrower.loans + 1, false),
+            None => entry.borrowers.push(Party { peer: to, loans: 1, taken: false }),
+        }
+        self.active_at = self.now;
+        Loan { name: reference.name, span: entry.span, holder: entry.holder, shared: reference.shared }
+    }
+
+    /// Whether the loan agrees with what is known of its chunk.
+    pub fn fits(&self, loan: &Loan) -> bool {
+        self.entries.get(&loan.name).is_none_or(|entry| entry.span == loan.span)
+    }
+
+    pub fn borrow(&mut self, from: Peer, loan: Loan) -> Reference {
+        let me = self.me.id;
+        let entry = self.entry(loan);
+        let is_own = entry.holder.id == me && entry.is_here();
+        match &mut entry.lender {
+            Some(lender) if lender.peer.id == from.id => (lender.loans, lender.taken) = (lender.loans + 1, false),
+            // One lender is enough, and a second might be a borrower of ours.
+            lender if lender.is_some() || is_own => self.tell(from, Note::Release { name: loan.name, loans: 1 }),
+            lender => (*lender, entry.holder) = (Some(Party { peer: from, loans: 1, taken: false }), loan.holder),
+        }
+        self.refer(loan.name, loan.shared)
+    }
+
+    pub(super) fn on_returned(&mut self, from: Peer, name: ChunkName, loans: u32, is_released: bool) {
+        self.active_at = self.now;
+        let Some(entry) = self.entries.get_mut(&name) else { return };
+        let Some(at) = entry.borrowers.iter().position(|borrower| borrower.peer.id == from.id) else { return };
+        let borrower = &mut entry.borrowers[at];
+        if !is_released {
+            borrower.taken = borrower.loans == loans;
+        } else if borrower.loans > loans {
+            borrower.loans -= loans;
+        } else {
+            entry.borrowers.swap_remove(at);
+            self.lent -= usize::from(entry.borrowers.is_empty());
+        }
+        self.touch(name);
+    }
+
+    pub(super) fn on_lost(&mut self, from: Peer, name: ChunkName) {
+        let entry = self.entries.get(&name).filter(|it| it.borrowers.iter().any(|it| it.peer.id == from.id));
+        match entry.map(|entry| (entry.holder, entry.lender)) {
+            None => self.tell(from, Note::Void(name)),
+            Some((holder, lender)) => {
+                self.tell(from, Note::Moved { name, holder });
+                lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
+            }
+        }
+    }
+
+    fn is_lender(&self, engine: EngineId, name: ChunkName) -> bool {
+        self.entries.get(&name).and_then(|entry| entry.lender).is_some_and(|lender| lender.peer.id == engine)
+    }
+
+    pub(super) fn on_moved(&mut self, from: Peer, name: ChunkName, holder: Peer) {
+        if self.is_lender(from.id, name) {
+            self.set_holder(name, holder);
+        }
+    }
+
+    fn set_holder(&mut self, name: ChunkName, holder: Peer) {
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        if std::mem::replace(&mut entry.holder, holder) != holder {
+            entry.borrowers.clone().into_iter().for_each(|it| self.tell(it.peer, Note::Moved { name, holder }));
+            self.fetch_again(name);
+        }
+    }
+
+    pub(super) fn on_void(&mut self, from: EngineId, name: ChunkName) {
+        if self.is_lender(from, name) {
+            self.lose_lender(name);
+        }
+    }
+
+    /// From now on the chunk is this engine's own, or nobody's.
+    pub(super) fn lose_lender(&mut self, name: ChunkName) {
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        (entry.lender, entry.recalled) = (None, false);
+        if !entry.is_here() {
+            return self.remove(name);
+        }
+        if entry.is_referred_to() {
+            self.set_holder(name, self.me);
+            self.news.push(News::Taken);
+        }
+        self.touch(name);
+    }
+
+    pub(super) fn end_loans_with(&mut self, engine: EngineId) {
+        let mut names = Vec::new();
+        for (&name, entry) in &mut self.entries {
+            let borrowers = entry.borrowers.len();
+            entry.borrowers.retain(|borrower| borrower.peer.id != engine);
+            self.lent -= usize::from(borrowers > 0 && entry.borrowers.is_empty());
+            if entry.borrowers.len() < borrowers || entry.lender.is_some_and(|lender| lender.peer.id == engine) {
+                names.push(name);
+            }
+        }
+        for name in names {
+            self.on_void(engine, name);
+            self.touch(name);
+        }
+    }
+
+    /// This engine has no more work. It stays only for what others have borrowed or asked for.
+    pub fn close(&mut self) {
+        (self.is_closing, self.active_at) = (true, self.now);
+        self.withdraw();
+        self.entries.keys().for_each(|&name| self.touch(name));
+    }
+
+    pub(super) fn recall_due(&self) -> Option<Time> {
+        (self.is_closing && self.lent > 0).then(|| self.active_at + IDLE_HOLDER_PATIENCE)
+    }
+
+    /// Asks every borrower to take its own copy, so that this engine can go.
+    pub fn recall(&mut self) {
+        self.active_at = self.now;
+        let mut borrowers: Vec<Peer> = self.entries.values().flat_map(|it| &it.borrowers).map(|it| it.peer).collect();
+        borrowers.sort_unstable();
+        borrowers.dedup();
+        borrowers.into_iter().for_each(|borrower| self.tell(borrower, Note::Recall));
+    }
+
+    pub(super) fn on_recall(&mut self, from: Peer) {
+        let lent = self.entries.iter_mut().filter(|(_, entry)| entry.lender.is_some_and(|it| it.peer.id == from.id));
+        let recalled =
+            lent.filter_map(|(&name, entry)| (!std::mem::replace(&mut entry.recalled, true)).then_some(name));
+        for name in recalled.collect::<Vec<_>>() {
+            self.fetch_later(name);
+            self.touch(name);
+        }
+    }
+}

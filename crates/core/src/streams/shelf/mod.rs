@@ -1,0 +1,330 @@
+//! Chunks that travel by reference. An engine that would only pass data on is sent a [`Loan`] in its place, and the one
+//! that needs the bytes fetches them from their holder.
+//!
+//! - A loan goes wherever the data would have gone, so order, credit, barriers and rollbacks work as they do for bytes.
+//! - Each engine on the way has one *lender*, and keeps the chunk for its *borrowers* until they release it.
+//! - A chunk is *void* only on its lender's word, or when that is gone. It then leaves a gap, like a lost page.
+//! - A holder sends a shared chunk once. It points each later engine to the one before, so they form a line.
+
+mod fetching;
+mod loans;
+mod serving;
+mod storing;
+
+use super::StreamId;
+use crate::checkpoints::Span;
+use crate::outbox::Outbox;
+use crate::wire::{Body, ChunkName, Loan, Note};
+use crate::{EngineId, Limits, Peer, Time};
+use bytes::Bytes;
+use fetching::{Fetch, Fetches};
+use serving::Serving;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use storing::Storage;
+
+/// What keeping track of one chunk costs.
+const ENTRY_BYTES: u64 = 320;
+
+/// A chunk, as a stream on this engine holds it.
+#[derive(Clone, Debug)]
+pub(crate) struct Reference {
+    pub(super) name: ChunkName,
+    pub(super) span: Span,
+    pub(super) shared: bool,
+    _held: Arc<Token>,
+    /// Until the stream's readers have passed it.
+    unread: Option<Arc<Token>>,
+}
+
+impl Reference {
+    pub(super) fn pass(&mut self) {
+        self.unread = None;
+    }
+}
+
+/// Has its chunk looked at again when the last copy of it is dropped.
+#[derive(Debug)]
+struct Token(ChunkName, Arc<Mutex<Vec<ChunkName>>>);
+
+impl Drop for Token {
+    fn drop(&mut self) {
+        self.1.lock().expect("nothing panics under it").push(self.0);
+    }
+}
+
+/// An engine at the other end of some loans of one chunk.
+#[derive(Clone, Copy, Debug)]
+struct Party {
+    peer: Peer,
+    /// Those that haven't been released.
+    loans: u32,
+    /// Whether the borrower has said that it has read it.
+    taken: bool,
+}
+
+#[derive(Debug)]
+struct Entry {
+    span: Span,
+    holder: Peer,
+    shared: bool,
+    held: Weak<Token>,
+    unread: Weak<Token>,
+    lender: Option<Party>,
+    borrowers: Vec<Party>,
+    bytes: Option<Bytes>,
+    page: Option<u64>,
+    fetch: Fetch,
+    /// The streams whose readers wait for its bytes.
+    wanted: Vec<StreamId>,
+    /// Whether its lender has recalled it.
+    recalled: bool,
+    /// Engines that wait for it, and the last that asked.
+    askers: Vec<Peer>,
+    last_asker: Option<Peer>,
+    /// How many times it is queued to be sent.
+    queued: u32,
+    /// Its place in the queues of what to spill and evict.
+    rank: storing::Rank,
+}
+
+impl Entry {
+    fn is_here(&self) -> bool {
+        self.bytes.is_some() || self.page.is_some()
+    }
+
+    /// Whether some reader, here or further on, has yet to read it.
+    fn is_unread(&self) -> bool {
+        self.unread.strong_count() > 0 || self.borrowers.iter().any(|borrower| !borrower.taken)
+    }
+
+    fn is_referred_to(&self) -> bool {
+        self.held.strong_count() > 0 || !self.borrowers.is_empty()
+    }
+
+    fn is_asked_for(&self) -> bool {
+        !self.wanted.is_empty() || !self.askers.is_empty() || self.queued > 0
+    }
+}
+
+/// What the streams must hear.
+#[derive(Debug)]
+pub(super) enum News {
+    /// A chunk that the stream's readers wait for is in memory.
+    Arrived(StreamId),
+    /// Some chunks have become void.
+    Voided,
+    /// Some chunks that were unread no longer depend on another engine.
+    Taken,
+}
+
+pub(super) struct Shelf {
+    me: Peer,
+    limits: Limits,
+    now: Time,
+    entries: BTreeMap<ChunkName, Entry>,
+    /// Chunks to look at again.
+    changed: Arc<Mutex<Vec<ChunkName>>>,
+    /// How many entries have borrowers.
+    lent: usize,
+    /// When a borrower last did anything with a loan.
+    active_at: Time,
+    /// Whether this engine has no more work, and only waits to be rid of its chunks.
+    is_closing: bool,
+    fetches: Fetches,
+    serving: Serving,
+    storage: Storage,
+    notes: BTreeMap<EngineId, (Peer, Vec<Note>)>,
+    news: Vec<News>,
+}
+
+impl Shelf {
+    pub fn new(me: Peer, limits: Limits, now: Time) -> Self {
+        let (entries, changed, fetches, serving, storage, notes, news) = Default::default();
+        let (lent, active_at, is_closing) = (0, now, false);
+        Self { me, limits, now, entries, changed, lent, active_at, is_closing, fetches, serving, storage, notes, news }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// What it takes of the engine's memory.
+    pub fn memory(&self) -> u64 {
+        self.storage.memory + self.entries.len() as u64 * self.entry_bytes()
+    }
+
+    pub fn payload_bytes(&self) -> u64 {
+        self.storage.memory
+    }
+
+    /// In proportion where the limits are tiny.
+    fn entry_bytes(&self) -> u64 {
+        ENTRY_BYTES.min(self.limits.lend_bytes_min / 8)
+    }
+
+    /// Whether it keeps track of as many chunks as it should.
+    pub fn is_crowded(&self) -> bool {
+        (self.entries.len() - self.storage.cached.len()) as u64 * self.entry_bytes() >= self.limits.buffer_bytes / 8
+    }
+
+    pub fn contains(&self, name: ChunkName) -> bool {
+        self.entries.contains_key(&name)
+    }
+
+    pub fn bytes(&self, name: ChunkName) -> Option<Bytes> {
+        self.entries.get(&name)?.bytes.clone()
+    }
+
+    /// Whether a reader has yet to read the chunk, and its bytes are only on another engine.
+    pub fn is_at_risk(&self, name: ChunkName) -> bool {
+        self.entries.get(&name).is_some_and(|entry| entry.is_unread() && !entry.is_here())
+    }
+
+    /// Whether another engine may still come for something.
+    pub fn is_needed(&self) -> bool {
+        self.lent > 0 || !self.serving.is_idle() || (!self.is_closing && !self.storage.cached.is_empty())
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.notes.is_empty() || !self.changed.lock().expect("nothing panics under it").is_empty()
+    }
+
+    pub fn take_news(&mut self) -> Vec<News> {
+        std::mem::take(&mut self.news)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        [self.fetches.poll_timeout(), self.serving.poll_timeout(), self.recall_due()].into_iter().flatten().min()
+    }
+
+    pub fn tick(&mut self) {
+        self.review_fetches();
+        self.reassure_askers();
+        if self.recall_due().is_some_and(|due| due <= self.now) {
+            self.recall();
+        }
+    }
+
+    /// Does all that is due, and sends what it has to say. `memory` is what the whole engine holds, and `is_spilling` whether
+    /// that is about to fall.
+    pub fn work(&mut self, outbox: &mut Outbox, memory: u64, is_spilling: bool) {
+        loop {
+            let changed = std::mem::take(&mut *self.changed.lock().expect("nothing panics under it"));
+            if changed.is_empty() {
+                break;
+            }
+            changed.into_iter().for_each(|name| self.review(name));
+        }
+        self.start_fetches(memory, is_spilling);
+        self.send_chunks(outbox);
+        self.start_loads(outbox);
+        for (to, notes) in std::mem::take(&mut self.notes).into_values() {
+            outbox.send(to, Body::Lending(notes));
+        }
+    }
+
+    pub fn on_note(&mut self, from: Peer, note: Note) {
+        match note {
+            Note::Taken { name, loans } => self.on_returned(from, name, loans, false),
+            Note::Release { name, loans } => self.on_returned(from, name, loans, true),
+            Note::Lost(name) => self.on_lost(from, name),
+            Note::Moved { name, holder } => self.on_moved(from, name, holder),
+            Note::Void(name) => self.on_void(from.id, name),
+            Note::Recall => self.on_recall(from),
+            Note::Fetch { name, may_redirect } => self.on_fetch(from, name, may_redirect),
+            Note::Received(bytes) => self.on_received(from, bytes),
+            Note::Withdrawn => self.on_withdrawn(from.id),
+            Note::Redirect { name, to } => self.on_redirect(from, name, to),
+            Note::Missing(name) => self.on_missing(from, name),
+            Note::Coming => self.hear_from(from.id),
+        }
+    }
+
+    pub fn on_gone(&mut self, engine: EngineId) {
+        self.notes.remove(&engine);
+        self.stop_serving(engine);
+        self.stop_fetching_from(engine);
+        self.end_loans_with(engine);
+    }
+
+    fn tell(&mut self, to: Peer, note: Note) {
+        self.notes.entry(to.id).or_insert_with(|| (to, Vec::new())).1.push(note);
+    }
+
+    fn touch(&self, name: ChunkName) {
+        self.changed.lock().expect("nothing panics under it").push(name);
+    }
+
+    fn entry(&mut self, Loan { name, span, holder, shared }: Loan) -> &mut Entry {
+        self.touch(name);
+        let entry = self.entries.entry(name).or_insert_with(|| Entry {
+            span,
+            holder,
+            shared,
+            held: Weak::new(),
+            unread: Weak::new(),
+            lender: None,
+            borrowers: Vec::new(),
+            bytes: None,
+            page: None,
+            fetch: Fetch::No,
+            wanted: Vec::new(),
+            recalled: false,
+            askers: Vec::new(),
+            last_asker: None,
+            queued: 0,
+            rank: storing::Rank::None,
+        });
+        entry.shared |= shared;
+        entry
+    }
+
+    /// A reference that has yet to be read.
+    pub fn refer(&mut self, name: ChunkName, shared: bool) -> Reference {
+        self.touch(name);
+        let entry = self.entries.get_mut(&name).expect("a void chunk is in no stream");
+        let [held, unread] = [&mut entry.held, &mut entry.unread].map(|weak| {
+            let token = weak.upgrade().unwrap_or_else(|| Arc::new(Token(name, self.changed.clone())));
+            *weak = Arc::downgrade(&token);
+            token
+        });
+        Reference { name, span: entry.span, shared, _held: held, unread: Some(unread) }
+    }
+
+    /// Brings a chunk's loans, and what is kept of it, into line with what needs it.
+    fn review(&mut self, name: ChunkName) {
+        let Some(entry) = self.entries.get_mut(&name) else { return };
+        let (is_referred_to, is_unread) = (entry.is_referred_to(), entry.is_unread());
+        // With its own copy this engine needs no lender, and the holder can drop its. Borrowers would have to move too.
+        let is_adopted = entry.is_here() && (entry.recalled || entry.borrowers.is_empty());
+        if let Some(lender) = entry.lender.take_if(|_| is_adopted || (!is_referred_to && entry.askers.is_empty())) {
+            self.tell(lender.peer, Note::Release { name, loans: lender.loans });
+            self.news.push(News::Taken);
+            return self.lose_lender(name);
+        }
+        if let Some(lender) = entry.lender.as_mut().filter(|lender| !lender.taken && !is_unread) {
+            lender.taken = true;
+            let (to, loans) = (lender.peer, lender.loans);
+            self.tell(to, Note::Taken { name, loans });
+        }
+        let entry = &self.entries[&name];
+        if !is_unread || entry.is_here() {
+            self.news.push(News::Taken);
+        }
+        let is_cached = entry.shared && entry.is_here() && !self.is_closing;
+        if is_referred_to || entry.is_asked_for() || is_cached { self.rank(name) } else { self.remove(name) }
+    }
+
+    fn remove(&mut self, name: ChunkName) {
+        self.cancel_fetch(name);
+        self.discard(name);
+        let entry = self.entries.remove(&name).expect("the chunk exists");
+        self.lent -= usize::from(!entry.borrowers.is_empty());
+        entry.borrowers.iter().for_each(|borrower| self.tell(borrower.peer, Note::Void(name)));
+        entry.askers.iter().for_each(|&asker| self.tell(asker, Note::Missing(name)));
+        if entry.is_referred_to() {
+            self.news.push(News::Voided);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What engines say about chunks that travel by reference.
+
+use crate::checkpoints::Span;
+use crate::{EngineId, Peer};
+use serde::{Deserialize, Serialize};
+
+/// Names some bytes for ever: the engine that first lent them, one attempt at one of its streams, and their offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ChunkName {
+    pub engine: EngineId,
+    pub log: u64,
+    pub offset: u64,
+}
+
+/// Stands in for a piece of data. Whoever receives one has *borrowed* the chunk, and must release it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Loan {
+    pub name: ChunkName,
+    pub span: Span,
+    /// Where to fetch it.
+    pub holder: Peer,
+    /// Whether other engines, or other items, are likely to want it too.
+    pub shared: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// To a lender: nothing here has yet to read it, of the `loans` that it has been lent so far.
+    Taken {
+        name: ChunkName,
+        loans: u32,
+    },
+    /// To a lender: it gives back this many loans.
+    Release {
+        name: ChunkName,
+        loans: u32,
+    },
+    /// To a lender: its holder doesn't have it.
+    Lost(ChunkName),
+    /// To a borrower: fetch it here from now on.
+    Moved {
+        name: ChunkName,
+        holder: Peer,
+    },
+    /// To a borrower: it is not to be had.
+    Void(ChunkName),
+    /// To a borrower: take a copy of all that you have borrowed from me, and release it.
+    Recall,
+    /// To a holder. If `may_redirect`, it may name another engine that has asked for the chunk.
+    Fetch {
+        name: ChunkName,
+        may_redirect: bool,
+    },
+    /// To a holder: this much of what it sent has arrived.
+    Received(u64),
+    /// To a holder: send nobody to me any more.
+    Withdrawn,
+    Redirect {
+        name: ChunkName,
+        to: Peer,
+    },
+    Missing(ChunkName),
+    /// What you have asked me for is on its way to me.
+    Coming,
+}
