@@ -123,7 +123,8 @@ pub(crate) struct Streams {
 impl Streams {
     pub fn new(outbox: Outbox, settings: &Settings, now: Time) -> Self {
         Self {
-            shelf: Shelf::new(outbox.me, settings.limits.clone(), now),
+            // Longer than a lease, so that data stays where it is while a reader's engine is given up.
+            shelf: Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now),
             shelf_usage: Usage::default(),
             shelf_spooled: 0,
             limits: settings.limits.clone(),
@@ -385,6 +386,12 @@ impl Streams {
         if reader.sender.is_some() {
             return self.send_batches(id);
         }
+        let (stream, is_active) = (&self.streams[reader.stream], reader.mode == Mode::Active);
+        // A reader that has begun to fetch goes on as more references come, even while its step is busy.
+        if stream.opened && is_active && reader.fetched_to > 0 {
+            self.fetch_ahead(id);
+        }
+        let reader = &self.readers[id];
         let stream = &self.streams[reader.stream];
         let has_news = match (reader.waiting, reader.mode) {
             (Waiting::No, _) => false,

@@ -45,6 +45,7 @@ impl Streams {
             rereads_from: None,
             keeps_fetched: false,
             fetched_to: 0,
+            read_back_to: 0,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -71,7 +72,7 @@ impl Streams {
         let reader = &mut self.readers[id];
         let stream = &mut self.streams[reader.stream];
         (reader.pos, reader.pin, reader.barrier) = (pos, pos.offset, pos.offset);
-        reader.fetched_to = 0;
+        (reader.fetched_to, reader.read_back_to) = (0, 0);
         reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
         (reader.rolled_back, reader.news_from) = (None, Some(stream.served));
         stream.furthest = stream.furthest.max(pos.offset);
@@ -258,7 +259,7 @@ impl Streams {
                     parts.push((Part::Far(self.shelf.refer(reference.name, reference.shared || stream.shared)), at));
                     continue;
                 }
-                Part::Far(reference) => match self.shelf.want(reference.name, id, false).map(Piece::Data) {
+                Part::Far(reference) => match self.shelf.want(reference.name, id).map(Piece::Data) {
                     Some(piece) if piece.fits(&stream.shape) => piece,
                     Some(_) => {
                         self.events.push_back(Event::Diverged(id));

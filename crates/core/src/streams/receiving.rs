@@ -211,10 +211,8 @@ impl Streams {
                 self.produce(id, pieces.by_ref().take((after - std::mem::replace(&mut taken, after)) as usize));
                 let (part, start) = (Part::Far(self.shelf.refer(loan.name, loan.shared)), self.streams[id].head);
                 self.forward(id, start, [(part, loan.span.end_from(start))]);
-                // Its chunks may be on many engines, which can all send at once.
-                if loan.shared {
-                    self.streams[id].window = self.limits.window_bytes_max;
-                }
+                // Its chunks may be on many engines, which can all send at once, and a line mustn't wait for a reader.
+                self.streams[id].eager |= loan.shared;
             }
             self.produce(id, pieces);
             if self.streams[id].head != after {

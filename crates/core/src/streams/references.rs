@@ -2,7 +2,7 @@
 
 use super::buffer::{Found, Part};
 use super::shelf::{News, Reference};
-use super::{Event, ReaderId, StreamId, Streams};
+use super::{Event, Reader, ReaderId, StreamId, Streams};
 use crate::checkpoints::{Pos, Span};
 use crate::wire::{Accepts, ChunkName, Note};
 use crate::{Action, EngineId, Peer};
@@ -85,17 +85,22 @@ impl Streams {
         reference
     }
 
-    /// Asks for the chunks that a reader will come to within its window.
+    /// Asks for the chunks that a reader will come to: all that are shared, since others may follow this engine, and
+    /// the rest within its window. Those that have gone to the spool are read back a little ahead.
     pub(super) fn fetch_ahead(&mut self, id: ReaderId) {
-        let reader = &self.readers[id];
-        let stream = reader.stream;
-        let (from, to) = (reader.pos.offset.max(reader.fetched_to), reader.pos.offset + self.shared_window(stream));
-        let has_memory = self.usage.memory < self.limits.buffer_bytes / 8 * 7;
-        for (start, reference) in self.streams[stream].buffer.references_from(from) {
-            if start >= to || !has_memory || !self.shelf.may_prefetch() {
+        let Reader { stream, pos: Pos { offset: at, .. }, fetched_to, read_back_to, .. } = self.readers[id];
+        let buffer = &self.streams[stream].buffer;
+        let near = buffer.references_from(at.max(read_back_to));
+        for (start, reference) in near.take_while(|(start, _)| *start < at + self.limits.page_bytes * 2) {
+            self.shelf.read_back(reference.name, stream);
+            self.readers[id].read_back_to = start + reference.span.length;
+        }
+        let to = at + self.shared_window(stream);
+        for (start, reference) in buffer.references_from(at.max(fetched_to)) {
+            if start >= to && !reference.shared {
                 break;
             }
-            self.shelf.want(reference.name, stream, true);
+            self.shelf.fetch_ahead(reference.name);
             self.readers[id].fetched_to = start + reference.span.length;
         }
     }
@@ -103,7 +108,7 @@ impl Streams {
     /// For a check inside a chunk: whether its bytes are at hand. If not, the stream is served again when they are.
     pub(super) fn awaits_chunk_at(&mut self, id: StreamId, offset: u64) -> bool {
         let Found::Cells(cells, at) = self.streams[id].buffer.find(offset) else { return false };
-        matches!(&cells[at].part, Part::Far(reference) if self.shelf.want(reference.name, id, false).is_none())
+        matches!(&cells[at].part, Part::Far(reference) if self.shelf.want(reference.name, id).is_none())
     }
 
     /// Whether a reader has yet to read some of the stream whose bytes are only on other engines.
@@ -156,7 +161,7 @@ impl Streams {
         while (self.shelf.has_excess_cache() || self.spooled_bytes() > self.spool_quota() / 2)
             && self.shelf.evict(false)
         {}
-        self.shelf.set_may_adopt(!self.is_at_quota());
+        self.shelf.set_has_room(!self.is_at_quota());
         self.shelf.work(&mut self.outbox, self.usage.memory, !self.spool.is_idle());
         self.follow_shelf();
     }

@@ -124,8 +124,9 @@ pub(super) struct Reader {
     pub rereads_from: Option<u64>,
     /// Whether what it has read by reference is retained too.
     pub keeps_fetched: bool,
-    /// The chunks before this offset have been asked for.
+    /// The chunks before these offsets have been asked of their holders, and of the spool.
     pub fetched_to: u64,
+    pub read_back_to: u64,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.

@@ -34,6 +34,7 @@ struct Supplier {
     asked: BTreeSet<ChunkName>,
     heard_at: Time,
     served_at: Time,
+    bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +42,8 @@ pub(super) struct Fetches {
     /// Those that a reader waits for, and those that have been recalled.
     urgent: VecDeque<ChunkName>,
     recalled: VecDeque<ChunkName>,
+    /// Those that readers will come to, by their holder.
+    ahead: BTreeMap<EngineId, VecDeque<ChunkName>>,
     /// The bytes that have been asked for.
     pub bytes: u64,
     suppliers: BTreeMap<EngineId, Supplier>,
@@ -51,8 +54,8 @@ pub(super) struct Fetches {
     lost: BTreeSet<ChunkName>,
     lost_at: Time,
     review_at: Option<Time>,
-    /// Whether the spool has room for recalled chunks.
-    pub may_adopt: bool,
+    /// Whether the spool has room for chunks that no reader waits for.
+    pub has_room: bool,
 }
 
 impl Fetches {
@@ -62,25 +65,19 @@ impl Fetches {
 }
 
 impl Shelf {
-    /// Whether there is room to fetch what no reader waits for yet.
-    pub fn may_prefetch(&self) -> bool {
-        self.fetches.urgent.is_empty() && self.fetches.bytes < self.limits.buffer_bytes / 3
-    }
-
-    pub fn set_may_adopt(&mut self, may_adopt: bool) {
-        self.fetches.may_adopt = may_adopt;
+    pub fn set_has_room(&mut self, has_room: bool) {
+        self.fetches.has_room = has_room;
     }
 
     /// Gives the chunk's bytes, or has the stream served again once they are in memory.
-    pub fn want(&mut self, name: ChunkName, place: StreamId, is_prefetch: bool) -> Option<Bytes> {
+    pub fn want(&mut self, name: ChunkName, stream: StreamId) -> Option<Bytes> {
         let entry = self.entries.get_mut(&name).expect("a void chunk is in no stream");
-        if entry.bytes.is_some() || entry.wanted.contains(&place) {
+        if entry.bytes.is_some() || entry.wanted.contains(&stream) {
             return entry.bytes.clone();
         }
-        entry.wanted.push(place);
+        entry.wanted.push(stream);
         match entry.fetch {
             _ if entry.page.is_some() => self.load_soon(name),
-            Fetch::No | Fetch::Queued if is_prefetch => self.ask(name, None, true),
             Fetch::No | Fetch::Queued => {
                 entry.fetch = Fetch::Queued;
                 self.fetches.urgent.push_back(name);
@@ -89,6 +86,27 @@ impl Shelf {
         }
         self.touch(name);
         None
+    }
+
+    /// A reader will come to the chunk.
+    pub fn fetch_ahead(&mut self, name: ChunkName) {
+        if let Some(entry) = self.entries.get_mut(&name).filter(|it| it.fetch == Fetch::No && !it.is_here()) {
+            entry.fetch = Fetch::Queued;
+            self.fetches.ahead.entry(entry.holder.id).or_default().push_back(name);
+            self.touch(name);
+        }
+    }
+
+    /// From the holder that has been asked for least, so that every holder's link is in use.
+    fn next_ahead(&mut self) -> Option<ChunkName> {
+        let asked = |engine| self.fetches.suppliers.get(engine).map_or(0, |supplier| supplier.bytes);
+        let engine = *self.fetches.ahead.keys().min_by_key(|engine| asked(engine))?;
+        let queue = self.fetches.ahead.get_mut(&engine).expect("it is a holder");
+        let name = queue.pop_front();
+        if queue.is_empty() {
+            self.fetches.ahead.remove(&engine);
+        }
+        name
     }
 
     pub(super) fn fetch_later(&mut self, name: ChunkName) {
@@ -110,10 +128,13 @@ impl Shelf {
         let buffer = self.limits.buffer_bytes;
         // A full memory that nothing is about to free must not starve the reader that would.
         while (self.fetches.bytes == 0 && !is_spilling)
-            || (self.fetches.bytes < buffer / 3 && memory + self.fetches.bytes < buffer)
+            || (self.fetches.bytes < buffer / 4 && memory + self.fetches.bytes < buffer)
         {
-            let may_adopt = self.fetches.may_adopt && self.fetches.bytes <= buffer / 16 && memory < buffer / 4 * 3;
-            let next = self.fetches.urgent.pop_front().or_else(|| self.fetches.recalled.pop_front_if(|_| may_adopt));
+            let has_room = self.fetches.has_room && memory + self.fetches.bytes < buffer / 16 * 15;
+            let may_adopt = has_room && self.fetches.bytes <= buffer / 16;
+            let next = (self.fetches.urgent.pop_front())
+                .or_else(|| has_room.then(|| self.next_ahead())?)
+                .or_else(|| self.fetches.recalled.pop_front_if(|_| may_adopt));
             let Some(name) = next else { break };
             if self.entries.get(&name).is_some_and(|entry| entry.fetch == Fetch::Queued) {
                 self.ask(name, None, true);
@@ -134,8 +155,10 @@ impl Shelf {
         if entry.shared {
             self.fetches.referrers.insert(entry.holder);
         }
-        let fresh = || Supplier { asked: BTreeSet::new(), heard_at: self.now, served_at: self.now };
-        self.fetches.suppliers.entry(from.id).or_insert_with(fresh).asked.insert(name);
+        let fresh = || Supplier { asked: BTreeSet::new(), heard_at: self.now, served_at: self.now, bytes: 0 };
+        let supplier = self.fetches.suppliers.entry(from.id).or_insert_with(fresh);
+        supplier.asked.insert(name);
+        supplier.bytes += entry.span.length;
         if other.is_some() {
             self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
         }
@@ -149,6 +172,7 @@ impl Shelf {
                 self.fetches.bytes -= entry.span.length;
                 let supplier = self.fetches.suppliers.get_mut(&engine).expect("it has been asked");
                 supplier.asked.remove(&name);
+                supplier.bytes -= entry.span.length;
                 if supplier.asked.is_empty() {
                     self.fetches.suppliers.remove(&engine);
                 }

@@ -6,9 +6,6 @@ use crate::wire::{ChunkName, Loan, Note};
 use crate::{EngineId, Peer, Time};
 use bytes::Bytes;
 
-/// An engine that has no more work stays for its chunks until nobody has touched them for this long.
-const IDLE_HOLDER_PATIENCE: Time = Time::from_secs(5);
-
 impl Shelf {
     /// Takes in bytes of this engine's own, unless it has them already.
     pub fn shelve(&mut self, name: ChunkName, span: Span, bytes: &Bytes, shared: bool) -> Reference {
@@ -137,7 +134,7 @@ impl Shelf {
     }
 
     pub(super) fn recall_due(&self) -> Option<Time> {
-        (self.is_closing && self.lent > 0).then(|| self.active_at + IDLE_HOLDER_PATIENCE)
+        (self.is_closing && self.lent > 0).then(|| self.active_at + self.patience)
     }
 
     /// Asks every borrower to take its own copy, so that this engine can go.

@@ -7,7 +7,9 @@
 //! - A holder sends a shared chunk once. It points each later engine to the one before, so they form a line.
 
 mod fetching;
+mod lines;
 mod loans;
+mod pace;
 mod serving;
 mod storing;
 
@@ -129,20 +131,39 @@ pub(super) struct Shelf {
     lent: usize,
     /// When a borrower last did anything with a loan.
     active_at: Time,
+    /// How long after that an engine with no more work has its chunks taken off it.
+    patience: Time,
     /// Whether this engine has no more work, and only waits to be rid of its chunks.
     is_closing: bool,
     fetches: Fetches,
     serving: Serving,
+    lines: lines::Lines,
     storage: Storage,
     notes: BTreeMap<EngineId, (Peer, Vec<Note>)>,
     news: Vec<News>,
 }
 
 impl Shelf {
-    pub fn new(me: Peer, limits: Limits, now: Time) -> Self {
-        let (entries, changed, fetches, serving, storage, notes, news) = Default::default();
+    pub fn new(me: Peer, limits: Limits, patience: Time, now: Time) -> Self {
+        let (entries, changed, fetches, serving, lines, storage, notes, news) = Default::default();
         let (lent, active_at, is_closing) = (0, now, false);
-        Self { me, limits, now, entries, changed, lent, active_at, is_closing, fetches, serving, storage, notes, news }
+        Self {
+            me,
+            limits,
+            now,
+            entries,
+            changed,
+            lent,
+            active_at,
+            patience,
+            is_closing,
+            fetches,
+            serving,
+            lines,
+            storage,
+            notes,
+            news,
+        }
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -195,12 +216,16 @@ impl Shelf {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.fetches.poll_timeout(), self.serving.poll_timeout(), self.recall_due()].into_iter().flatten().min()
+        [self.fetches.poll_timeout(), self.serving.poll_timeout(), self.lines.poll_timeout(), self.recall_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn tick(&mut self) {
         self.review_fetches();
         self.reassure_askers();
+        self.review_lines();
         if self.recall_due().is_some_and(|due| due <= self.now) {
             self.recall();
         }
@@ -234,7 +259,7 @@ impl Shelf {
             Note::Recall => self.on_recall(from),
             Note::Fetch { name, may_redirect } => self.on_fetch(from, name, may_redirect),
             Note::Received(bytes) => self.on_received(from, bytes),
-            Note::Withdrawn => self.on_withdrawn(from.id),
+            Note::Withdrawn => self.leave_lines(from.id),
             Note::Redirect { name, to } => self.on_redirect(from, name, to),
             Note::Missing(name) => self.on_missing(from, name),
             Note::Coming => self.hear_from(from.id),

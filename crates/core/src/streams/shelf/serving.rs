@@ -1,5 +1,6 @@
-//! Sends chunks to the engines that ask for them, in turn and within a share of the memory.
+//! Sends chunks to the engines that ask for them, most urgent first, within a share of the memory.
 
+use super::pace::Pace;
 use super::{Fetch, Shelf};
 use crate::outbox::Outbox;
 use crate::wire::{Body, ChunkName, Note};
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Well within the silence after which an engine in a line is passed over.
 const REASSURANCE_INTERVAL: Time = Time::from_millis(300);
+/// What a customer that has confirmed nothing for this long, beyond its round trip, has been sent holds nobody up.
+const STALL: Time = Time::from_millis(200);
 /// How many of a customer's next chunks are read from the spool together.
 const READ_AHEAD_CHUNKS: usize = 4;
 
@@ -18,15 +21,24 @@ struct Customer {
     queue: VecDeque<ChunkName>,
     /// What it has been sent, and hasn't said has arrived.
     unconfirmed: u64,
+    /// When each of those chunks was sent, and when it last confirmed one.
+    sent_at: VecDeque<Time>,
+    heard_at: Time,
+    /// The shortest time from a chunk to its confirmation.
+    round_trip: Option<Time>,
+    /// When it was last sent one, in the order of all that have been.
+    turn: u64,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Serving {
     customers: BTreeMap<EngineId, Customer>,
     unconfirmed: u64,
-    /// The customer that was served last.
-    turn: EngineId,
-    /// Engines that wait for chunks which this one is fetching itself, and when they were last told so.
+    turns: u64,
+    pace: Pace,
+    /// When a customer that holds the others up will count as stalled.
+    stall_at: Option<Time>,
+    /// Engines that wait for chunks from this one, and when they are next told that those are coming.
     waiting: BTreeSet<Peer>,
     reassure_at: Option<Time>,
 }
@@ -37,36 +49,43 @@ impl Serving {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.reassure_at
+        self.reassure_at.into_iter().chain(self.stall_at).min()
     }
 }
 
 impl Shelf {
     pub(super) fn on_fetch(&mut self, from: Peer, name: ChunkName, may_redirect: bool) {
         self.active_at = self.now;
-        let is_coming = |fetch| matches!(fetch, Fetch::From(_));
+        if may_redirect && self.contains(name) { self.join_line(from, name) } else { self.serve(from, name) }
+    }
+
+    pub(super) fn serve(&mut self, to: Peer, name: ChunkName) {
+        // It may be on its way here, or be about to be asked for.
+        let is_coming = |fetch| matches!(fetch, Fetch::From(_) | Fetch::Queued);
         let Some(entry) = self.entries.get_mut(&name).filter(|entry| entry.is_here() || is_coming(entry.fetch)) else {
-            return self.tell(from, Note::Missing(name));
+            return self.tell(to, Note::Missing(name));
         };
-        let before = entry.last_asker.replace(from).filter(|before| may_redirect && before.id != from.id);
-        if let Some(to) = before {
-            return self.tell(from, Note::Redirect { name, to });
-        }
-        if entry.holder.id != self.me.id {
-            self.serving.waiting.insert(from);
-            self.serving.reassure_at.get_or_insert(self.now + REASSURANCE_INTERVAL);
-        }
+        self.serving.waiting.insert(to);
+        self.serving.reassure_at.get_or_insert(self.now + REASSURANCE_INTERVAL);
         if entry.is_here() {
-            self.queue_chunk(from, name)
+            self.queue_chunk(to, name)
         } else {
-            entry.askers.push(from)
+            entry.askers.push(to)
         }
         self.touch(name);
     }
 
     pub(super) fn queue_chunk(&mut self, to: Peer, name: ChunkName) {
         self.entries.get_mut(&name).expect("the chunk exists").queued += 1;
-        let fresh = || Customer { peer: to, queue: VecDeque::new(), unconfirmed: 0 };
+        let fresh = || Customer {
+            peer: to,
+            queue: VecDeque::new(),
+            unconfirmed: 0,
+            sent_at: VecDeque::new(),
+            heard_at: self.now,
+            round_trip: None,
+            turn: 0,
+        };
         self.serving.customers.entry(to.id).or_insert_with(fresh).queue.push_back(name);
     }
 
@@ -80,15 +99,36 @@ impl Shelf {
         self.serving.reassure_at = (!self.serving.waiting.is_empty()).then_some(self.now + REASSURANCE_INTERVAL);
     }
 
+    /// A log that is dealt out goes in its own order, since its items are joined in that order. Shared chunks go in turn.
+    fn urgency(&self, customer: &Customer) -> Option<(Option<(u64, u64)>, u64)> {
+        let next = customer.queue.front()?;
+        let is_shared = self.entries.get(next).is_none_or(|entry| entry.shared);
+        Some(((!is_shared).then_some((next.log, next.offset)), customer.turn))
+    }
+
     pub(super) fn send_chunks(&mut self, outbox: &mut Outbox) {
-        let (allowed, turn) = (self.limits.buffer_bytes / 4, self.serving.turn);
-        let later = self.serving.customers.range(turn.saturating_add(1)..).chain(self.serving.customers.range(..=turn));
-        let mut engines: VecDeque<EngineId> = later.map(|(&engine, _)| engine).collect();
-        let share = allowed / engines.len().max(1) as u64;
-        while let Some(engine) = engines.pop_front().filter(|_| self.serving.unconfirmed < allowed) {
-            if self.serving.customers[&engine].unconfirmed <= share && self.send_next(engine, outbox) {
-                self.serving.turn = engine;
-                engines.push_back(engine);
+        let (allowed, now) = (self.limits.buffer_bytes / 4, self.now);
+        let stalls_at = |it: &Customer| it.heard_at + STALL + it.round_trip.unwrap_or_default();
+        let moving = || self.serving.customers.values().filter(|it| it.unconfirmed > 0 && now < stalls_at(it));
+        let (mut on_its_way, stall_at) =
+            (moving().map(|it| it.unconfirmed).sum::<u64>(), moving().map(stalls_at).min());
+        let customers = self.serving.customers.values();
+        let mut waiting: BTreeSet<_> = customers.filter_map(|it| Some((self.urgency(it)?, it.peer.id))).collect();
+        self.serving.stall_at = None;
+        while let Some((_, engine)) = waiting.pop_first().filter(|_| self.serving.unconfirmed < allowed) {
+            let customer = &self.serving.customers[&engine];
+            let window = self.serving.pace.window(customer.round_trip.unwrap_or_default());
+            if customer.unconfirmed > allowed / 2 || (customer.unconfirmed > 0 && now >= stalls_at(customer)) {
+                continue;
+            }
+            if on_its_way >= window.max(self.limits.chunk_bytes_max) {
+                self.serving.stall_at = Some(stall_at.unwrap_or(now + STALL));
+                break;
+            }
+            let before = self.serving.unconfirmed;
+            if self.send_next(engine, outbox) {
+                on_its_way += self.serving.unconfirmed - before;
+                waiting.extend(self.urgency(&self.serving.customers[&engine]).map(|urgency| (urgency, engine)));
             }
         }
         self.serving.customers.retain(|_, customer| !customer.queue.is_empty() || customer.unconfirmed > 0);
@@ -112,6 +152,15 @@ impl Shelf {
         });
         match bytes {
             Some(bytes) => {
+                if self.serving.unconfirmed == 0 {
+                    self.serving.pace.resume(self.now);
+                }
+                if customer.unconfirmed == 0 {
+                    customer.heard_at = self.now;
+                }
+                self.serving.turns += 1;
+                customer.turn = self.serving.turns;
+                customer.sent_at.push_back(self.now);
                 customer.unconfirmed += bytes.len() as u64;
                 self.serving.unconfirmed += bytes.len() as u64;
                 outbox.send(to, Body::Chunk { name, pieces: vec![Piece::Data(bytes)] });
@@ -128,15 +177,14 @@ impl Shelf {
             let bytes = bytes.min(customer.unconfirmed);
             customer.unconfirmed -= bytes;
             self.serving.unconfirmed -= bytes;
+            let took = customer.sent_at.pop_front().map(|sent_at| self.now - sent_at);
+            (customer.heard_at, customer.round_trip) = (self.now, customer.round_trip.into_iter().chain(took).min());
+            self.serving.pace.on_received(self.now, bytes);
         }
     }
 
-    pub(super) fn on_withdrawn(&mut self, engine: EngineId) {
-        self.entries.values_mut().for_each(|entry| _ = entry.last_asker.take_if(|asker| asker.id == engine));
-    }
-
     pub(super) fn stop_serving(&mut self, engine: EngineId) {
-        self.on_withdrawn(engine);
+        self.leave_lines(engine);
         self.serving.waiting.retain(|peer| peer.id != engine);
         for (&name, entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.askers.is_empty()) {
             entry.askers.retain(|asker| asker.id != engine);

@@ -1,13 +1,13 @@
 //! Keeps chunks' bytes in memory and in the spool. What has been read is spilled and evicted first.
 
 use super::Shelf;
-use crate::Action;
 use crate::checkpoints::Span;
 use crate::outbox::Outbox;
 use crate::wire::ChunkName;
+use crate::{Action, Time};
 use bytes::Bytes;
 use offshoot_graph::Piece;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 const LOADS_MAX: usize = 4;
 
@@ -50,8 +50,8 @@ pub(super) struct Storage {
     read: BTreeMap<u64, ChunkName>,
     /// Those in no page, in the order to spill them: what has been read, oldest first, and then the rest, newest first.
     unsaved: BTreeMap<(bool, u64), ChunkName>,
-    /// Those that are in memory and in a saved page too.
-    loaded: BTreeSet<ChunkName>,
+    /// Those that are in memory and in a saved page too, and when they were read back if they were.
+    loaded: BTreeMap<ChunkName, Option<Time>>,
     pages: BTreeMap<u64, Page>,
     load_queue: VecDeque<u64>,
     loading: usize,
@@ -115,7 +115,7 @@ impl Shelf {
             self.storage.last_rank = number;
             self.set_rank(name, rank);
         }
-        if matches!(rank, Rank::Cached(_)) && self.storage.loaded.contains(&name) {
+        if matches!(rank, Rank::Cached(_)) && self.storage.loaded.contains_key(&name) {
             self.unload(name);
         }
     }
@@ -174,9 +174,14 @@ impl Shelf {
         self.storage.cached.len() as u64 * self.entry_bytes() > self.limits.buffer_bytes / 8
     }
 
-    /// Frees the memory of one chunk that is in the spool too, and isn't next in line to be sent.
-    pub fn unload_one(&mut self) -> bool {
-        let idle = self.storage.loaded.iter().rfind(|name| self.entries[name].queued == 0).copied();
+    /// Frees the memory of one chunk that is in the spool too, and isn't next in line to be sent. One that was read back
+    /// less than `age` ago stays while a reader is still in it.
+    pub fn unload_one(&mut self, age: Time) -> bool {
+        let may_go = |(name, loaded_at): &(&ChunkName, &Option<Time>)| {
+            let entry = &self.entries[name];
+            entry.queued == 0 && (!entry.is_unread() || loaded_at.is_none_or(|at| self.now >= at + age))
+        };
+        let idle = self.storage.loaded.iter().rfind(may_go).map(|(&name, _)| name);
         idle.map(|name| self.unload(name)).is_some()
     }
 
@@ -221,7 +226,7 @@ impl Shelf {
     pub fn on_page_written(&mut self, id: u64, saved: bool) -> u64 {
         for (_, name) in self.names_in(id) {
             if saved {
-                self.storage.loaded.insert(name);
+                self.storage.loaded.insert(name, None);
                 self.touch(name);
             } else {
                 self.storage.pages.get_mut(&id).expect("the page exists").live -= 1;
@@ -236,6 +241,13 @@ impl Shelf {
         bytes
     }
 
+    /// Has a chunk read from the spool, if it is only there, for a reader that will soon come to it.
+    pub fn read_back(&mut self, name: ChunkName, stream: crate::streams::StreamId) {
+        if self.entries[&name].page.is_some() && self.storage.memory < self.limits.buffer_bytes / 4 * 3 {
+            self.want(name, stream);
+        }
+    }
+
     pub(super) fn load_soon(&mut self, name: ChunkName) {
         let Some(id) = self.entries.get(&name).filter(|it| it.bytes.is_none()).and_then(|it| it.page) else { return };
         let page = self.storage.pages.get_mut(&id).expect("the page exists");
@@ -246,7 +258,10 @@ impl Shelf {
     }
 
     pub(super) fn start_loads(&mut self, outbox: &mut Outbox) {
-        let has_room = |storage: &Storage| storage.loading < LOADS_MAX && storage.memory < self.limits.buffer_bytes / 2;
+        let memory_max = self.limits.buffer_bytes / 4 * 3;
+        let has_room = |storage: &Storage| storage.loading < LOADS_MAX && storage.memory < memory_max;
+        let is_stuck = |storage: &Storage| storage.loading == 0 && !storage.load_queue.is_empty() && !has_room(storage);
+        while is_stuck(&self.storage) && self.unload_one(Time::ZERO) {}
         while (self.storage.loading == 0 || has_room(&self.storage))
             && let Some(id) = self.storage.load_queue.pop_front()
         {
@@ -271,7 +286,7 @@ impl Shelf {
             match pieces.get(at) {
                 _ if entry.bytes.is_some() || !entry.is_asked_for() => {}
                 Some(Piece::Data(bytes)) if Span::of(bytes) == entry.span => {
-                    self.storage.loaded.insert(name);
+                    self.storage.loaded.insert(name, Some(self.now));
                     self.store(name, bytes.clone());
                     self.deliver(name);
                 }

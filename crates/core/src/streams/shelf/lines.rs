@@ -1,0 +1,125 @@
+//! Puts the engines that fetch the same log in a line, so that each link carries it once.
+//!
+//! An engine follows whichever asked just before it, and then stays behind that one: a line that changed with each
+//! chunk would open a connection between every two engines. If the one in front is slow to ask, it is overtaken.
+
+use super::Shelf;
+use crate::wire::{ChunkName, Note};
+use crate::{EngineId, Peer, Time};
+use std::collections::{BTreeMap, VecDeque};
+
+/// An engine asks well before it needs a chunk, so waiting this long for the one in front costs it nothing.
+const OVERTAKING_PATIENCE: Time = Time::from_millis(300);
+
+type Log = (EngineId, u64);
+
+#[derive(Debug)]
+struct Member {
+    peer: Peer,
+    follows: Option<Peer>,
+    /// It has been told where to get the chunks that it asked for before this offset.
+    reached: u64,
+    /// What it has asked for and the one in front hasn't, and since when it has waited.
+    early: VecDeque<ChunkName>,
+    waits_since: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Lines {
+    lines: BTreeMap<Log, BTreeMap<EngineId, Member>>,
+    review_at: Option<Time>,
+}
+
+impl Lines {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.review_at
+    }
+}
+
+impl Shelf {
+    pub(super) fn join_line(&mut self, peer: Peer, name: ChunkName) {
+        let log = (name.engine, name.log);
+        self.entries.get_mut(&name).expect("the chunk exists").shared = true;
+        if !self.lines.lines.contains_key(&log) {
+            let first = |(engine, log): Log| ChunkName { engine, log, offset: 0 };
+            let is_kept =
+                |log| self.entries.range(first(log)..).next().is_some_and(|(it, _)| (it.engine, it.log) == log);
+            self.lines.lines.retain(|&log, _| is_kept(log));
+        }
+        let fresh = || Member { peer, follows: None, reached: 0, early: VecDeque::new(), waits_since: self.now };
+        let member = self.lines.lines.entry(log).or_default().entry(peer.id).or_insert_with(fresh);
+        if member.early.is_empty() {
+            member.waits_since = self.now;
+        }
+        member.early.push_back(name);
+        self.advance_line(log, peer.id);
+    }
+
+    /// Answers what can be answered, from this member to the end of its line.
+    fn advance_line(&mut self, log: Log, engine: EngineId) {
+        let mut next = Some(engine);
+        while let Some(engine) = next {
+            let mut has_moved = false;
+            while self.answer_next(log, engine) {
+                has_moved = true;
+            }
+            let follower = self.lines.lines[&log].values().find(|it| it.follows.is_some_and(|it| it.id == engine));
+            next = follower.map(|follower| follower.peer.id).filter(|_| has_moved);
+        }
+    }
+
+    fn answer_next(&mut self, log: Log, engine: EngineId) -> bool {
+        let line = self.lines.lines.get_mut(&log).expect("the line exists");
+        let Member { peer, follows, .. } = line[&engine];
+        let Some(&name) = line[&engine].early.front() else { return false };
+        if follows.is_some_and(|front| line[&front.id].reached <= name.offset) {
+            self.lines.review_at.get_or_insert(self.now + OVERTAKING_PATIENCE);
+            return false;
+        }
+        let entry = self.entries.get_mut(&name);
+        let last = entry.and_then(|entry| entry.last_asker.replace(peer));
+        let front = follows.or(last.filter(|last| last.id != engine && line.contains_key(&last.id)));
+        if follows != front {
+            line.values_mut().for_each(|other| _ = other.follows.take_if(|it| Some(*it) == front));
+        }
+        let member = line.get_mut(&engine).expect("it is a member");
+        member.early.pop_front();
+        (member.follows, member.reached, member.waits_since) = (front, member.reached.max(name.offset + 1), self.now);
+        match front {
+            Some(to) => self.tell(peer, Note::Redirect { name, to }),
+            None => self.serve(peer, name),
+        }
+        true
+    }
+
+    pub(super) fn review_lines(&mut self) {
+        if self.lines.review_at.take_if(|due| *due <= self.now).is_none() {
+            return;
+        }
+        let members = self.lines.lines.iter().flat_map(|(&log, line)| line.values().map(move |member| (log, member)));
+        let waiting: Vec<_> =
+            members.filter(|(_, it)| !it.early.is_empty()).map(|(log, it)| (log, it.peer.id)).collect();
+        for (log, engine) in waiting {
+            let line = self.lines.lines.get_mut(&log).expect("the line exists");
+            // Those that only wait because the one in front does will move with it.
+            let is_first = line[&engine].follows.is_some_and(|front| line[&front.id].early.is_empty());
+            let patience = OVERTAKING_PATIENCE * if is_first { 1 } else { 4 };
+            let member = line.get_mut(&engine).expect("it is a member");
+            member.follows.take_if(|_| self.now >= member.waits_since + patience);
+            self.advance_line(log, engine);
+        }
+    }
+
+    /// Whoever followed the engine now follows the one that it did.
+    pub(super) fn leave_lines(&mut self, engine: EngineId) {
+        for log in self.lines.lines.keys().copied().collect::<Vec<_>>() {
+            let line = self.lines.lines.get_mut(&log).expect("the line exists");
+            let Some(Member { follows: front, .. }) = line.remove(&engine) else { continue };
+            if let Some(follower) = line.values_mut().find(|it| it.follows.is_some_and(|it| it.id == engine)) {
+                follower.follows = front.filter(|&front| front != follower.peer);
+                let follower = follower.peer.id;
+                self.advance_line(log, follower);
+            }
+        }
+    }
+}
