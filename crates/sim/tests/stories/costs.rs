@@ -18,7 +18,7 @@ fn assert_little_is_redone(program: &str, fault: impl Fn(&mut Scene<'_>)) {
         run.finish();
 
         let redone = run.outcomes()[0].bytes_redone;
-        assert!((1..REDONE_BYTES_MAX).contains(&redone), "{redone} bytes were redone");
+        assert!(run.engines_lost() > 0 && redone < REDONE_BYTES_MAX, "{redone} bytes were redone");
     });
 }
 
