@@ -46,6 +46,14 @@ impl Story {
         (0..TELLINGS).for_each(|seed| self.tell_with(seed, &script));
     }
 
+    /// The same for a long story, with only one order of events.
+    ///
+    /// # Panics
+    /// As [`Self::tell`].
+    pub fn tell_once(&self, script: impl Fn(&mut Scene<'_>)) {
+        self.tell_with(0, script);
+    }
+
     /// Tells the script once after each step of the run, so that its fault falls at every moment.
     ///
     /// # Panics

@@ -13,6 +13,8 @@ pub(super) struct Move {
     engine: Peer,
     /// The request that the root answers once no `once` command in the subgraph is running.
     freeze: Option<u64>,
+    /// Whether the subgraph has been told to leave its old place.
+    has_left: bool,
 }
 
 impl Placement {
@@ -80,7 +82,7 @@ impl Placement {
 
     pub(super) fn begin_move(&mut self, id: HandOffId, engine: Peer) {
         let freeze = self.hand_offs[id].subgraph.runs_once.then(|| self.outbox.new_id());
-        self.hand_offs[id].moving = Some(Move { engine, freeze });
+        self.hand_offs[id].moving = Some(Move { engine, freeze, has_left: false });
         match freeze {
             None => self.events.push_back(Event::MayMove(id)),
             Some(freeze) => {
@@ -94,13 +96,18 @@ impl Placement {
         self.events.extend(self.freezes.get(&freeze).map(|&id| Event::MayMove(id)));
     }
 
+    /// It takes two calls. Between them the old place is dropped, with the engines below it, which must be released
+    /// before their `once` commands may start again.
     pub fn complete_move(&mut self, id: HandOffId) {
         let moving = self.hand_offs[id].moving.take().expect("it is moving");
+        if moving.has_left {
+            self.thaw(moving);
+            return self.start_attempt(id, moving.engine);
+        }
         self.report_move(id);
         self.end_attempt(id);
-        self.events.push_back(Event::Unplaced(id));
-        self.thaw(moving);
-        self.start_attempt(id, moving.engine);
+        self.hand_offs[id].moving = Some(Move { has_left: true, ..moving });
+        self.events.extend([Event::Unplaced(id), Event::MayMove(id)]);
     }
 
     pub fn cancel_move(&mut self, id: HandOffId) {

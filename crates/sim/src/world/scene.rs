@@ -1,11 +1,11 @@
 //! A run as a story's script sees it and acts on it: from outside the engines, by the names in the program.
 
-use super::ending::Phase;
+use super::machine::Task;
 use super::network::Partition;
 use super::{Checked, World};
 use crate::oracle::Ending;
 use crate::scenario::Hazard;
-use offshoot_core::{EngineId, Event, Outcome, Request, Status, Time};
+use offshoot_core::{EngineId, Event, Input, Outcome, Request, Status, Time};
 
 /// Its methods panic if a promise is broken, or if what they name doesn't exist.
 pub struct Scene<'a> {
@@ -102,7 +102,16 @@ impl<'a> Scene<'a> {
         self.events().iter().filter_map(host).collect()
     }
 
-    /// The latest of them, once there is one.
+    /// The number that the events give to each start of that subgraph.
+    pub fn attempts(&self, name: &str) -> Vec<u32> {
+        let attempt = |event: &Event| match event {
+            Event::EngineStarted { attempt, subgraph, .. } if subgraph == name => Some(*attempt),
+            _ => None,
+        };
+        self.events().iter().filter_map(attempt).collect()
+    }
+
+    /// The latest of its hosts, once there is one.
     #[track_caller]
     pub fn host(&mut self, name: &str) -> EngineId {
         self.until(|scene| !scene.hosts(name).is_empty());
@@ -121,6 +130,11 @@ impl<'a> Scene<'a> {
 
     pub fn starts(&self, command: &str) -> usize {
         self.world.history.get(command).map_or(0, Vec::len)
+    }
+
+    /// How many attempts at the command are running.
+    pub fn running(&self, command: &str) -> usize {
+        self.attempts_at(command).len()
     }
 
     pub fn most_starts(&self) -> usize {
@@ -209,10 +223,10 @@ impl<'a> Scene<'a> {
         must(self.world.ask(Request::HandOff(name.into())));
     }
 
-    /// Waits until a new root has taken the place of one that was killed.
     #[track_caller]
-    pub fn await_resume(&mut self) {
-        self.until(|scene| !matches!(scene.world.phase, Phase::Down));
+    pub fn run_short_of_disk(&mut self, engine: EngineId) {
+        self.world.note_strike(Hazard::Leave, engine);
+        must(self.world.perform(engine, Task::Input(Input::ShortOfDisk)));
     }
 
     fn attempts_at(&self, name: &str) -> Vec<(EngineId, u64)> {

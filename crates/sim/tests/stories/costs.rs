@@ -106,3 +106,46 @@ fn a_lost_test_does_not_cost_the_build_that_it_reads() {
         assert_eq!((run.starts("build"), run.starts("test")), (1, 2));
     });
 }
+
+#[test]
+fn items_behind_a_slow_one_run_to_their_ends() {
+    let items = r#"range(5) | each(n => exec(["item{n}", "prelude=1000", "differs_from=0"]), width: 3)"#;
+    story(&format!(r#"{items} | write("data")"#)).tell(|run| {
+        ["item0", "item1", "item2"].into_iter().for_each(|item| run.keep_running(item));
+        run.wait_ms(10);
+        run.let_exit("item0");
+        run.let_exit("item2");
+        run.until(|run| run.successes("item4") == 1);
+
+        assert_eq!(run.running("item1"), 1);
+    });
+}
+
+#[test]
+fn a_fast_each_goes_on_from_near_where_it_was() {
+    let items = r#"let work = { range(40) | each(n => random_bytes(500, seed: n)) } on engine(); work | write("data")"#;
+    assert_little_is_redone(items, |run| run.kill(run.engines()[0]));
+}
+
+#[test]
+fn a_reader_on_a_third_engine_hears_of_a_new_attempt_at_its_first_byte() {
+    story(
+        r#"
+        let build = exec(["build", "prelude=600", "differs_from=0"]) on engine()
+        let filter = build | exec(["filter"], repeatable: true) on engine()
+        filter | xor(1) on engine() | write("data")
+        "#,
+    )
+    .with(|it| (it.settings.direct, it.settings.limits.copy_bytes_a_worked_second) = (false, 1))
+    .tell(|run| {
+        run.keep_running("build");
+        run.until(|run| run.staged("data") == 600);
+        for name in ["build/exec", "filter/exec"] {
+            let engine = run.host(name);
+            run.kill(engine);
+        }
+        run.finish();
+
+        assert_eq!(run.starts("build"), 2);
+    });
+}

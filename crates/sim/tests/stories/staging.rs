@@ -36,6 +36,23 @@ fn a_retraction_that_reaches_below_what_is_acknowledged_takes_nothing_back() {
 }
 
 #[test]
+fn that_may_happen_again_and_again_while_the_run_gets_further() {
+    let items = ITEMS.replace("range(2)", "range(6)").replace("n * 30000", "min(n, 1) * 30000");
+    marking_often(&format!(r#"{items} | xor(1) on engine() | write("data")"#)).tell_once(|run| {
+        (1..6).for_each(|n| ["gate", "item"].into_iter().for_each(|kind| run.keep_running(&format!("{kind}{n}"))));
+        for n in 1..6 {
+            run.wait_ms(1000);
+            let before = run.acknowledged("data");
+            run.let_exit(&format!("gate{n}"));
+            run.until(|run| run.staged("data") > before + 30_300);
+            run.lose(&format!("item{n}"));
+            run.wait_ms(10);
+            run.let_exit(&format!("item{n}"));
+        }
+    });
+}
+
+#[test]
 fn a_sink_vouches_only_for_the_mark_that_it_has_checked() {
     let work = format!(r#"let work = {{ {ITEMS} | xor(1) | write("data") }} on engine()"#);
     marking_often(&format!("let middle = {{ {work} }} on engine()")).tell(|run| {

@@ -1,0 +1,100 @@
+//! How a run ends, and what it says of its engines and failures.
+
+use crate::story;
+use offshoot_core::{Event, Outcome, Status};
+use offshoot_sim::Hazard;
+
+const NEST: &str = r#"
+    let outer = { let inner = { exec(["work", "prelude=100", "differs_from=0"]) } on engine(); inner } on engine()
+    outer | write("data")
+"#;
+
+#[test]
+fn a_subgraphs_attempts_count_its_own_losses_and_those_above_it() {
+    story(NEST).tell(|run| {
+        run.keep_running("work");
+        for (starts, victim) in [(1, "outer/inner"), (2, "outer")] {
+            run.until(|run| run.starts("work") == starts);
+            run.wait_ms(20);
+            let engine = run.host(victim);
+            run.kill(engine);
+        }
+        run.wait_ms(200);
+
+        assert_eq!((run.attempts("outer"), run.attempts("outer/inner")), (vec![1, 2], vec![1, 2, 3]));
+        assert_eq!(run.engines_lost(), 3);
+    });
+}
+
+#[test]
+fn a_subgraph_that_loses_as_many_engines_as_it_may_fails_the_run() {
+    story(NEST).with(|it| it.settings.attempts = 2).tell(|run| {
+        run.keep_running("work");
+        for starts in 1..=2 {
+            run.until(|run| run.starts("work") == starts);
+            run.wait_ms(20);
+            let engine = run.host("outer/inner");
+            run.kill(engine);
+        }
+
+        assert_eq!(run.await_ending(Status::Failed).subgraph.as_deref(), Some("outer/inner"));
+    });
+}
+
+#[test]
+fn a_cancel_sends_every_engine_away_at_once() {
+    story(NEST).tell(|run| {
+        run.keep_running("work");
+        run.until(|run| run.staged("data") == 100);
+        run.wait_ms(20);
+        let began = run.now();
+        run.strike(Hazard::Cancel, run.root());
+        run.until(|run| !run.outcomes().is_empty());
+        let finished = run.events().iter().filter(|event| matches!(event, Event::EngineFinished { .. })).count();
+        run.until(|run| run.running("work") == 0);
+
+        assert_eq!((finished, (run.now() - began).as_secs()), (2, 0));
+    });
+}
+
+#[test]
+fn finally_waits_for_the_commands_of_engines_that_are_slow_to_go() {
+    let finally = r#"treatment finally(out: String) { exec(["clean"]) }"#;
+    for is_lost in [false, true] {
+        story(&format!("{finally} --- {NEST}")).tell(|run| {
+            run.keep_running("work");
+            run.until(|run| run.staged("data") == 100);
+            run.wait_ms(20);
+            let (outer, inner) = (run.host("outer"), run.host("outer/inner"));
+
+            // The command's engine is let go, or given up with its parent, and doesn't hear of it.
+            run.hold_messages(run.root(), inner);
+            run.hold_messages(outer, inner);
+            if is_lost {
+                run.kill(outer)
+            } else {
+                run.hand_off("inner")
+            }
+            run.wait_ms(200);
+            run.strike(Hazard::Cancel, run.root());
+            run.until(|run| run.starts("clean") == 1);
+
+            assert_eq!(run.running("work"), 0);
+        });
+    }
+}
+
+#[test]
+fn a_run_that_kept_going_lists_its_first_failures_and_counts_the_rest() {
+    for (items, ending) in [(1, "status 1"), (2, "each[1]/exec: the command ended with status 1"), (103, "and 3 more")]
+    {
+        story(&format!(r#"range({items}) | each(n => exec(["item{{n}}", "failures=1000"]), keep_going: true)"#)).tell(
+            |run| {
+                let Outcome { message, exit_code, .. } = run.await_ending(Status::Failed);
+
+                assert_eq!(message.starts_with(&format!("{items} steps failed")), items > 1, "{message}");
+                assert!(message.ends_with(ending) && exit_code == Some(1), "{message}");
+            },
+        );
+    }
+}
