@@ -109,7 +109,7 @@ pub enum Decision {
     Postpone { engine: EngineId },
     /// Have its parent take its output into the spool, so that it can end and free its place.
     Unload { engine: EngineId },
-    /// It is about to be evicted for a step that it may read from. Have its parent keep its inputs whole, or the two
+    /// It is about to give way to a step that it may read from. Have its parent keep its inputs whole, or the two
     /// would take turns for ever.
     KeepInputs { engine: EngineId },
     /// An engine that had arrived is gone: call `lost`.

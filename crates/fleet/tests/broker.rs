@@ -1,6 +1,6 @@
 //! Single steps of the broker. Whole runs are in the orchestrator's model test.
 
-use offshoot_fleet::{Broker, Decision, Notice, Order, Policy, Priority, Want};
+use offshoot_fleet::{Broker, Decision, Milestone, Notice, Order, Policy, Priority, Want};
 use offshoot_graph::Needs;
 use std::time::Duration;
 
@@ -218,4 +218,57 @@ fn a_pause_of_the_root_is_no_wait_for_an_engine() {
     assert_eq!(story.decisions(), []);
     assert!(story.broker.arrived(story.now, engine));
     assert_eq!(story.decisions(), [Decision::Assign { want: 1, engine }]);
+}
+
+/// A build with this option, and one test of its files. Both are wanted, and the build has begun. Gives its engine.
+fn build_and_test(story: &mut Story, option: &str) -> u64 {
+    let text = format!(
+        r#"treatment main() {{
+            let build = exec(["make"], keep: ["app"]{option}) on engine(cpus: 2)
+            let test = exec(["test"], files: build.files) on engine()
+        }}"#
+    );
+    let program = offshoot_lang::compile("main.flow", &|_| Ok(text.as_str().into()), &Default::default()).unwrap();
+    story.broker.forecast(story.now, offshoot_fleet::forecast(&program, &[], &|_| None));
+    let needs = Needs { cpus: Some(2), ..Needs::default() };
+    let build = story.place(Want { subgraph: "build/exec".into(), needs, ..step(1) });
+    story.broker.command(story.now, build, "build/exec", Milestone::Began);
+    story.broker.want(story.now, Want { subgraph: "test/exec".into(), ..step(2) });
+    build
+}
+
+impl Story {
+    /// Has the engine work until there are decisions.
+    fn work(&mut self, engine: u64) -> Vec<Decision> {
+        let second = |_| {
+            self.broker.progress(self.now, engine);
+            Some(self.wait(1)).filter(|decisions| !decisions.is_empty())
+        };
+        (0..10_000).find_map(second).unwrap_or_default()
+    }
+}
+
+#[test]
+fn an_engine_is_asked_for_one_start_before_its_inputs_are_expected() {
+    let mut story = Story::new();
+    let build = build_and_test(&mut story, ", expect: 10m");
+    assert!(matches!(story.work(build)[..], [Decision::Order(Order::Start { .. })]));
+    assert!((570..590).contains(&story.now.as_secs()), "{:?}", story.now);
+}
+
+#[test]
+fn with_no_estimate_an_idle_engine_goes_within_a_minute_and_another_comes_with_the_inputs() {
+    let mut story = Story::new();
+    let build = build_and_test(&mut story, "");
+    let [Decision::Order(Order::Start { engine, .. })] = story.decisions()[..] else { panic!("expected one start") };
+    story.broker.arrived(story.now, engine);
+    assert_eq!(story.decisions(), [Decision::Assign { want: 2, engine }]);
+    assert_eq!(story.work(build), [Decision::KeepInputs { engine }, Decision::Postpone { engine }]);
+    assert!(story.now < Duration::from_secs(60));
+    story.broker.finished(story.now, engine);
+    story.broker.want(story.now, Want { subgraph: "test/exec".into(), ..step(3) });
+    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine, unused: false })]);
+    assert_eq!(story.work(build), []);
+    story.broker.command(story.now, build, "build/exec", Milestone::Delivered);
+    assert!(matches!(story.decisions()[..], [Decision::Order(Order::Start { priority: Priority::Essential, .. })]));
 }

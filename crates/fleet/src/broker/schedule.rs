@@ -3,7 +3,7 @@
 use crate::forecast::{CommandId, Forecast, Site, SiteId};
 use crate::past::without_items;
 use crate::{EngineId, Milestone, Past, Want};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// For a command that has no estimate. A few such in a row are asked ahead for, but not a long chain.
@@ -46,6 +46,8 @@ pub(super) struct Later {
     pub served: usize,
     /// Wants that have nothing to do yet.
     pub held: BTreeMap<u64, Want>,
+    /// Those that were passed on all the same, in case the commands under way are about to end.
+    pub guessed: BTreeSet<u64>,
 }
 
 impl Later {

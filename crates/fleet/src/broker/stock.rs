@@ -120,7 +120,7 @@ pub(super) struct Stock {
     overdue_after_max: Duration,
     pub arrivals: u64,
     quick_starts: u64,
-    slow_starts: u64,
+    pub slow_starts: u64,
     /// The time of the engines that have been released.
     spent: Duration,
 }
@@ -141,13 +141,6 @@ impl Stock {
 
     pub fn starts_are_slow(&self) -> bool {
         self.slow_starts > self.quick_starts
-    }
-
-    /// Whether any start has been slow. With no start to go by, and no want that is about to give one, they may be.
-    pub fn may_be_slow(&self) -> bool {
-        let is_unasked =
-            |kind: &Kind| kind.engines.iter().flatten().all(|id| self.engines[id].priority == Priority::Ahead);
-        self.slow_starts > 0 || self.arrivals == 0 && self.kinds.values().all(is_unasked)
     }
 
     /// When the oldest overdue engine of a kind was asked for, if no engine of the run has ever arrived.

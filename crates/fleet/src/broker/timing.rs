@@ -5,6 +5,7 @@
 //! a wrong forecast can delay a want, and never starve it.
 
 use super::Broker;
+use super::claims::ClaimId;
 use super::schedule::Progress;
 use crate::forecast::{CommandId, SiteId};
 use crate::{Decision, EngineId, Forecast, Milestone, Past, Want};
@@ -101,16 +102,28 @@ impl Broker {
         let later = self.schedule.later.get_mut(&id).expect("it is a later site");
         let due: Vec<_> = later.held.extract_if(.., |_, want| !must_wait(want)).collect();
         later.served += due.len();
+        if active.is_empty() {
+            later.guessed.clear();
+        } else if is_near {
+            later.guessed.extend(due.iter().map(|(want, _)| want));
+        }
         let (served, held) = (later.served, later.held.len());
         due.into_iter().for_each(|(_, want)| self.claim(want, Some(id)));
 
         let coming = (self.schedule.site(id).engines as usize).saturating_sub(served).max(held);
-        if is_near && coming > 0 && self.policy.ask_ahead && self.stock.may_be_slow() {
+        if is_near && coming > 0 && self.policy.ask_ahead && self.starts_may_be_slow() {
             self.stock.kind(&needs).scheduled += coming;
         }
         if held > 0 || !active.is_empty() {
             self.wake(self.now + REVIEW_PERIOD);
         }
+    }
+
+    /// Whether any start has been slow. With none to go by, and none about to be made, they may be.
+    fn starts_may_be_slow(&self) -> bool {
+        let is_expecting =
+            self.claims.queued_kinds().next().is_some() || self.stock.kinds.values().any(|it| it.foreseen > 0);
+        self.stock.slow_starts > 0 || self.stock.arrivals == 0 && !is_expecting
     }
 
     /// Whether it is time to have the site's engines.
@@ -131,23 +144,15 @@ impl Broker {
     /// Holds the site's wants again, and lets go of engines that were given a subgraph too soon.
     fn take_back(&mut self, site: SiteId, is_near: bool, must_wait: impl Fn(&Want) -> bool) {
         for id in self.claims.at_site(site).clone() {
-            let claim = &self.claims[id];
-            let is_idle = || !claim.activity.has_worked || self.quiet_at(claim) <= self.now;
-            match claim.engine {
-                _ if !must_wait(&claim.want) => continue,
+            match self.claims[id].engine {
+                _ if !must_wait(&self.claims[id].want) => continue,
                 None => {
                     let want = self.claims.remove(self.now, id).expect("it exists").want;
                     self.schedule.later.entry(site).or_default().held.insert(want.id, want);
                 }
-                Some(engine)
-                    if !is_near
-                        && self.schedule.site(site).is_inert
-                        && !claim.pinned
-                        && is_idle()
-                        && self.is_working(engine) =>
-                {
+                Some(engine) if !is_near && self.is_too_early(site, id) && self.is_working(engine) => {
                     self.stock.advance(self.now, engine, super::Stage::Leaving);
-                    self.stock.decisions.push_back(Decision::Postpone { engine });
+                    self.stock.decisions.extend([Decision::KeepInputs { engine }, Decision::Postpone { engine }]);
                     self.stale = true;
                 }
                 Some(_) => continue,
@@ -157,17 +162,29 @@ impl Broker {
         }
     }
 
-    /// Whether the command is at work, or its engine is on its way.
+    /// Whether its engine is idle, and was given it on a guess. One that came when no command was under way has its
+    /// inputs made again by asking for them, and would only cause that once more.
+    fn is_too_early(&self, site: SiteId, id: ClaimId) -> bool {
+        let claim = &self.claims[id];
+        let is_idle = !claim.activity.has_worked || self.quiet_at(claim) <= self.now;
+        let is_guess = self.schedule.later[&site].guessed.contains(&claim.want.id);
+        is_guess && is_idle && self.schedule.site(site).is_inert && !claim.pinned
+    }
+
+    /// Whether the command is at work, or its engine is on its way. A resumed run may never start it.
     fn is_under_way(&self, id: CommandId) -> bool {
-        let is_lively = |claim| self.claims[claim].engine.is_none() || self.now < self.quiet_at(&self.claims[claim]);
         let is_coming = || {
-            let site = self.schedule.forecast.commands[id].site;
-            site.and_then(|site| self.claims.at_site(site).first().copied()).is_some_and(is_lively)
+            let first = self.schedule.forecast.commands[id].site.and_then(|site| self.claims.at_site(site).first());
+            let first = first.map(|&claim| &self.claims[claim]);
+            first.is_some_and(|claim| claim.engine.is_none() || self.now < claim.activity.bound_at + self.quiet_time)
         };
         match self.schedule.progress(id) {
             Progress::Ahead => is_coming(),
             Progress::Running { engine, .. } if engine == self.root => self.now < self.root_worked_at + self.quiet_time,
-            Progress::Running { engine, .. } => self.claims.of_engine(engine).map_or_else(is_coming, is_lively),
+            Progress::Running { engine, .. } => self
+                .claims
+                .of_engine(engine)
+                .map_or_else(is_coming, |claim| self.now < self.quiet_at(&self.claims[claim])),
             Progress::Over { .. } => false,
         }
     }

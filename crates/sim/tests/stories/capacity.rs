@@ -91,3 +91,16 @@ fn they_do_while_engines_and_roots_die() {
         story.weathers(&[Hazard::Kill, Hazard::RootCrash, Hazard::Partition], 2);
     }
 }
+
+#[test]
+fn a_step_that_is_put_off_for_a_command_finds_its_input_when_it_returns() {
+    story(
+        r#"
+        let made = { random_bytes(random_bytes(3000) | exec(["make"]) | count()) } on engine()
+        made | write("copy")
+        made | xor(1) on engine() | write("data")
+        "#,
+    )
+    .with(|it| it.weather.capacity = Some(1))
+    .weathers(&[Hazard::RootCrash], 40);
+}
