@@ -225,7 +225,9 @@ impl Streams {
             Found::Cells(..) => {
                 let parts = self.gather(stream_id, pos, bytes_max, reading);
                 self.readers[id].waiting = if parts.is_empty() { Waiting::Chunk } else { Waiting::No };
-                self.prefetch(stream_id, pos.offset);
+                if !parts.is_empty() {
+                    self.prefetch(stream_id, pos.offset);
+                }
                 if reading == Reading::Bytes && self.streams[stream_id].buffer.has_references() {
                     self.fetch_ahead(id);
                 }
