@@ -5,16 +5,19 @@
 
 use crate::root::Ports;
 use crate::spool::Spool;
+use crate::squeeze::Squeeze;
 use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
 use offshoot_commands::Runner;
+use offshoot_core::EngineId;
 use offshoot_core::{Action, Engine, Input, Outcome, Peer, Reply, Request, Time};
 use offshoot_graph::Piece;
 use offshoot_link::{Network, Receiver};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -49,6 +52,7 @@ struct Shared {
     alarm: Condvar,
     workers: Workers,
     spool: Spool,
+    squeezes: Mutex<BTreeMap<EngineId, Squeeze>>,
     store: Arc<Store>,
 }
 
@@ -66,6 +70,7 @@ impl Driver {
             state: OnceLock::new(),
             alarm: Condvar::new(),
             workers: Workers::new(cores.max(EAGER_WORKERS_MIN)),
+            squeezes: Mutex::default(),
             spool: Spool::new(scratch.join("spool")),
             store,
         }))
@@ -151,6 +156,17 @@ impl Driver {
         tasks.into_iter().for_each(|task| self.0.workers.submit(task));
     }
 
+    fn compress_and_send(&self, mut outgoing: network::Outgoing) -> Task {
+        let driver = self.clone();
+        Task::new(move || {
+            outgoing.compress();
+            if let Some(wiring) = &driver.0.state.wait().lock().wiring {
+                outgoing.send(&wiring.network);
+            }
+            None
+        })
+    }
+
     /// A task whose worker hands in its result, and goes on with the first task that follows from it.
     fn task<I>(&self, work: impl FnOnce(&Spool) -> I + Send + 'static) -> Task
     where
@@ -187,9 +203,19 @@ impl Driver {
 
     fn carry_out(&self, wiring: &mut Wiring, action: Action, tasks: &mut Vec<Task>) -> Option<Ending> {
         match action {
-            Action::Send { to, message } => network::send(&wiring.network, to, &message),
+            Action::Send { to, message } => {
+                let outgoing = network::Outgoing::new(to, &message, &mut self.0.squeezes.lock());
+                if outgoing.is_worth_compressing() {
+                    tasks.push(self.compress_and_send(outgoing));
+                } else {
+                    outgoing.send(&wiring.network);
+                }
+            }
             Action::Advise(advice) => crate::warn(advice),
-            Action::Forget(engine) => wiring.network.forget(engine),
+            Action::Forget(engine) => {
+                self.0.squeezes.lock().remove(&engine);
+                wiring.network.forget(engine);
+            }
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
             Action::Command { id, order } => commands::carry_out(&wiring.runner, id, order),
             Action::LeaseUntil(time) => wiring.runner.extend_lease(time),

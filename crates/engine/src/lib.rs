@@ -10,6 +10,7 @@ mod network;
 mod process;
 mod root;
 mod spool;
+mod squeeze;
 mod workers;
 
 pub use child::run_child;

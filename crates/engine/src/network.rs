@@ -1,10 +1,12 @@
 //! Carries the core's messages over the link, and those between an engine's store and the root's.
 
 use crate::driver::Driver;
+use crate::squeeze::{self, Squeeze};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Peer, Settings};
 use offshoot_link::{Lane, Network, Options, Receiver, RunKeys};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
@@ -19,6 +21,7 @@ pub const UNREADABLE: &str = "it sent a message that can't be read";
 /// A message's last byte says who it is for.
 const FOR_CORE: u8 = 0;
 const FOR_STORE: u8 = 1;
+const FOR_CORE_COMPRESSED: u8 = 2;
 
 /// What every engine of a run shares. Holding it makes a process a member of the run.
 #[derive(Serialize, Deserialize)]
@@ -72,10 +75,41 @@ fn address_towards(any: IpAddr, other: SocketAddr) -> io::Result<IpAddr> {
     Ok(socket.local_addr()?.ip())
 }
 
-pub fn send(network: &Network, to: Peer, message: &Message) {
-    let mut parts = message.encode();
-    parts.push(Bytes::from_static(&[FOR_CORE]));
-    network.send(link_peer(to), if message.is_bulk() { Lane::Bulk } else { Lane::Control }, parts);
+/// A message for the core of another engine.
+pub struct Outgoing {
+    to: Peer,
+    lane: Lane,
+    parts: Vec<Bytes>,
+    addressee: &'static [u8],
+    /// For stream data that leaves this machine.
+    squeeze: Option<Squeeze>,
+}
+
+impl Outgoing {
+    pub fn new(to: Peer, message: &Message, squeezes: &mut BTreeMap<EngineId, Squeeze>) -> Self {
+        // An engine that only dials out has no address to go by.
+        let is_near = to.address.ip().is_loopback() && to.address.port() != 0;
+        let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
+        let squeeze = (message.is_bulk() && !is_near).then(|| squeezes.entry(to.id).or_default().clone());
+        Self { to, lane, parts: message.encode(), addressee: &[FOR_CORE], squeeze }
+    }
+
+    /// Stream data may be reordered, so it can wait for a worker to compress it.
+    pub fn is_worth_compressing(&self) -> bool {
+        self.squeeze.as_ref().is_some_and(|squeeze| squeeze.is_worth_trying(&self.parts))
+    }
+
+    pub fn compress(&mut self) {
+        if let Some(packed) = self.squeeze.as_ref().and_then(|squeeze| squeeze.compress(&self.parts)) {
+            (self.parts, self.addressee) = (vec![packed], &[FOR_CORE_COMPRESSED]);
+        }
+    }
+
+    pub fn send(mut self, network: &Network) {
+        self.squeeze.iter().for_each(|squeeze| squeeze.watch(&mut self.parts));
+        self.parts.push(Bytes::from_static(self.addressee));
+        network.send(link_peer(self.to), self.lane, self.parts);
+    }
 }
 
 pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
@@ -89,8 +123,11 @@ impl Receiver for Driver {
             let addressee = bytes.last().copied();
             bytes.truncate(bytes.len().saturating_sub(1));
             let taken = match addressee {
-                Some(FOR_CORE) => {
-                    Message::decode(bytes).map(|message| inputs.push(Input::Message { from: core_peer(from), message }))
+                Some(FOR_CORE | FOR_CORE_COMPRESSED) => {
+                    let plain = if addressee == Some(FOR_CORE) { Some(bytes) } else { squeeze::expand(&bytes) };
+                    plain
+                        .and_then(Message::decode)
+                        .map(|message| inputs.push(Input::Message { from: core_peer(from), message }))
                 }
                 Some(FOR_STORE) => {
                     self.hand_to_store(core_peer(from), bytes);
