@@ -192,6 +192,12 @@ impl Interpreter<'_> {
                         *caught = result.caught.max(*caught);
                         retried |= result.retried;
                     }
+                    // No reader gets past a failure, so a search needs no later item.
+                    let results = &joined[..joined.len().saturating_sub(1)];
+                    if stop_early.is_some() && !results.is_empty() && results.iter().all(|(_, caught)| caught.is_some())
+                    {
+                        break;
+                    }
                 }
                 // Its readers may stop first.
                 if !node.outputs.is_empty() {
