@@ -41,6 +41,8 @@ impl Contents {
     pub const UNCHECKED: Self = Self(1 << 20);
     /// An `each` with `stop_early`.
     pub const SEARCH: Self = Self(1 << 21);
+    /// A caught command with an input. It takes back what it has printed if that fails.
+    pub const TAKES_BACK: Self = Self(1 << 22);
 
     /// Whether it holds any of `kinds`.
     pub fn has(self, kinds: Self) -> bool {
@@ -105,9 +107,9 @@ impl<'a> Inventory<'a> {
         let is_early = Hidden::of(&node.op).is_some_and(|hidden| hidden.is_trial() || hidden == Hidden::Failure);
         let rejects = matches!(self.registry.fails(&node.op), Fails::OnInput | Fails::InLambdas);
         match &node.op {
-            Op::Command(command) => {
-                Contents::default().with(Contents::BREAKS_OFF, command.on_failure == OnFailure::Catch)
-            }
+            Op::Command(command) => Contents::default()
+                .with(Contents::BREAKS_OFF, command.on_failure == OnFailure::Catch)
+                .with(Contents::TAKES_BACK, command.on_failure == OnFailure::Catch && !node.inputs.is_empty()),
             Op::Each { stop_early, .. } => Contents::REJECTS
                 .with(Contents::SEARCH, stop_early.is_some())
                 .with(Contents::BREAKS_OFF, self.of(&node.op).has(Contents::STILLBORN)),

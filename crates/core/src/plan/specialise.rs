@@ -236,6 +236,7 @@ impl Planner<'_> {
             demand.heeded = used.heeded;
         }
         self.find_retried(draft, context, &mut demands);
+        self.find_taken_back(draft, &mut demands);
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
@@ -258,6 +259,21 @@ impl Planner<'_> {
             }
         }
         demands
+    }
+
+    /// Output that is taken back takes its readers back too. It is never made again, so only what else they read is kept.
+    fn find_taken_back(&self, draft: &Draft, demands: &mut [Demand]) {
+        let mut taken_back = vec![false; demands.len()];
+        for node in &draft.graph.nodes {
+            let count = reads(node).filter(|&wire| taken_back[wire as usize]).count();
+            for &wire in node.inputs.iter().filter(|&&wire| count > usize::from(taken_back[wire as usize])) {
+                (demands[wire as usize].at_risk, demands[wire as usize].stays) = (true, true);
+            }
+            let own = self.inventory.of(&node.op).with(self.inventory.risks(node), true);
+            node.outputs
+                .iter()
+                .for_each(|&wire| taken_back[wire as usize] = count > 0 || own.has(Contents::TAKES_BACK));
+        }
     }
 
     /// A retry takes its readers back with no fault at all, so what else they have read must still be there.
