@@ -178,6 +178,9 @@ impl Attempt {
         let run = async {
             let ran = self.run_steps(folder, &argvs, feeds, &reads).await;
             let succeeded = matches!(ran, Ok((Ok(status), _)) if status == 0 || self.spec.check.is_some());
+            if self.spec.reports_exit && matches!(ran, Ok((Ok(_), _))) && !self.abandoned.initialized() {
+                self.emit(CommandEvent::Exited);
+            }
             ended.set(succeeded && !self.abandoned.initialized()).ok();
             if !ran.as_ref().is_ok_and(|(result, _)| self.wants_outputs(result)) {
                 unwanted.set(()).ok();

@@ -66,6 +66,15 @@ fn an_accepted_command_finishes_only_after_its_output_is_read() {
 }
 
 #[test]
+fn an_exit_is_reported_before_the_output_is_read_and_only_if_it_is_accepted() {
+    let bench = Bench::new();
+    bench.runner.spawn(1, CommandSpec { reports_exit: true, ..sh("printf ab") });
+    assert_eq!(bench.next(), CommandEvent::Exited);
+    bench.runner.spawn(2, CommandSpec { reports_exit: true, ..sh("exit 1") });
+    assert_eq!(bench.next(), CommandEvent::Finished(Rejected(1)));
+}
+
+#[test]
 fn a_rejected_command_gives_its_whole_log_without_any_reader() {
     let bench = Bench::new();
     bench.runner.spawn(1, CommandSpec { read: [true; 3], ..sh("echo out; echo why >&2; exit 1") });

@@ -33,10 +33,12 @@ enum Stage {
     /// The runner doesn't know of it yet.
     AwaitingSecrets(Box<CommandSpec>),
     LayingOut,
-    /// It has its files, and would only wait for its other inputs.
+    /// It has its files, and waits for its turn, or would only wait for its other inputs.
     AwaitingInput,
     Claiming,
     Started,
+    /// It has been accepted, and its output is still being collected.
+    Exited,
 }
 
 enum Exit {
@@ -72,7 +74,11 @@ pub(crate) struct CommandRun {
 
 impl CommandRun {
     pub(super) fn has_started(&self) -> bool {
-        matches!(self.stage, Stage::Started)
+        matches!(self.stage, Stage::Started | Stage::Exited)
+    }
+
+    pub(super) fn has_exited(&self) -> bool {
+        matches!(self.stage, Stage::Exited)
     }
 
     fn is_spawned(&self) -> bool {
@@ -110,7 +116,8 @@ impl Execution {
         let retries = spec.retries;
         self.nodes[id].failures = self.failures_at_owner(id).unwrap_or(self.nodes[id].failures);
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
-        spec.held = spec.once || spec.live;
+        spec.held = spec.once || spec.live || !self.has_turn(id);
+        spec.reports_exit = self.is_in_lane(id);
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
@@ -155,11 +162,11 @@ impl Execution {
         self.spawn(id);
     }
 
-    fn claim_if_due(&mut self, id: NodeId) {
+    fn start_if_due(&mut self, id: NodeId) {
         let State::Command(run) = &self.nodes[id].state else { return };
         let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
-        if matches!(run.stage, Stage::AwaitingInput) && (has_input || run.piped.is_empty()) {
-            self.claim(id);
+        if matches!(run.stage, Stage::AwaitingInput) && (has_input || run.piped.is_empty()) && self.await_turn(id) {
+            if self.nodes[id].step().contents.has(Contents::ONCE) { self.claim(id) } else { self.let_start(id) }
         }
     }
 
@@ -219,11 +226,13 @@ impl Execution {
     }
 
     pub(super) fn on_claimed(&mut self, command: u64) {
-        if let Some(id) = self.claiming(command) {
-            self.note_start(id);
-            self.order(id, CommandOrder::Go);
-            self.wake_followers(id);
-        }
+        self.claiming(command).into_iter().for_each(|id| self.let_start(id));
+    }
+
+    fn let_start(&mut self, id: NodeId) {
+        self.note_start(id);
+        self.order(id, CommandOrder::Go);
+        self.wake_followers(id);
     }
 
     fn claiming(&mut self, command: u64) -> Option<NodeId> {
@@ -311,7 +320,7 @@ impl Execution {
         if matches!(&self.nodes[id].state, State::Command(run) if matches!(run.stage, Stage::Started)) {
             self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing));
         }
-        self.claim_if_due(id);
+        self.start_if_due(id);
     }
 
     /// Adds up the time that the command works, as its `timeout` does.
@@ -417,6 +426,10 @@ impl Execution {
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
             CommandEvent::Ready => self.command(id).stage = Stage::AwaitingInput,
+            CommandEvent::Exited => {
+                self.command(id).stage = Stage::Exited;
+                self.pass_turn_if_done(id);
+            }
             CommandEvent::Fed { input } => {
                 let reader = self.nodes[id].inputs()[input];
                 self.command(id).feeds[input] = Feed::Ready;

@@ -36,6 +36,8 @@ pub(crate) struct Each {
     ended_until: Option<crate::Time>,
     /// How many of `items` aren't done.
     running: u64,
+    /// The latest item to have reached a pool that keeps the commands to `width` itself.
+    in_pool: Option<u64>,
     /// The number of the first item that isn't done. Those after it run ahead.
     front: u64,
     /// The body of the last item, until all of it has been read.
@@ -130,6 +132,7 @@ impl Execution {
             lingering: VecDeque::new(),
             ended_until: None,
             running: 0,
+            in_pool: None,
             front: head,
             filling: None,
             exhausted: false,
@@ -150,11 +153,9 @@ impl Execution {
     }
 
     pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
-        each.lingering
-            .into_iter()
-            .map(|joined| joined.item)
-            .chain(each.items)
-            .for_each(|item| self.drop_item(id, item));
+        // The last first, or a queued item would get the turn of the one before it.
+        let items = each.lingering.into_iter().map(|joined| joined.item).chain(each.items);
+        items.rev().for_each(|item| self.drop_item(id, item));
         each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
     }
 
@@ -386,7 +387,7 @@ impl Execution {
         }
         let head_outs = if number == each.head { each.head_outs.clone() } else { Vec::new() };
         self.streams.seek(reader, dropped.front().map_or(read, |item| item.start));
-        dropped.into_iter().for_each(|item| self.drop_item(id, item));
+        dropped.into_iter().rev().for_each(|item| self.drop_item(id, item));
         for (port, pos) in head_outs.into_iter().enumerate() {
             self.streams.roll_back(self.nodes[id].outs[port], pos);
         }

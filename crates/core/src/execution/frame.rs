@@ -39,6 +39,7 @@ pub(super) struct Guest {
     pub id: GuestId,
     pub place: Place,
     pub pooled: bool,
+    pub turn: Option<super::turns::Turn>,
     /// As in [`crate::wire::Start`].
     pub failures: Option<i64>,
     pub premises: Premises,

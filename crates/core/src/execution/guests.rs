@@ -9,7 +9,7 @@ use crate::{EngineId, Peer};
 use std::sync::Arc;
 
 impl Execution {
-    fn guest(&mut self, id: FrameId) -> &mut Guest {
+    pub(super) fn guest(&mut self, id: FrameId) -> &mut Guest {
         let Parent::Guest(guest) = &mut self.frames[id].parent else { unreachable!("it was handed to this engine") };
         guest
     }
@@ -34,6 +34,7 @@ impl Execution {
                 self.follow_premises(id);
             }
             (ToDelegate::Abort, Some(id)) => self.drop_guest(id),
+            (ToDelegate::Recall, Some(id)) => self.on_recall(id),
             (_, None) => {}
         }
     }
@@ -56,6 +57,7 @@ impl Execution {
             id: guest_id,
             place: start.place,
             pooled: start.pooled,
+            turn: None,
             failures: start.failures,
             premises: start.premises,
             suspects: start.suspects,
@@ -71,6 +73,7 @@ impl Execution {
             self.consumers.insert(sender, Consumer::Output(id, port));
             self.streams.open_sender(sender);
         }
+        start.lane.into_iter().for_each(|lane| self.enter_lane(id, lane));
     }
 
     /// How often a command has failed, if its owner is to retry it.
@@ -107,6 +110,7 @@ impl Execution {
     }
 
     pub(super) fn drop_guest(&mut self, id: FrameId) {
+        self.leave_lane(id);
         let frame = &self.frames[id];
         let wires = (0..frame.plan.inputs).chain(frame.plan.outputs.iter().copied());
         let streams: Vec<StreamId> = wires.map(|wire| frame.streams[wire as usize]).collect();

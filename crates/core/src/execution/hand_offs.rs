@@ -11,11 +11,11 @@ use crate::streams::{ReaderId, StreamId};
 use crate::wire::{Source, Start, ToDelegate, ToOwner, ToRoot};
 use offshoot_fleet::Milestone;
 use offshoot_graph::{Needs, Op, Place};
-use slotmap::Key;
+use slotmap::{Key, KeyData};
 use std::sync::Arc;
 
 /// What placement knows an `each` by.
-fn pool_owner(each: NodeId) -> u64 {
+pub(super) fn pool_owner(each: NodeId) -> u64 {
     each.data().as_ffi()
 }
 
@@ -39,6 +39,8 @@ impl Execution {
             path: self.node_path(id),
             items: self.item_numbers(id),
             runs_once: self.nodes[id].step().contents.has(Contents::ONCE),
+            runs_commands: self.nodes[id].step().contents.has(Contents::COMMAND),
+            may_queue: self.may_queue(id),
             nests: self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF)),
         }
     }
@@ -55,15 +57,24 @@ impl Execution {
     pub(super) fn on_placement_event(&mut self, event: Event) {
         match event {
             Event::PoolDue(pool) => self.agenda.defer(Errand::Pool(pool)),
+            Event::Room { each } => self.wake(KeyData::from_ffi(each).into()),
             Event::Gone(engine) => self.streams.on_gone(engine),
             Event::Dismissed => self.streams.close(),
             Event::Recalled => self.streams.recall(),
-            Event::Unplaced(it) | Event::Placed(it) | Event::MayMove(it) if !self.hand_offs.contains_key(it) => {}
+            Event::Unplaced(it)
+            | Event::Placed(it)
+            | Event::MayMove(it)
+            | Event::Dequeued(it)
+            | Event::MayRecall(it)
+                if !self.hand_offs.contains_key(it) => {}
+            Event::Dequeued(hand_off) => self.follow_queueing(hand_off),
+            Event::MayRecall(hand_off) => self.consider_recall(hand_off),
             Event::Unplaced(hand_off) => self.unplace(self.hand_offs[hand_off]),
             Event::Placed(hand_off) => {
                 let id = self.hand_offs[hand_off];
                 self.scope(id).site = Site::Away;
                 self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_sender(input));
+                self.follow_queueing(hand_off);
                 self.agenda.defer(Errand::Ship(hand_off));
             }
             Event::MayMove(it) if self.nodes[self.hand_offs[it]].done => self.placement.cancel_move(it),
@@ -88,8 +99,21 @@ impl Execution {
         let premises = self.inner_premises(id);
         self.scope(id).premises = premises;
         let failures = self.placement.failures_in_pool(hand_off).filter(|_| self.is_one_retried_command(id));
-        let mut start =
-            Start { premises, plans, plan, place, args, digest: 0, inputs, suspects, checkpoints, pooled, failures };
+        let lane = self.placement.lane_of(hand_off);
+        let mut start = Start {
+            lane,
+            premises,
+            plans,
+            plan,
+            place,
+            args,
+            digest: 0,
+            inputs,
+            suspects,
+            checkpoints,
+            pooled,
+            failures,
+        };
         start.digest = start.compute_digest(attempt);
         self.placement.tell_delegate(hand_off, ToDelegate::Start(Box::new(start)));
     }
@@ -144,6 +168,8 @@ impl Execution {
                         self.placement.tell_delegate(hand_off, ToDelegate::Input { port: port as u32, source });
                     }
                 }
+                // Otherwise going to another engine would take something back.
+                Consumer::Output(frame, _) if self.is_queued_guest(frame) => {}
                 Consumer::Output(frame, port) => {
                     if let Some(source) = self.new_offer(sender) {
                         self.tell_owner(frame, ToOwner::Output { port, source });
@@ -186,6 +212,8 @@ impl Execution {
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, commit),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
+            ToOwner::TurnOver { length } => self.placement.on_turn_over(hand_off, length),
+            ToOwner::GivenBack => self.placement.on_given_back(hand_off),
             ToOwner::Displaced => self.placement.replace_delegate(hand_off),
         }
     }
@@ -268,7 +296,11 @@ impl Execution {
             }
         }
         let step = (self.frames[self.frames[node.frame].top].plan_id, steps);
-        self.placement.pool_for(PoolUse { step, tenure, needs, size, slots, width, last_items })
+        let item =
+            self.item_with_all_commands_in(id).filter(|_| matches!(tenure, Tenure::Each { innermost: true, .. }));
+        item.into_iter().for_each(|(each, number)| self.note_item_in_pool(each, number));
+        let keeps_width = item.is_some();
+        self.placement.pool_for(PoolUse { step, tenure, needs, size, slots, width, keeps_width, last_items })
     }
 
     /// Tells the pools of an `each` whether more items may come.

@@ -23,6 +23,7 @@ mod hand_offs;
 mod live;
 mod names;
 mod node;
+mod queueing;
 mod recovery;
 mod routing;
 mod scope;
@@ -30,6 +31,7 @@ mod settled;
 mod staging;
 mod stalls;
 mod status;
+mod turns;
 mod validation;
 
 use crate::checkpoints::{CheckpointStore, Path, Update};
@@ -113,6 +115,8 @@ pub(crate) struct Execution {
     consumers: SecondaryMap<ReaderId, Consumer>,
     hand_offs: SecondaryMap<HandOffId, NodeId>,
     guests: SecondaryMap<GuestId, FrameId>,
+    /// The guests that have each lane's turn or wait for it, in order.
+    lanes: BTreeMap<u64, Vec<FrameId>>,
     /// The node that each running command belongs to.
     commands: BTreeMap<u64, NodeId>,
     /// Commands that were told to stop and aren't gone yet. Those of a run that has ended still log, under their names.
@@ -161,6 +165,7 @@ impl Execution {
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),
             guests: SecondaryMap::new(),
+            lanes: BTreeMap::new(),
             commands: BTreeMap::new(),
             stopped_commands: BTreeMap::new(),
             commits: BTreeMap::new(),

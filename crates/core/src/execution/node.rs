@@ -210,6 +210,9 @@ impl Execution {
         if self.skip_if_doomed(id) {
             return Ok(());
         }
+        if matches!(self.nodes[id].step().node.op, Op::Command(_)) && !self.may_prepare(id) {
+            return Ok(());
+        }
         let node = &self.nodes[id];
         if let Some(outcome) = self.frames[node.frame].failed.clone() {
             self.hold(id, *outcome, false);

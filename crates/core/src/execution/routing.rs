@@ -41,7 +41,12 @@ impl Execution {
         if let Some(task) = self.agenda.next_task() {
             match task {
                 Task::Node(node) => self.run_node(node),
-                Task::Stream(stream) => self.streams.serve(stream),
+                Task::Stream(stream) => {
+                    self.streams.serve(stream);
+                    if let Some(&Producer::Port(guest, _)) = self.producers.get(stream) {
+                        self.follow_input(guest, stream);
+                    }
+                }
                 Task::Frame(frame) => self.review_frame(frame),
             }
         } else if let Some(errand) = self.agenda.next_errand() {

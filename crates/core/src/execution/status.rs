@@ -89,6 +89,7 @@ impl Execution {
                     delegate.map_or(Wait::Engine(String::new()), Wait::Delegate)
                 }
             },
+            State::Waiting | State::Command(_) if self.is_queued_command(id) => Wait::Turn,
             State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,
             State::Builtin(_) if self.is_ahead_of_commit(id) => Wait::Disk,

@@ -39,7 +39,7 @@ impl Execution {
             (ToDelegate::NeedOutput { port }, Some(frame)) => {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
-            (ToDelegate::Premises(_) | ToDelegate::Abort, _) | (_, None) => Ok(()),
+            (ToDelegate::Premises(_) | ToDelegate::Abort | ToDelegate::Recall, _) | (_, None) => Ok(()),
         }
     }
 
@@ -86,7 +86,7 @@ impl Execution {
                 let territory = territory();
                 commit.updates().try_for_each(|update| territory.validate_update(&update))
             }
-            ToOwner::Displaced | ToOwner::Retry => Ok(()),
+            ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
         }
     }
 

@@ -160,4 +160,6 @@ pub enum Wait {
     /// A reader on another engine.
     Credit,
     Disk,
+    /// It is a command that is queued on a pool's engine.
+    Turn,
 }

@@ -1,5 +1,6 @@
 //! The owner's side of a hand-off: getting a delegate, talking to it, and replacing it.
 
+use super::lanes::Recall;
 use super::moving::Move;
 use super::{Event, HandOffId, Placement, PoolId, Purpose};
 use crate::checkpoints::Path;
@@ -18,6 +19,9 @@ pub(crate) struct Subgraph {
     pub items: Vec<u64>,
     /// Whether it holds a `once` command, which a restart must not cut short.
     pub runs_once: bool,
+    pub runs_commands: bool,
+    /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
+    pub may_queue: bool,
     /// Whether it may ask for engines itself.
     pub nests: bool,
 }
@@ -64,6 +68,12 @@ pub(super) struct HandOff {
     /// In a pool: what it needs, and where each failure of its command was.
     pub pool_needs: Needs,
     pub failed_on: Vec<EngineId>,
+    /// In a pool: its lane, until its turn is over, and whether that turn has yet to come.
+    pub lane: Option<u64>,
+    pub is_queued: bool,
+    pub recall: Recall,
+    /// It was lost or needed a second turn, so from now on it has a lane to itself until it has finished.
+    pub goes_alone: bool,
 }
 
 impl Placement {
@@ -87,6 +97,10 @@ impl Placement {
             ran_short: false,
             pool_needs,
             failed_on: Vec::new(),
+            lane: None,
+            is_queued: false,
+            recall: Recall::No,
+            goes_alone: false,
         })
     }
 
@@ -107,6 +121,7 @@ impl Placement {
 
     /// The delegate says that it has run the subgraph to its end.
     pub fn note_finished(&mut self, id: HandOffId, may_hold: bool) {
+        self.note_turn(id);
         if let Site::On { stage, delegate, .. } = &mut self.hand_offs[id].site {
             *stage = Stage::Finished;
             self.children.get_mut(&delegate.id).into_iter().for_each(|child| child.may_hold |= may_hold);
@@ -169,13 +184,17 @@ impl Placement {
         let attempt = self.outbox.new_id();
         self.attempts.insert(attempt, id);
         self.hand_offs[id].site = Site::On { delegate, attempt, stage: Stage::Unshipped };
-        if delegate != self.outbox.root {
-            let subgraph = self.hand_offs[id].subgraph.name.clone();
-            let Subgraph { items, path, .. } =
-                self.hand_offs[self.oldest_on(delegate.id).unwrap_or(id)].subgraph.clone();
-            self.outbox.tell_root(ToRoot::Started { engine: delegate.id, subgraph, items, path });
+        if delegate != self.outbox.root && !self.hand_offs[id].is_queued {
+            self.report_start(id);
         }
         self.events.push_back(Event::Placed(id));
+    }
+
+    pub(super) fn report_start(&mut self, id: HandOffId) {
+        let (engine, subgraph) =
+            (self.delegate_of(id).expect("it is placed"), self.hand_offs[id].subgraph.name.clone());
+        let Subgraph { items, path, .. } = self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph.clone();
+        self.outbox.tell_root(ToRoot::Started { engine, subgraph, items, path });
     }
 
     pub fn hand_off_of(&self, attempt: u64) -> Option<HandOffId> {
@@ -251,9 +270,12 @@ impl Placement {
                 Vec::new()
             }
         };
-        let subgraphs = lost.iter().map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
+        let started = lost.iter().filter(|&&id| !self.hand_offs[id].is_queued);
+        let subgraphs = started.map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
         self.outbox.tell_root(ToRoot::Lost { engine, reason, subgraphs, charged });
         for id in lost {
+            // If one of them is what kills its engine, the next loss is then charged to that one alone.
+            self.hand_offs[id].goes_alone |= charged;
             // The new request comes first, so that it gets whichever engine the move had on its way.
             let want = self.hand_offs[id].want.take();
             self.replace_delegate(id);

@@ -8,6 +8,7 @@
 mod guests;
 mod hand_offs;
 mod holders;
+mod lanes;
 mod lease;
 mod leasing;
 mod moving;
@@ -41,6 +42,10 @@ pub(crate) enum Event {
     Placed(HandOffId),
     /// Its new engine is ready. [`Placement::complete_move`] or [`Placement::cancel_move`] answers.
     MayMove(HandOffId),
+    /// It was queued, and its turn has come.
+    Dequeued(HandOffId),
+    /// It is queued, and another engine is free. [`Placement::answer_recall`] answers.
+    MayRecall(HandOffId),
     /// [`Placement::serve_pool`] has something to look at.
     PoolDue(PoolId),
     /// A child has been let go, with whatever it held.
@@ -49,6 +54,8 @@ pub(crate) enum Event {
     Dismissed,
     /// Its chunks are to be taken off it now.
     Recalled,
+    /// The pool of this `each` could queue another item.
+    Room { each: u64 },
 }
 
 /// What an engine was asked for.

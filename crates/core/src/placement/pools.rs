@@ -27,12 +27,15 @@ pub(crate) enum Tenure {
 }
 
 #[derive(Debug, Default)]
-struct Member {
-    running: Vec<HandOffId>,
+pub(super) struct Member {
+    /// All that it has been sent, oldest first.
+    pub running: Vec<HandOffId>,
+    /// Those of them that have a turn or wait for one. No lane is empty.
+    pub lanes: BTreeMap<u64, Vec<HandOffId>>,
     /// The pool's count of items when it was last given one.
-    used: usize,
+    pub used: usize,
     /// It takes no more items, and is let go once they have moved.
-    leaving: bool,
+    pub leaving: bool,
     needs: Needs,
     /// Items in a row that failed here and then succeeded elsewhere.
     strikes: u32,
@@ -40,7 +43,7 @@ struct Member {
 
 /// A pool's request for an engine.
 #[derive(Debug)]
-struct Request {
+pub(super) struct Request {
     want: u64,
     optional: bool,
     needs: Needs,
@@ -58,35 +61,47 @@ pub(crate) struct PoolUse {
     pub slots: usize,
     /// The most items that run at once.
     pub width: usize,
+    /// Whether all the commands of its `each` are here, so that the pool can keep them to `width` in its place.
+    pub keeps_width: bool,
     /// If its `each` will start no more items, how many are running.
     pub last_items: Option<u64>,
 }
 
 #[derive(Debug)]
 pub(super) struct Pool {
-    usage: PoolUse,
-    members: BTreeMap<EngineId, Member>,
+    pub usage: PoolUse,
+    pub members: BTreeMap<EngineId, Member>,
     /// By their item numbers, so the most urgent is first.
-    waiting: BTreeSet<(Vec<u64>, HandOffId)>,
-    wants: Vec<Request>,
+    pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
+    pub wants: Vec<Request>,
     /// Whether its items have had different needs. Each still gets an engine of just its kind.
-    is_mixed: bool,
+    pub is_mixed: bool,
     /// How many items have come.
-    items: usize,
+    pub items: usize,
     /// When it last gave an item a slot.
-    placed_at: Time,
-    queued: bool,
+    pub placed_at: Time,
+    /// How long its items have lately kept their turn.
+    pub turn_length: Option<Time>,
+    is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
 }
 
 impl Pool {
-    fn staying(&self) -> impl Iterator<Item = (&EngineId, &Member)> {
+    pub(super) fn staying(&self) -> impl Iterator<Item = (&EngineId, &Member)> {
         self.members.iter().filter(|(_, member)| !member.leaving)
     }
 
     fn has_free_slot(&self) -> bool {
-        self.staying().any(|(_, member)| member.running.len() < self.usage.slots)
+        self.staying().any(|(_, member)| self.free_slots_of(member) > 0)
+    }
+
+    fn free_slots_of(&self, member: &Member) -> usize {
+        if self.is_backed_up(member) { 0 } else { self.usage.slots.saturating_sub(member.lanes.len()) }
+    }
+
+    pub(super) fn free_slots(&self) -> usize {
+        self.staying().map(|(_, member)| self.free_slots_of(member)).fold(0, usize::saturating_add)
     }
 
     fn members_for<'a>(&'a self, needs: &'a Needs) -> impl Iterator<Item = (&'a EngineId, &'a Member)> {
@@ -95,16 +110,16 @@ impl Pool {
 
     /// The least busy member that has a free slot. Equals take turns. An item that has failed waits for another engine,
     /// if there is one.
-    fn free_member(&self, item: &HandOff) -> Option<EngineId> {
+    pub(super) fn free_member(&self, item: &HandOff) -> Option<EngineId> {
         let is_new = |engine: &EngineId| !item.failed_on.contains(engine);
         let is_picky =
             !item.failed_on.is_empty() && self.members_for(&item.pool_needs).any(|(engine, _)| is_new(engine));
         let members = self.members_for(&item.pool_needs).filter(|(engine, _)| !is_picky || is_new(engine));
-        let (&engine, member) = members.min_by_key(|(_, member)| (member.running.len(), member.used))?;
-        (member.running.len() < self.usage.slots).then_some(engine)
+        let free = members.filter(|(_, member)| self.free_slots_of(member) > 0);
+        free.min_by_key(|(_, member)| (member.lanes.len(), member.used)).map(|(&engine, _)| engine)
     }
 
-    fn running(&self) -> impl Iterator<Item = HandOffId> {
+    pub(super) fn running(&self) -> impl Iterator<Item = HandOffId> {
         self.members.values().flat_map(|member| member.running.iter().copied())
     }
 }
@@ -117,8 +132,19 @@ impl Placement {
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             return id;
         }
-        let (members, waiting, wants, is_mixed, placed_at, queued, bad_members) = Default::default();
-        self.pools.insert(Pool { usage, members, waiting, wants, is_mixed, items: 1, placed_at, queued, bad_members })
+        let (members, waiting, wants, is_mixed, placed_at, turn_length, is_due, bad_members) = Default::default();
+        self.pools.insert(Pool {
+            usage,
+            members,
+            waiting,
+            wants,
+            is_mixed,
+            items: 1,
+            placed_at,
+            turn_length,
+            is_due,
+            bad_members,
+        })
     }
 
     /// Those of the hand-off that it was last looked up for.
@@ -163,7 +189,7 @@ impl Placement {
 
     fn is_pool_full(&self, id: PoolId) -> bool {
         let pool = &self.pools[id];
-        pool.staying().next().is_some() && !pool.has_free_slot()
+        pool.staying().next().is_some() && !(pool.has_free_slot() && pool.spare_width() > 0)
     }
 
     /// The hand-off that a pool's engine has been running longest.
@@ -181,8 +207,8 @@ impl Placement {
         self.recall_holders();
     }
 
-    fn review_pool(&mut self, id: PoolId) {
-        if !std::mem::replace(&mut self.pools[id].queued, true) {
+    pub(super) fn review_pool(&mut self, id: PoolId) {
+        if !std::mem::replace(&mut self.pools[id].is_due, true) {
             self.events.push_back(Event::PoolDue(id));
         }
     }
@@ -249,6 +275,7 @@ impl Placement {
     }
 
     pub(super) fn free_pool_slot(&mut self, id: PoolId, engine: EngineId, hand_off: HandOffId) {
+        self.leave_lane(id, engine, hand_off);
         let member = self.pools[id].members.get_mut(&engine).expect("it is a member");
         let was_oldest = member.running.first() == Some(&hand_off);
         member.running.retain(|&other| other != hand_off);
@@ -262,38 +289,38 @@ impl Placement {
 
     pub fn serve_pool(&mut self, id: PoolId) {
         let Some(pool) = self.pools.get_mut(id) else { return };
-        pool.queued = false;
+        pool.is_due = false;
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
         self.grow_pool(id);
         while self.pools[id].has_free_slot() {
             if let Some(&hand_off) = self.stranded(id).first() {
                 self.requeue(hand_off);
             }
-            let Some((place, engine)) = self.next_placement(id) else { break };
-            let (pool, hand_off) = (&mut self.pools[id], place.1);
-            pool.waiting.remove(&place);
-            let member = pool.members.get_mut(&engine).expect("it is a member");
-            member.running.push(hand_off);
-            (member.used, pool.placed_at) = (pool.items, self.now);
-            self.start_attempt(hand_off, self.children[&engine].peer);
+            let Some((hand_off, engine)) = self.next_placement(id) else { break };
+            let lane = self.outbox.new_id();
+            self.enter_lane(id, hand_off, engine, lane);
         }
+        self.send_ahead(id);
+        self.recall_queued(id);
+        self.ask_for_items(id);
         self.shrink_pool(id);
     }
 
     /// The most urgent item that has a free slot. None passes one that waits for room for an engine of its kind.
-    fn next_placement(&self, id: PoolId) -> Option<((Vec<u64>, HandOffId), EngineId)> {
-        let pool = &self.pools[id];
+    fn next_placement(&self, id: PoolId) -> Option<(HandOffId, EngineId)> {
+        let pool = Some(&self.pools[id]).filter(|pool| pool.spare_width() > 0)?;
         let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
             let needs = &self.hand_offs[*hand_off].pool_needs;
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)
         };
         let mut items = pool.waiting.iter().take_while(is_provided_for);
-        items.find_map(|place| Some((place.clone(), pool.free_member(&self.hand_offs[place.1])?)))
+        items.find_map(|&(_, hand_off)| Some((hand_off, pool.free_member(&self.hand_offs[hand_off])?)))
     }
 
-    /// The hand-offs on leaving members that can be started again elsewhere.
+    /// The hand-offs on leaving members that can be started again elsewhere, once those queued there have been recalled.
     fn stranded(&self, id: PoolId) -> Vec<HandOffId> {
-        let leaving = self.pools[id].members.values().filter(|member| member.leaving);
+        let leaving =
+            self.pools[id].members.values().filter(|member| member.leaving && member.queued().next().is_none());
         leaving
             .flat_map(|member| member.running.iter().copied())
             .filter(|&hand_off| self.may_restart(hand_off))
@@ -304,8 +331,10 @@ impl Placement {
         !self.hand_offs[hand_off].subgraph.runs_once
     }
 
-    fn requeue(&mut self, hand_off: HandOffId) {
-        self.report_move(hand_off);
+    pub(super) fn requeue(&mut self, hand_off: HandOffId) {
+        if !self.hand_offs[hand_off].is_queued {
+            self.report_move(hand_off);
+        }
         self.replace_delegate(hand_off);
     }
 
@@ -316,14 +345,13 @@ impl Placement {
         if pool.is_mixed {
             return self.grow_mixed_pool(id, stranded);
         }
-        let Some(hand_off) = pool.waiting.first().map(|&(_, hand_off)| hand_off).or(stranded.first().copied()) else {
-            return;
-        };
+        let waiting = pool.waiting.first().map(|&(_, hand_off)| hand_off);
+        let Some(hand_off) = waiting.or(stranded.first().copied()).or_else(|| pool.queued().next()) else { return };
         let staying = pool.staying().count();
         let mut essential =
             staying == 0 && !pool.waiting.is_empty() && pool.wants.iter().all(|request| request.optional);
-        let free: usize = pool.staying().map(|(_, member)| pool.usage.slots.saturating_sub(member.running.len())).sum();
-        let placeless = (pool.waiting.len() + stranded.len()).saturating_sub(free);
+        let unstarted = (pool.waiting.len() + pool.queued().count()).min(pool.spare_width());
+        let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.min(pool.usage.width).saturating_sub(staying);
         let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
         let replaced = pool.wants.pop_if(|_| essential);
@@ -350,7 +378,7 @@ impl Placement {
         let mut claimed = BTreeMap::<Needs, usize>::new();
         for hand_off in items {
             let (pool, needs) = (&self.pools[id], self.hand_offs[hand_off].pool_needs.clone());
-            let free = pool.members_for(&needs).map(|(_, member)| slots.saturating_sub(member.running.len()));
+            let free = pool.members_for(&needs).map(|(_, member)| pool.free_slots_of(member));
             let coming = pool.wants.iter().filter(|request| request.needs == needs).map(|_| slots);
             let room = free.chain(coming).reduce(usize::saturating_add);
             let claims = claimed.entry(needs.clone()).or_default();
@@ -394,6 +422,7 @@ impl Placement {
             return self.remove_pool(id);
         }
         let unneeded = pool.waiting.is_empty() && self.stranded(id).is_empty();
+        let no_more_items = no_more_items && (pool.queued().next().is_none() || pool.spare_width() == 0);
         let pool = &mut self.pools[id];
         // A request that the run can't do without must not outlive the item that made it so.
         let wants: Vec<_> =
@@ -412,7 +441,10 @@ impl Placement {
 
     /// Whether items wait for a pool whose engines are all taken, and do nothing.
     pub fn has_jammed_pool(&self) -> bool {
-        self.pools.iter().any(|(id, pool)| !pool.waiting.is_empty() && self.is_pool_full(id) && self.stands_still(pool))
+        self.pools.iter().any(|(id, pool)| {
+            let is_awaited = !pool.waiting.is_empty() || pool.queued().next().is_some();
+            is_awaited && self.is_pool_full(id) && self.stands_still(pool)
+        })
     }
 
     /// Later items may hold every slot and be unable to finish, their output having no more room to wait its turn.
@@ -423,13 +455,19 @@ impl Placement {
             let Some((urgent, _)) = pool.waiting.first().filter(|_| self.stands_still(pool)) else {
                 continue;
             };
-            let running: Vec<(Vec<u64>, HandOffId)> =
+            let running: BTreeSet<(Vec<u64>, HandOffId)> =
                 pool.running().map(|hand_off| (self.hand_offs[hand_off].subgraph.items.clone(), hand_off)).collect();
-            if running.iter().all(|(items, _)| items > urgent)
-                && let Some(&(_, latest)) = running.iter().filter(|&&(_, hand_off)| self.may_restart(hand_off)).max()
-            {
-                self.hand_offs[latest].move_reason = MoveReason::GaveWay;
-                self.requeue(latest);
+            if running.iter().any(|(items, _)| items <= urgent) {
+                continue;
+            }
+            for (_, latest) in running.into_iter().rev() {
+                if self.hand_offs[latest].is_queued {
+                    self.recall(latest);
+                } else if self.may_restart(latest) {
+                    self.hand_offs[latest].move_reason = MoveReason::GaveWay;
+                    self.requeue(latest);
+                    break;
+                }
             }
         }
     }

@@ -33,6 +33,8 @@ impl Placement {
             NOT_ITS_OWN,
         )?;
         require(!matches!(news, ToOwner::Retry) || self.is_pooled(id), "a retry outside a pool")?;
+        let concerns_turn = matches!(news, ToOwner::TurnOver { .. } | ToOwner::GivenBack);
+        require(!concerns_turn || self.is_pooled(id), "word of a turn, outside a pool")?;
         require(!matches!(news, ToOwner::Displaced) || from.id == self.outbox.root.id, "what only the root may say")
     }
 

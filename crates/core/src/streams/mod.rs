@@ -225,6 +225,11 @@ impl Streams {
         self.streams[id].inbound.is_some()
     }
 
+    /// Whether no more of it will cross a link.
+    pub fn has_arrived(&self, id: StreamId) -> bool {
+        (self.streams[id].head.ended() && (!self.has_references(id) || self.lag(id) == 0)) || self.is_unwanted(id)
+    }
+
     pub fn set_remaking(&mut self, id: StreamId, remaking: Remaking) {
         self.streams[id].remaking = remaking;
     }
@@ -258,7 +263,8 @@ impl Streams {
         let rereads = stream.readers.iter().filter_map(|&reader| self.readers[reader].rereads_from);
         let keeps_fetched =
             stream.buffer.has_references() && stream.readers.iter().any(|&it| self.readers[it].keeps_fetched);
-        if stream.retained || keeps_fetched || stream.may_be_copied(self.now, &self.limits) {
+        let is_tentative = stream.readers.iter().any(|&it| self.readers[it].is_tentative);
+        if stream.retained || is_tentative || keeps_fetched || stream.may_be_copied(self.now, &self.limits) {
             Some(0)
         } else if stream.nondeterministic {
             rereads.min()

@@ -46,6 +46,7 @@ impl Streams {
             keeps_fetched: false,
             fetched_to: 0,
             read_back_to: 0,
+            is_tentative: false,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -121,6 +122,17 @@ impl Streams {
     /// The reader's step has gone back.
     pub fn clear_rollback(&mut self, id: ReaderId) {
         self.readers[id].rolled_back = None;
+    }
+
+    pub fn set_tentative(&mut self, id: ReaderId, is_tentative: bool) {
+        self.readers[id].is_tentative = is_tentative;
+        self.touch(self.readers[id].stream);
+    }
+
+    /// Whether the reader could start again with no work for the producer.
+    pub fn can_reread(&self, id: ReaderId) -> bool {
+        let stream = &self.streams[self.readers[id].stream];
+        stream.buffer.is_unbroken(stream.head.offset)
     }
 
     /// Has what the reader takes after `offset` retained, because its step may have to go back there.

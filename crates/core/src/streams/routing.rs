@@ -45,6 +45,11 @@ impl Streams {
         self.streams[id].retained = true;
     }
 
+    /// Whether it would go round this engine, if both of its ends were elsewhere.
+    pub fn may_be_bypassed(&self, id: StreamId) -> bool {
+        self.streams[id].direct && self.direct && self.counted_readers(id).count() == 1
+    }
+
     pub(super) fn is_bypassed(&self, id: StreamId) -> bool {
         let stream = &self.streams[id];
         let unopened = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_none());

@@ -127,6 +127,8 @@ pub(super) struct Reader {
     /// The chunks before these offsets have been asked of their holders, and of the spool.
     pub fetched_to: u64,
     pub read_back_to: u64,
+    /// Its consumer may give way to another with no fault, so all that it reads is retained.
+    pub is_tentative: bool,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.

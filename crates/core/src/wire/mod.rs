@@ -182,6 +182,8 @@ pub(crate) enum ToDelegate {
     },
     Premises(Premises),
     Abort,
+    /// Give it back, if it is still queued.
+    Recall,
 }
 
 /// All that an engine needs to run a scope.
@@ -192,7 +194,7 @@ pub(crate) struct Start {
     pub plan: PlanId,
     pub place: Place,
     pub args: Vec<Value>,
-    /// Of the attempt and the three above. A plan doesn't know the types of its arguments, so they can be checked only
+    /// Of the attempt, its lane and the three above. A plan doesn't know the types of its arguments, so they can be checked only
     /// by this.
     pub digest: u64,
     pub inputs: Vec<Source>,
@@ -203,13 +205,23 @@ pub(crate) struct Start {
     pub pooled: bool,
     /// If its one command is to be retried by its owner: how often it has failed.
     pub failures: Option<i64>,
+    /// If its commands must take turns with those of other items.
+    pub lane: Option<Lane>,
     pub premises: Premises,
 }
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        digest_of(&(attempt, self.plan, &self.place, &self.args))
+        digest_of(&(attempt, self.plan, &self.place, &self.args, self.lane))
     }
+}
+
+/// One slot of a pool's engine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lane {
+    pub number: u64,
+    /// Whether the turn passes when the scope's commands have exited, or only when it has finished.
+    pub is_left_early: bool,
 }
 
 /// Where a graph stands in the run.
@@ -248,6 +260,12 @@ pub(crate) enum ToOwner {
     Displaced,
     /// Its one command has failed and has retries left. The delegate has dropped it.
     Retry,
+    /// Its commands have exited, and the next in its lane has the turn.
+    TurnOver {
+        length: Time,
+    },
+    /// It has no turn, and will get none here.
+    GivenBack,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

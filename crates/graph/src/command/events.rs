@@ -28,6 +28,8 @@ pub enum CommandEvent {
     Log(Bytes),
     /// A step was accepted with this status, after all of its output and log, and the next is about to start.
     NextStep(i64),
+    /// Its last step was accepted, and its processes are gone. Output and log may follow.
+    Exited,
     /// Always last, and after all of the log. If accepted or salvaged, it is after all of every output that is read, too.
     Finished(CommandOutcome),
 }

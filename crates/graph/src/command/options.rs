@@ -59,6 +59,8 @@ macro_rules! options {
             pub salvage: bool,
             /// Whether it waits for leave to start, once its files are laid out.
             pub held: bool,
+            /// Whether [`crate::CommandEvent::Exited`] is wanted.
+            pub reports_exit: bool,
             /// Of the files that it keeps.
             pub kept_form: crate::FileForm,
             $(#[doc = $doc] pub $field: held::$kind,)*

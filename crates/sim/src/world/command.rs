@@ -3,7 +3,7 @@
 //! Like a real process, it reads one input at a time, and stops reading while an output's pipe is full.
 
 use crate::dice::Dice;
-use crate::script::{Process, reading_order};
+use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
 use offshoot_core::{CommandOrder, Time};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
@@ -39,6 +39,8 @@ pub struct Command {
     /// When its latest event reaches the engine.
     pub events_at: Time,
     hold: Option<Hold>,
+    laid_out: Vec<Piece>,
+    reports_exit: bool,
     inputs: Vec<Pipe>,
     /// The inputs that it has yet to finish, in order.
     unread: VecDeque<usize>,
@@ -56,16 +58,18 @@ pub struct Command {
 }
 
 impl Command {
-    pub fn new(spec: &CommandSpec, process: Process, attempt: usize, dice: &mut Dice) -> Self {
+    pub fn new(spec: &CommandSpec, script: Script, dice: &mut Dice) -> Self {
         let unread: VecDeque<usize> = reading_order(spec.stdin, spec.files, spec.pipes.len()).into();
         Self {
-            process,
-            attempt,
+            process: Process::start(script, 0),
+            attempt: 0,
+            laid_out: Vec::new(),
             busy: false,
             ends_at: Time::ZERO,
             lingers: false,
             events_at: Time::ZERO,
             hold: spec.held.then(|| Hold::LayingOut(spec.files.then_some(spec.stdin.into()))),
+            reports_exit: spec.reports_exit,
             inputs: unread.iter().map(|_| Pipe::default()).collect(),
             unread,
             read: spec.read,
@@ -80,8 +84,16 @@ impl Command {
         }
     }
 
-    pub fn ending_at(self, ends_at: Time) -> Self {
-        Self { ends_at, ..self }
+    /// Starts its process, as this attempt.
+    pub fn start(&mut self, attempt: usize, ends_at: Time) {
+        (self.attempt, self.ends_at) = (attempt, ends_at);
+        self.process = Process::start(self.process.script.clone(), attempt as u64 + 1);
+        self.laid_out.drain(..).for_each(|piece| self.process.read(&piece));
+    }
+
+    /// Whether it has a process.
+    pub fn is_running(&self) -> bool {
+        self.hold.is_none() && self.outcome.is_none()
     }
 
     pub fn is_rejected(&self) -> bool {
@@ -133,7 +145,7 @@ impl Command {
     fn lay_out(&mut self, files: Option<usize>) -> Option<CommandEvent> {
         if let Some(input) = files {
             if let Some(pieces) = self.inputs[input].fed.take() {
-                pieces.iter().for_each(|piece| self.process.read(piece));
+                self.laid_out.extend(pieces);
                 return Some(CommandEvent::Fed { input });
             }
             self.unread.pop_front_if(|_| self.inputs[input].ended)?;
@@ -176,6 +188,7 @@ impl Command {
         let (files, status) = self.process.exit();
         self.files.extend(files.into_iter().filter(|_| self.read[2]));
         self.outcome = Some(if fails { CommandOutcome::Rejected(1) } else { CommandOutcome::Accepted(status) });
+        events.extend((self.reports_exit && !fails).then_some(CommandEvent::Exited));
     }
 
     fn pending(&self, index: usize) -> &[u8] {

@@ -6,7 +6,7 @@ use super::{Checked, Due, World};
 use crate::check::{Check, Failure};
 use crate::oracle::Ending;
 use crate::scenario::Plant;
-use crate::script::{Process, Script};
+use crate::script::Script;
 use offshoot_core::{CommandOrder, EngineId, Event, Input, Time};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec};
 
@@ -19,9 +19,11 @@ impl World<'_> {
             (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
-                let started = matches!(order, CommandOrder::Go).then(|| command.process.script.clone());
+                let starts = matches!(order, CommandOrder::Go);
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
-                started.map_or(Ok(()), |script| self.record_start(engine, &script))?;
+                if starts {
+                    self.start_process(engine, id)?;
+                }
             }
             // Its last event is still on the way.
             (_, None) => {}
@@ -32,16 +34,20 @@ impl World<'_> {
 
     fn spawn(&mut self, engine: EngineId, id: u64, spec: &CommandSpec) -> Checked {
         let script = Script::parse(&spec.argv);
-        let attempt = self.history.entry(script.name.clone()).or_default().len();
-        if !spec.held {
-            self.record_start(engine, &script)?;
-        }
-        let ends_at = self.now + Time::from_millis(script.works_ms);
+        self.history.entry(script.name.clone()).or_default();
+        let command = Command::new(spec, script, &mut self.dice);
+        self.machine(engine).commands.insert(id, command);
+        if spec.held { Ok(()) } else { self.start_process(engine, id) }
+    }
+
+    fn start_process(&mut self, engine: EngineId, id: u64) -> Checked {
+        let script = self.machine(engine).commands[&id].process.script.clone();
+        let (attempt, ends_at) = (self.history[&script.name].len(), self.now + Time::from_millis(script.works_ms));
+        self.record_start(engine, &script)?;
         if script.works_ms > 0 {
             self.at(ends_at, Due::On(engine, Task::Command(id)));
         }
-        let command = Command::new(spec, Process::start(script, attempt as u64 + 1), attempt, &mut self.dice);
-        self.machine(engine).commands.insert(id, command.ending_at(ends_at));
+        self.machine(engine).commands.get_mut(&id).expect("it is spawned").start(attempt, ends_at);
         Ok(())
     }
 

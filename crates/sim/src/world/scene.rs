@@ -145,6 +145,27 @@ impl<'a> Scene<'a> {
         self.world.record.engines_lost
     }
 
+    /// The engine and name of each command that has a process.
+    pub fn processes(&self) -> Vec<(EngineId, String)> {
+        self.commands()
+            .filter(|(_, it)| it.is_running())
+            .map(|(engine, it)| (engine, it.process.script.name.clone()))
+            .collect()
+    }
+
+    /// The engine that has been given a command, which may be held.
+    pub fn place_of(&self, command: &str) -> Option<EngineId> {
+        self.attempts_at(command).pop().map(|(engine, _)| engine)
+    }
+
+    fn commands(&self) -> impl Iterator<Item = (EngineId, &super::command::Command)> {
+        self.world.machines.iter().flat_map(|(&engine, machine)| machine.commands.values().map(move |it| (engine, it)))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
     pub fn successes(&self, command: &str) -> usize {
         let attempts = self.world.history.get(command).into_iter().flatten();
         attempts.filter(|ending| matches!(ending, Ending::Accepted { .. })).count()

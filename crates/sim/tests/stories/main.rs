@@ -7,6 +7,7 @@ mod costs;
 mod endings;
 mod engines;
 mod moving;
+mod queueing;
 mod repeating;
 mod retrying;
 mod room;

@@ -68,6 +68,7 @@ fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
             "command".into()
         }
         Wait::Reader => "reader".into(),
+        Wait::Turn => "turn".into(),
         Wait::Credit => "credit".into(),
         Wait::Disk => "disk".into(),
     };

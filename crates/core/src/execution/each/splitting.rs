@@ -4,6 +4,7 @@ use super::{Item, Join};
 use crate::checkpoints::{self, End, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
+use crate::execution::hand_offs::pool_owner;
 use crate::execution::{Consumer, NodeId, Parent};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, Remaking, StreamId, Streams};
@@ -41,8 +42,24 @@ impl Execution {
         let crowded = self.item_nodes >= (self.limits.buffer_bytes / BUFFER_BYTES_A_NODE).max(ITEM_NODES_MIN);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
         let (items, running, width) = (each.items.len() as u64, each.running, each.width);
+        let is_narrow = running < width || running.saturating_sub(self.items_kept_to_width(id)) < width;
         items == 0
-            || (running < width && !crowded && (items < width.saturating_mul(BACKLOG_WIDTHS) || !self.is_held_back(id)))
+            || (is_narrow && !crowded && (items < width.saturating_mul(BACKLOG_WIDTHS) || !self.is_held_back(id)))
+    }
+
+    /// An item is begun beyond the width only once the one before it is in the pool, so that they get there in order.
+    fn items_kept_to_width(&mut self, id: NodeId) -> u64 {
+        let each = self.each(id);
+        let is_last_there = each.in_pool.is_some_and(|number| number + 1 == each.head + each.items.len() as u64);
+        if is_last_there { self.placement.items_kept_to_width(pool_owner(id)) as u64 } else { 0 }
+    }
+
+    pub(in crate::execution) fn note_item_in_pool(&mut self, id: NodeId, number: u64) {
+        let each = self.each(id);
+        let last = each.head + each.items.len() as u64 - 1;
+        if number == last {
+            each.in_pool = Some(number);
+        }
     }
 
     /// Whether a reader downstream is what keeps items from being joined. One that has yet to start may prove fast.

@@ -91,7 +91,7 @@ impl Execution {
         if !dropped.is_empty() {
             (each.filling, each.cut_short) = (None, false);
         }
-        dropped.into_iter().for_each(|item| self.drop_item(id, item));
+        dropped.into_iter().rev().for_each(|item| self.drop_item(id, item));
     }
 
     /// Whether this output of the items is no longer read. Where every failure counts, one that could fail still is.

@@ -1,0 +1,56 @@
+//! The owner's side of sending a pool's items ahead: which may be, and what is kept so that they can go elsewhere.
+
+use super::{Execution, NodeId, Parent, Producer};
+use crate::placement::HandOffId;
+use crate::plan::{Contents, Plan};
+use offshoot_graph::Op;
+
+impl Execution {
+    /// The `each` and the item that a scope is in, if more such items than its width can be begun unnoticed.
+    pub(super) fn item_with_all_commands_in(&self, mut id: NodeId) -> Option<(NodeId, u64)> {
+        let Op::Scope { body, .. } = self.nodes[id].step().node.op else { return None };
+        let holds = |plan: &Plan, kind| plan.steps.iter().filter(|step| step.contents.has(kind)).count();
+        if holds(&self.plans[&body], Contents::HAND_OFF) > 0 || holds(&self.plans[&body], Contents::COMMAND) == 0 {
+            return None;
+        }
+        loop {
+            let frame = &self.frames[self.nodes[id].frame];
+            let is_alone = holds(&frame.plan, Contents::COMMAND) == 1 && holds(&frame.plan, Contents::HAND_OFF) == 1;
+            match frame.parent {
+                Parent::Scope { node, branch: None } if is_alone => id = node,
+                // A sink that shows its bytes as they come would show that items overlap.
+                Parent::Item { node, number, .. } if is_alone && holds(&frame.plan, Contents::LIVE_SINK) == 0 => {
+                    return matches!(self.nodes[node].step().node.op, Op::Each { stop_early: None, .. })
+                        .then_some((node, number));
+                }
+                _ => return None,
+            }
+        }
+    }
+
+    /// Its inputs must pass through this engine, to be kept here. Among `once` commands, even that isn't sure enough.
+    pub(super) fn may_queue(&self, id: NodeId) -> bool {
+        let is_among_once = self.ancestry(self.nodes[id].frame).any(|frame| {
+            matches!(self.frames[frame].parent, Parent::Item { node, .. } if self.nodes[node].step().contents.has(Contents::ONCE))
+        });
+        self.nodes[id].inputs().iter().all(|&reader| {
+            let stream = self.streams.stream_of(reader);
+            let may_be_remote = match self.producers[stream] {
+                Producer::Node(node) => self.nodes[node].is_scope(),
+                Producer::Port(..) => true,
+                Producer::Item(..) => false,
+            };
+            !(is_among_once || may_be_remote && self.streams.may_be_bypassed(stream))
+        })
+    }
+
+    pub(super) fn follow_queueing(&mut self, hand_off: HandOffId) {
+        let is_queued = self.placement.is_queued(hand_off);
+        self.nodes[self.hand_offs[hand_off]].inputs().iter().for_each(|&it| self.streams.set_tentative(it, is_queued));
+    }
+
+    pub(super) fn consider_recall(&mut self, hand_off: HandOffId) {
+        let has_inputs = self.nodes[self.hand_offs[hand_off]].inputs().iter().all(|&it| self.streams.can_reread(it));
+        self.placement.answer_recall(hand_off, has_inputs);
+    }
+}

@@ -1,0 +1,224 @@
+//! Sends a pool's items ahead, so that an engine's next command has its input and starts with no round trip.
+//!
+//! A *lane* is one slot of one engine, with the hand-offs that will use it, in order. The first has the *turn*, and only
+//! its commands run. The engine itself passes the turn on when they have exited, and says so afterwards. The rest are
+//! *queued*, and those that have left their lane and not finished are *returning* their results.
+//!
+//! A lane's items are in rising order, so none waits behind one that waits for it to be joined.
+
+use super::hand_offs::{Site, Stage};
+use super::pools::{Member, Pool, Tenure};
+use super::{Event, HandOffId, Home, Placement, PoolId};
+use crate::wire::{Lane, ToDelegate};
+use crate::{EngineId, MoveReason, Time};
+
+/// How much work is queued in a lane, if its items are short. It covers a round trip to another continent.
+const QUEUED_WORK: Time = Time::from_millis(300);
+const DEPTH_MAX: usize = 16;
+/// A result takes longer to return than an order does to arrive.
+const RETURNING_DEPTHS: usize = 3;
+
+/// Whether a queued hand-off has been asked back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Recall {
+    No,
+    Asked,
+    /// The spool couldn't keep its input.
+    TooLate,
+}
+
+impl Pool {
+    /// How many items may be queued in one lane.
+    fn depth(&self) -> usize {
+        self.turn_length.map_or(1, |turn| (QUEUED_WORK.div_duration_f64(turn) as usize).clamp(1, DEPTH_MAX))
+    }
+
+    pub(super) fn lanes_in_use(&self) -> usize {
+        self.members.values().map(|member| member.lanes.len()).sum()
+    }
+
+    /// How many more items may have a turn at once.
+    pub(super) fn spare_width(&self) -> usize {
+        if self.usage.keeps_width { self.usage.width.saturating_sub(self.lanes_in_use()) } else { usize::MAX }
+    }
+
+    /// Results that can't leave would fill the engine's disk.
+    pub(super) fn is_backed_up(&self, member: &Member) -> bool {
+        let returning = member.running.len() - member.lanes.values().map(Vec::len).sum::<usize>();
+        returning >= self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS)
+    }
+
+    pub(super) fn queued(&self) -> impl Iterator<Item = HandOffId> {
+        self.members.values().flat_map(Member::queued)
+    }
+
+    /// Whether its `each` should start an item beyond its width, to be queued.
+    fn wants_item(&self) -> bool {
+        let (usage, lanes) = (&self.usage, self.lanes_in_use());
+        let lanes_max = usage.width.min(usage.size.saturating_mul(usage.slots));
+        let unstarted = self.waiting.len() + self.queued().count();
+        usage.keeps_width && !self.is_mixed && lanes + unstarted < lanes_max.saturating_add(lanes * self.depth())
+    }
+}
+
+impl Member {
+    pub(super) fn queued(&self) -> impl Iterator<Item = HandOffId> {
+        self.lanes.values().flat_map(|lane| lane[1..].iter().copied())
+    }
+}
+
+impl Placement {
+    /// How many of an `each`'s items don't count against its width, because its pool keeps to that itself. None, unless
+    /// the pool has room for another.
+    pub fn items_kept_to_width(&self, each: u64) -> usize {
+        let pools = self.pools.values().filter(|pool| pool.usage.tenure == Tenure::Each { each, innermost: true });
+        pools.filter(|pool| pool.wants_item()).map(|pool| pool.running().count() + pool.waiting.len()).sum()
+    }
+
+    pub(super) fn ask_for_items(&mut self, id: PoolId) {
+        let pool = &self.pools[id];
+        if let (Tenure::Each { each, .. }, None, true) = (pool.usage.tenure, pool.usage.last_items, pool.wants_item()) {
+            self.events.push_back(Event::Room { each });
+        }
+    }
+
+    fn shares_lane(&self, id: HandOffId) -> bool {
+        let hand_off = &self.hand_offs[id];
+        hand_off.subgraph.runs_commands && !hand_off.subgraph.nests && !hand_off.goes_alone
+    }
+
+    /// What its delegate must know of a pool's hand-off.
+    pub fn lane_of(&self, id: HandOffId) -> Option<Lane> {
+        let hand_off = &self.hand_offs[id];
+        let number = hand_off.lane.filter(|_| self.shares_lane(id))?;
+        Some(Lane { number, is_left_early: !hand_off.subgraph.runs_once })
+    }
+
+    /// Starts the hand-off, which was waiting, at the end of a lane.
+    pub(super) fn enter_lane(&mut self, id: PoolId, hand_off: HandOffId, engine: EngineId, lane: u64) {
+        let pool = &mut self.pools[id];
+        pool.waiting.remove(&(self.hand_offs[hand_off].subgraph.items.clone(), hand_off));
+        let member = pool.members.get_mut(&engine).expect("it is a member");
+        member.running.push(hand_off);
+        member.lanes.entry(lane).or_default().push(hand_off);
+        (member.used, pool.placed_at) = (pool.items, self.now);
+        let is_queued = member.lanes[&lane].len() > 1;
+        let entry = &mut self.hand_offs[hand_off];
+        (entry.lane, entry.is_queued, entry.recall) = (Some(lane), is_queued, Recall::No);
+        self.start_attempt(hand_off, self.children[&engine].peer);
+    }
+
+    pub(super) fn leave_lane(&mut self, id: PoolId, engine: EngineId, hand_off: HandOffId) {
+        let Some(number) = self.hand_offs[hand_off].lane.take() else { return };
+        let lanes = &mut self.pools[id].members.get_mut(&engine).expect("it is a member").lanes;
+        let lane = lanes.get_mut(&number).expect("it is in a lane");
+        lane.retain(|&other| other != hand_off);
+        match lane.first() {
+            Some(&next) => self.note_turn(next),
+            None => drop(lanes.remove(&number)),
+        }
+        self.review_pool(id);
+    }
+
+    /// Only now does a queued hand-off count as an attempt.
+    pub(super) fn note_turn(&mut self, id: HandOffId) {
+        if std::mem::take(&mut self.hand_offs[id].is_queued) {
+            self.report_start(id);
+            self.events.push_back(Event::Dequeued(id));
+        }
+    }
+
+    /// The delegate says that the hand-off's commands have exited, and that it has passed the turn on.
+    pub fn on_turn_over(&mut self, id: HandOffId, length: Time) {
+        let (&Home::Pool(pool), Some(engine)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
+        let usual = &mut self.pools[pool].turn_length;
+        *usual = Some(usual.map_or(length, |usual| usual / 2 + length / 2));
+        self.note_turn(id);
+        self.leave_lane(pool, engine, id);
+    }
+
+    /// The delegate will start no more of its commands: it was recalled, or needs one again after its turn.
+    pub fn on_given_back(&mut self, id: HandOffId) {
+        if self.hand_offs[id].lane.is_none() {
+            (self.hand_offs[id].goes_alone, self.hand_offs[id].move_reason) = (true, MoveReason::GaveWay);
+        }
+        self.requeue(id);
+    }
+
+    /// Queues waiting items, in order, apart from as many as the engines on their way have slots for.
+    pub(super) fn send_ahead(&mut self, id: PoolId) {
+        loop {
+            let pool = &self.pools[id];
+            let expected = pool.wants.len().saturating_mul(pool.usage.slots).min(pool.spare_width());
+            let Some(&(_, next)) = pool.waiting.first().filter(|_| pool.waiting.len() > expected) else { return };
+            let Some((engine, lane)) = self.lane_for(pool, next) else { return };
+            self.enter_lane(id, next, engine, lane);
+        }
+    }
+
+    /// The shortest lane that has room, and of those the one that will be free first.
+    fn lane_for(&self, pool: &Pool, id: HandOffId) -> Option<(EngineId, u64)> {
+        let items_of = |id: HandOffId| &self.hand_offs[id].subgraph.items;
+        let hand_off = &self.hand_offs[id];
+        if pool.is_mixed || !self.shares_lane(id) || !hand_off.subgraph.may_queue || !hand_off.failed_on.is_empty() {
+            return None;
+        }
+        let members = pool.staying().filter(|(_, member)| !pool.is_backed_up(member));
+        let lanes = members.flat_map(|(&engine, member)| member.lanes.iter().map(move |lane| (engine, lane)));
+        let open = lanes.filter(|(_, (_, lane))| {
+            let last = lane[lane.len() - 1];
+            lane.len() <= pool.depth() && self.shares_lane(last) && items_of(last) < items_of(id)
+        });
+        open.min_by_key(|(_, (_, lane))| (lane.len(), items_of(lane[0]))).map(|(engine, (&number, _))| (engine, number))
+    }
+
+    /// Asks for queued items back: all on an engine that is leaving, and one for each slot that has nothing to do.
+    pub(super) fn recall_queued(&mut self, id: PoolId) {
+        let pool = &self.pools[id];
+        let leaving = pool.members.values().filter(|member| member.leaving);
+        // The last first, so that the turn can't pass over one.
+        let stranded: Vec<HandOffId> = leaving.flat_map(Member::queued).collect();
+        stranded.into_iter().rev().for_each(|hand_off| self.recall(hand_off));
+        let pool = &self.pools[id];
+        let idle = pool.free_slots().min(pool.spare_width());
+        for _ in self.recalls(pool) + pool.waiting.len()..idle {
+            let pool = &self.pools[id];
+            let lanes = pool.members.values().flat_map(|member| member.lanes.values());
+            let lasts = lanes.filter_map(|lane| {
+                let (at, &last) =
+                    lane.iter().enumerate().skip(1).rfind(|(_, it)| self.hand_offs[**it].recall == Recall::No)?;
+                pool.free_member(&self.hand_offs[last]).map(|_| (at, last))
+            });
+            let Some((_, hand_off)) = lasts.max_by_key(|&(at, _)| at) else { return };
+            self.hand_offs[hand_off].recall = Recall::Asked;
+            self.events.push_back(Event::MayRecall(hand_off));
+        }
+    }
+
+    pub fn answer_recall(&mut self, id: HandOffId, has_inputs: bool) {
+        self.hand_offs[id].recall = if has_inputs { Recall::No } else { Recall::TooLate };
+        match self.hand_offs[id].home {
+            _ if has_inputs => self.recall(id),
+            Home::Pool(pool) => self.review_pool(pool),
+            Home::Root | Home::Engine(_) => unreachable!("it is queued in a pool"),
+        }
+    }
+
+    pub fn is_queued(&self, id: HandOffId) -> bool {
+        self.hand_offs[id].is_queued
+    }
+
+    /// How many are unanswered.
+    fn recalls(&self, pool: &Pool) -> usize {
+        pool.queued().filter(|&id| self.hand_offs[id].recall == Recall::Asked).count()
+    }
+
+    /// Only the delegate knows whether its turn has come meanwhile.
+    pub(super) fn recall(&mut self, id: HandOffId) {
+        if matches!(self.hand_offs[id].site, Site::On { stage: Stage::Unshipped, .. }) {
+            self.replace_delegate(id);
+        } else if std::mem::replace(&mut self.hand_offs[id].recall, Recall::Asked) != Recall::Asked {
+            self.tell_delegate(id, ToDelegate::Recall);
+        }
+    }
+}

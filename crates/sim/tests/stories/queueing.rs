@@ -1,0 +1,148 @@
+//! A pool's items are sent ahead, and wait on their engines for their turn.
+
+use crate::story;
+use offshoot_core::Event;
+use offshoot_sim::{Hazard, Scene, Story};
+use std::cell::RefCell;
+
+/// Item `n` runs the command `work-n` on its number.
+fn pool(items: u32, options: &str, place: &str, width: u32) -> Story {
+    story(&format!(
+        r#"range({items}) | each(n => "{{n}}" | bytes() | exec(["work-{{n}}", "prelude=40"]{options}) on pool({place}),
+            width: {width}) | write("data")"#
+    ))
+}
+
+/// Runs to the end, and gives the most commands that ran at once: in all, and on one engine.
+fn peaks(run: &mut Scene<'_>) -> (usize, usize) {
+    let peaks = RefCell::new((0, 0));
+    run.until(|run| {
+        let (running, mut peaks) = (run.processes(), peaks.borrow_mut());
+        let beside = |engine| running.iter().filter(|(other, _)| other == engine).count();
+        *peaks =
+            (peaks.0.max(running.len()), running.iter().map(|(engine, _)| beside(engine)).fold(peaks.1, usize::max));
+        run.is_over()
+    });
+    peaks.into_inner()
+}
+
+fn await_queued(run: &mut Scene<'_>, running: &str, queued: &str) {
+    run.keep_running(running);
+    run.until(|run| run.starts(running) == 1 && run.place_of(queued).is_some());
+    run.wait_ms(500);
+    assert_eq!((run.place_of(queued), run.starts(queued)), (run.place_of(running), 0));
+}
+
+#[test]
+fn commands_keep_to_width_and_slots() {
+    for (size, slots, width) in [(4, 1, 4), (4, 1, 2), (2, 3, 4), (2, 2, 30), (3, 1, 1)] {
+        pool(40, "", &format!("size: {size}, slots: {slots}"), width).tell(|run| {
+            let (in_all, on_one) = peaks(run);
+            assert!(in_all <= width as usize && on_one <= slots, "{in_all} at once, and {on_one} on one engine");
+        });
+    }
+}
+
+#[test]
+fn a_command_outside_the_pool_counts_towards_the_width() {
+    story(
+        r#"range(20) | each(n => exec(["first-{n}", "prelude=9"]) on pool(size: 3) | exec(["second-{n}"]), width: 2)
+            | write("data")"#,
+    )
+    .tell(|run| {
+        run.keep_running("second-0");
+        run.keep_running("second-1");
+        run.wait_ms(2000);
+        assert_eq!((run.successes("first-1"), run.starts("first-2"), run.starts("second-2")), (1, 0, 0));
+    });
+}
+
+#[test]
+fn a_width_of_one_runs_the_commands_in_order() {
+    pool(30, "", "size: 2", 1).tell(|run| {
+        let is_in_order =
+            |run: &Scene<'_>, n| run.starts(&format!("work-{n}")) <= run.starts(&format!("work-{}", n - 1));
+        run.until(|run| {
+            assert!((1..30).all(|n| is_in_order(run, n)));
+            run.is_over()
+        });
+    });
+}
+
+#[test]
+fn the_next_command_starts_without_a_word_from_the_owner() {
+    pool(2, "", "size: 1", 1).tell(|run| {
+        await_queued(run, "work-0", "work-1");
+        let engine = run.engines()[0];
+        run.hold_messages(run.root(), engine);
+        run.hold_messages(engine, run.root());
+        run.let_exit("work-0");
+        run.wait_ms(100);
+        assert_eq!(run.starts("work-1"), 1);
+    });
+}
+
+#[test]
+fn a_queued_item_goes_to_an_engine_that_falls_free() {
+    pool(12, "", "size: 2", 2).tell(|run| {
+        run.keep_running("work-0");
+        run.wait_ms(2000);
+        assert!((1..12).all(|n| run.successes(&format!("work-{n}")) == 1));
+    });
+}
+
+#[test]
+fn a_queued_item_loses_no_attempt_and_claims_nothing() {
+    story(
+        r#"range(2) | each(n => {
+            if n == 0 { exec(["build"]) } else { exec(["deploy", "once=1"], once: true) }
+        } on pool(size: 1)) | write("data")"#,
+    )
+    .tell(|run| {
+        await_queued(run, "build", "deploy");
+        run.kill(run.engines()[0]);
+        run.finish();
+        assert_eq!((run.outcomes().len(), run.starts("deploy")), (1, 1));
+        let attempts = run.events().iter().filter_map(|event| match event {
+            Event::EngineStarted { subgraph, attempt, .. } if subgraph.contains("[1]") => Some(*attempt),
+            _ => None,
+        });
+        assert_eq!(attempts.collect::<Vec<_>>(), [1]);
+    });
+}
+
+#[test]
+fn a_queued_item_leaves_an_engine_that_is_drained() {
+    pool(3, "", "size: 1", 1).tell(|run| {
+        await_queued(run, "work-0", "work-1");
+        run.strike(Hazard::Drain, run.engines()[0]);
+        run.until(|run| run.starts("work-0") == 2);
+        assert_eq!(run.starts("work-1"), 0);
+    });
+}
+
+#[test]
+fn enough_short_items_are_queued_to_cover_a_round_trip() {
+    let program = r#"range(99) | each(n => exec(["tiny-{n}"]).status on pool(size: 1)) | to_json() | write("data")"#;
+    story(program).tell(|run| {
+        await_queued(run, "tiny-40", "tiny-41");
+        let engine = run.engines()[0];
+        run.hold_messages(engine, run.root());
+        run.let_exit("tiny-40");
+        run.wait_ms(100);
+        assert_eq!((run.starts("tiny-50"), run.starts("tiny-70")), (1, 0));
+    });
+}
+
+#[test]
+fn queued_items_survive_any_fault() {
+    use Hazard::*;
+    for options in ["", ", repeatable: true", ", retries: 1"] {
+        story(&format!(
+            r#"random_bytes(2000) | chunks(150) | each(piece => {{
+                piece.data | exec(["work-{{piece.path}}"]{options}) on pool(size: 2, slots: 2)
+            }}, width: 3) | xor(1) on engine() | write("data")"#
+        ))
+        .weathers(&[Kill, Vanish, Freeze, Partition, Drain, RootCrash, LostCommand], 60);
+    }
+}
