@@ -28,3 +28,17 @@ So the stage is started with `&` and waited for. That costs one more `fork` for 
 At first `eval` and `source` were left to the `DEBUG` trap. But `sh` takes only literal text, so `eval "$LIBRARY"` is how
 programs share shell code, and the project's own history check failed on it at once. Now their text is wrapped when it is
 run, by a call to `offshoot script`.
+
+## Process substitutions
+
+`sort <(gunzip -c missing.gz)` saved an empty file with status 0, and `cmd > >(gzip > /full/disk)` a cut-off one. Bash
+never looks at a substitution's status.
+
+| Option | Why not |
+|---|---|
+| An `ERR` trap in every subshell | It can't tell a substitution from `set +e; (set -e; ...); status=$?`, or from a job that the script will `wait` for. |
+| Only signal the shell | `cmd > >(gzip)` as the last line fails after the shell has exited. |
+| Fail for `$(...)` among a command's words too | `echo "n=$(grep -c x f)"` is common, and worked in the last release. |
+
+So each `<(...)` and `>(...)` gets the wrapper that a stage has. It leaves a note for the runner and signals the shell. It
+does neither where `-e` is off, which it finds out by running `false` in a substitution of its own.

@@ -16,6 +16,7 @@ mod timeout;
 use crate::guard::{Exit, Guard, Process};
 use crate::mask::{SecretForms, masked};
 use crate::resources::Resources;
+use crate::script;
 use bytes::Bytes;
 use folder::Folder;
 use launch::Launched;
@@ -248,7 +249,13 @@ impl Attempt {
         for (output, reads) in outputs.into_iter().zip(reads) {
             tasks.spawn(output.run(self.clone(), reads.clone()));
         }
-        let result = self.await_status(&process, timer).await;
+        let mut result = self.await_status(&process, timer).await;
+        if script::may_leave_note(argv) {
+            let work = folder.work();
+            if let (Some(status), Ok(0)) = (self.resources.on_disk(move || script::take_note(&work)).await, &result) {
+                result = self.judge(Exit { status, cut_off: None });
+            }
+        }
         if !self.wants_outputs(&result) {
             self.abandoned.set(()).ok();
         }

@@ -20,7 +20,7 @@ pub fn hook() -> Vec<u8> {
         false => quoted(path_bytes(&std::env::current_exe().unwrap_or_default())),
     };
     let start = "_sh_hook=_sh_wrap; _sh_wrap() { local code; \
-        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in eval:*[\\|.]* | *eval*eval* | *source* | .:*) code=$(";
+        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in eval:*[\\|.]* | eval:*[\\<\\>]\\(* | *eval*eval* | *source* | .:*) code=$(";
     let end = b" script \"${_sh_words[@]}\" 2>/dev/null </dev/null) || code=";
     [start.as_bytes(), &program, end, &quoted(WATCH.as_bytes()), b"; eval \"$code\";; esac; return $_sh_status; }; "]
         .concat()
@@ -43,7 +43,7 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
         _ => return None,
     };
     let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let new = wrapped(&text, b"").unwrap_or_else(refusal);
+    let new = wrapped(&text, false).unwrap_or_else(refusal);
     let command = match words {
         _ if new == text => return Some(Vec::new()),
         [b"eval", ..] => new,

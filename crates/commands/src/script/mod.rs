@@ -6,8 +6,10 @@
 
 mod inclusions;
 mod scan;
+mod substitutions;
 
 pub use inclusions::script_main;
+pub use substitutions::{may_leave_note, take_note};
 
 use bytes::Bytes;
 use scan::{Outline, Stop};
@@ -28,13 +30,13 @@ const WATCH: &str = "set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIP
     >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; ";
 
 pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let text = [STRICT_SUBSTITUTIONS.as_bytes(), &wrapped(script, &inclusions::hook())?].concat();
+    let text = wrapped(script, true)?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
-/// `hook` goes first if the script includes other text.
-fn wrapped(script: &[u8], hook: &[u8]) -> Result<Vec<u8>, String> {
-    let Outline { early_stages, inclusions, is_partial } = match scan::outline(script) {
+/// A whole script starts with what its wrappers need, and those of any text that it includes.
+fn wrapped(script: &[u8], is_whole: bool) -> Result<Vec<u8>, String> {
+    let Outline { early_stages, inclusions, substitutions, is_partial } = match scan::outline(script) {
         Ok(outline) => outline,
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
         Err(Stop::Unended(last_line)) => {
@@ -45,11 +47,18 @@ fn wrapped(script: &[u8], hook: &[u8]) -> Result<Vec<u8>, String> {
         }
     };
     // The numbers order what meets at one place.
-    let stages = early_stages.iter().flat_map(|it| [(it.start, 2, STAGE_START), (it.end, 1, STAGE_END)]);
-    let included = inclusions.iter().flat_map(|it| [(it.start, 3, inclusions::START), (it.end, 0, inclusions::END)]);
-    let mut edges: Vec<_> = stages.chain(included).chain([(script.len(), 4, "")]).collect();
+    let stages = early_stages.iter().flat_map(|it| [(it.start, 4, STAGE_START), (it.end, 1, STAGE_END)]);
+    let substituted = substitutions.iter().flat_map(|it| [(it.start, 2, STAGE_START), (it.end, 3, substitutions::END)]);
+    let included = inclusions.iter().flat_map(|it| [(it.start, 5, inclusions::START), (it.end, 0, inclusions::END)]);
+    let mut edges: Vec<_> = stages.chain(substituted).chain(included).chain([(script.len(), 6, "")]).collect();
     edges.sort();
-    let (mut text, mut copied) = (if inclusions.is_empty() { Vec::new() } else { hook.to_vec() }, 0);
+    let (mut text, mut copied) = (Vec::new(), 0);
+    if is_whole {
+        let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
+        text.extend(if may_substitute { substitutions::PRELUDE } else { "" }.bytes());
+        text.extend(STRICT_SUBSTITUTIONS.bytes());
+        text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook() });
+    }
     text.extend(if is_partial { WATCH } else { "" }.bytes());
     for (at, _, wrapper) in edges {
         text.extend([&script[copied..at], wrapper.as_bytes()].concat());

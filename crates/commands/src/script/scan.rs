@@ -11,7 +11,9 @@ pub struct Outline {
     pub early_stages: Vec<Range<usize>>,
     /// Each `eval` or `source`, without its redirections.
     pub inclusions: Vec<Range<usize>>,
-    /// Whether it may run pipelines that neither of those leads to.
+    /// The inside of each `<(...)` and `>(...)`.
+    pub substitutions: Vec<Range<usize>>,
+    /// Whether it may run pipelines that none of those leads to.
     pub is_partial: bool,
 }
 
@@ -89,6 +91,7 @@ impl<'t> Scanner<'t> {
         if self.nested(scan).is_err() {
             self.outline.early_stages.retain(|stage| stage.start < start);
             self.outline.inclusions.retain(|inclusion| inclusion.start < start);
+            self.outline.substitutions.retain(|inside| inside.start < start);
             self.outline.is_partial = true;
         }
         (self.text, self.awaited, self.at) = (whole, awaited, end);
@@ -301,7 +304,9 @@ impl<'t> Scanner<'t> {
             match (&self.text[start..self.at], self.rest()) {
                 (_, [b'<' | b'>', b'(', ..]) => {
                     self.at += 1;
+                    let inside = self.at + 1;
                     self.substitution()?;
+                    self.outline.substitutions.push(inside..self.at - 1);
                 }
                 ([.., b'='], [b'(', ..]) => self.array()?,
                 ([.., b'?' | b'*' | b'+' | b'@' | b'!'], [b'(', ..]) => {

@@ -3,7 +3,9 @@ use std::process::{Command, Output, Stdio};
 
 fn bash(arguments: impl IntoIterator<Item = String>) -> Output {
     let folder = tempfile::tempdir().unwrap();
-    Command::new("bash").args(arguments).current_dir(&folder).stdin(Stdio::null()).output().unwrap()
+    let work = folder.path().join("work");
+    std::fs::create_dir(&work).unwrap();
+    Command::new("bash").args(arguments).current_dir(work).stdin(Stdio::null()).output().unwrap()
 }
 
 /// This program can't wrap included text, so that is out of sight here.
@@ -68,6 +70,26 @@ fn a_stage_that_only_lost_its_reader_is_forgiven_anywhere() {
 }
 
 #[test]
+fn a_failed_process_substitution_stops_the_script_wherever_a_failed_command_would() {
+    for (script, status, printed) in [
+        ("sort <(exit 3); echo on", 3, ""),
+        ("cat <(echo a; false; echo b); echo on", 1, "a"),
+        ("cat <(cat <(exit 4)) <(true); echo on", 4, ""),
+        ("while read line; do :; done < <(false | cat); echo on", 1, ""),
+        ("x=$(cat <(exit 5) | cat); echo on", 5, ""),
+        ("echo a | tee >(cat; exit 6) | cat; echo on", 6, "a a"),
+        ("trap 'echo bye' EXIT; cat <(exit 7); echo on", 7, "bye"),
+        ("head -1 <(yes); sleep 0.1; echo on", 0, "y on"),
+        ("cat <(false || true); echo on", 0, "on"),
+        ("if cat <(false); then echo yes; fi; cat <(false) || echo no; echo on", 0, "yes on"),
+        ("set +e; cat <(exit 3); wait $!; echo $?", 0, "3"),
+        ("exec 3< <(echo a; exec sleep 60); read <&3; sleep 0.2; kill $!; cat <&3; echo on", 0, "on"),
+    ] {
+        assert_eq!(result(script), (Some(status), printed.into()), "{script}");
+    }
+}
+
+#[test]
 fn a_pipeline_out_of_sight_never_turns_a_condition_false_in_silence() {
     for script in [
         "eval 'yes | grep -q y || echo no'",
@@ -97,6 +119,8 @@ fn all_else_is_as_in_plain_bash() {
         "f() { echo a | cat; }; export -f f; bash -ec f",
         "sh -c 'kill -INT $$; echo deaf' | cat || echo $?",
         "set -x; echo a | tr a b",
+        "set -x; cat <(echo a)",
+        "cat <() <( (echo a) ) <((echo b); echo c # d\n) <(cat <<END\ne\nEND\n) <(echo $LINENO &); echo f > >(cat)",
         "eval 'true | true'; mkdir d && cd $_ && false || echo $? ${PWD##*/}",
         "i=0; eval x$((i++))=1 2>&1; (exit 3) || eval 'echo $? $i $x0' | cat; f() { eval local y=2; echo $y; }; f",
         "f() { eval 'echo a'; }; export -f f; bash -ec f; eval a=(1 2); . <(echo 'echo ${a[1]}')",

@@ -187,3 +187,20 @@ fn pipelines_in_text_that_is_evaluated_or_sourced_follow_the_same_rules() {
     ''', env: { KIT: "first one; yes | grep -q y && echo two" }) | stdout()"#;
     assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "sourced with it's\none\ntwo\nnamed\nfailed\n");
 }
+
+#[test]
+fn a_process_substitution_that_fails_saves_nothing_even_if_the_shell_has_exited() {
+    let folder = Folder::new();
+    folder.write("out", "old");
+    for script in
+        ["sort <(exit 3)", "echo a > >(cat; sleep 0.3; exit 3)", "x='sort <(exit 3)'; eval $x", "exec sort <(exit 3)"]
+    {
+        let body = format!(r#"sh('''{script} ''') | write("out")"#);
+        folder.start_body(&body, "").ends("failed").assert_says("status 3");
+        assert_eq!(folder.text("out"), "old");
+    }
+    let body = "let ran = steps((a: '''cat <(exit 3)''', b: '''cat <(true)'''), check: false)
+        \"{ran.status.a} {ran.status.b}\" | bytes() | write(\"out\")";
+    folder.start_body(body, "").succeeds();
+    assert_eq!(folder.text("out"), "3 0");
+}

@@ -1,0 +1,39 @@
+//! Makes a failure inside `<(...)` or `>(...)` the script's, which bash itself ignores.
+//!
+//! A wrapper waits for the substitution and holds its pipe meanwhile, so no reader sees an end before the failure is
+//! known. It leaves the status in a note beside the working folder, since the shell may have exited by then, and signals
+//! the shell, which stops after its current command. SIGURG does nothing to a program that has taken the shell's place.
+
+use std::path::Path;
+
+macro_rules! note {
+    () => {
+        "failed-substitution"
+    };
+}
+
+pub const PRELUDE: &str = concat!(
+    "_sh_note=${PWD%/*}/",
+    note!(),
+    "; trap '{ [[ ! -s $_sh_note ]] || { read _sh_status <\"$_sh_note\"; exit $_sh_status; }; } 2>&-' URG; "
+);
+
+/// Follows the body of a stage's wrapper. A lost reader and a `kill $!` are no failures. The `false` finds out whether
+/// `-e` holds here, which it doesn't in a condition. An exported function has no note to write.
+pub const END: &str = ") <&0 & { trap 'kill $!' TERM; wait $! && exit; _sh_status=$?; \
+    case $_sh_status:${_sh_note:+noted}$(trap - ERR; false; echo lax) in 14[13]:*) ;; *:noted) \
+    echo $_sh_status >> \"$_sh_note\"; kill -URG $$;; esac; \
+    exit $_sh_status; } 2>&-; } ";
+
+/// Whether the script that these arguments run may leave a note.
+pub fn may_leave_note(argv: &[bytes::Bytes]) -> bool {
+    argv.last().is_some_and(|text| text.starts_with(PRELUDE.as_bytes()))
+}
+
+/// The status of a substitution that failed in a script which began in `work`. It blocks.
+pub fn take_note(work: &Path) -> Option<i64> {
+    let note = work.with_file_name(note!());
+    let text = std::fs::read_to_string(&note).ok()?;
+    _ = std::fs::remove_file(note);
+    Some(text.lines().next().and_then(|status| status.parse().ok()).unwrap_or(1))
+}
