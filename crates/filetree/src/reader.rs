@@ -4,11 +4,11 @@ use crate::walk::Found;
 use crate::{Walk, about, holes};
 use bytes::Bytes;
 use offshoot_graph::{FileForm, FileHeader, FileKind};
-use offshoot_os::{file_identity, file_mode, may_have_holes, name_count, path_bytes};
+use offshoot_os::{file_identity, file_mode, may_have_holes, name_count, path_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// For the first names of files that have others. Beyond this, further hard links become copies.
 const NAME_BYTES_MAX: usize = 8 << 20;
@@ -20,6 +20,8 @@ pub struct TreeReader {
     origin: u64,
     /// `None` until a file with several names is met.
     names: Option<FirstNames>,
+    /// The walk's folder, if that is about to be removed.
+    left: Option<PathBuf>,
 }
 
 pub struct Entry {
@@ -44,13 +46,32 @@ struct FirstNames {
 impl TreeReader {
     /// `origin` is for [`offshoot_graph::FileNotes::origin`].
     pub fn new(walk: Walk, form: FileForm, origin: u64) -> Self {
-        Self { walk, form, origin, names: None }
+        Self { walk, form, origin, names: None, left: None }
+    }
+
+    /// For a walk of a `folder` that won't last. A link that leads into it by an absolute path is given a relative one,
+    /// which holds wherever the tree is put.
+    pub fn leaving(self, folder: PathBuf) -> Self {
+        Self { left: Some(folder), ..self }
+    }
+
+    fn target_of(&self, path: &[u8], on_disk: &Path) -> io::Result<Vec<u8>> {
+        let target = fs::read_link(on_disk)?;
+        let inside = self.left.as_ref().filter(|_| target.is_absolute()).and_then(|folder| {
+            target.strip_prefix(folder).ok().or_else(|| target.strip_prefix(folder.canonicalize().ok()?).ok())
+        });
+        let Some(inside) = inside else { return Ok(path_bytes(&target).to_vec()) };
+        let link = path_from_bytes(path);
+        let from = link.parent().unwrap_or(&link);
+        let shared = from.iter().zip(inside).take_while(|(own, other)| own == other).count();
+        let way = PathBuf::from_iter(from.iter().skip(shared).map(|_| "..".as_ref()).chain(inside.iter().skip(shared)));
+        Ok(if way.as_os_str().is_empty() { b".".to_vec() } else { path_bytes(&way).to_vec() })
     }
 
     fn describe(&mut self, found: Found) -> io::Result<Entry> {
         let Found { path, on_disk, metadata } = found;
         let mut header = match metadata.file_type() {
-            kind if kind.is_symlink() => FileHeader::link(path, path_bytes(&fs::read_link(&on_disk)?).to_vec()),
+            kind if kind.is_symlink() => FileHeader::link(path.clone(), self.target_of(&path, &on_disk)?),
             kind if kind.is_dir() => FileHeader::new(path, FileKind::Folder, file_mode(&metadata)),
             _ => FileHeader::new(path, FileKind::File, file_mode(&metadata)),
         };

@@ -26,7 +26,7 @@ enum Scheme {
 
 impl<'a> Location<'a> {
     pub fn parse(text: &'a [u8]) -> Result<Self, String> {
-        let Some((scheme, rest)) = split_scheme(text)? else { return Ok(Self::Path(text)) };
+        let Some((scheme, rest)) = split_scheme(text)? else { return check_path(text).map(|()| Self::Path(text)) };
         match scheme {
             Scheme::S3 => ObjectUrl::parse(rest)
                 .map(Self::Object)
@@ -48,6 +48,17 @@ impl<'a> Location<'a> {
     /// Whether a source or sink with this text works on any engine.
     pub fn is_remote(text: &[u8]) -> bool {
         matches!(Location::parse(text), Ok(Location::Object(_) | Location::Web(_)))
+    }
+}
+
+/// Tools that tidy paths make `s3:/bucket` of `s3://bucket`.
+fn check_path(text: &[u8]) -> Result<(), String> {
+    let is_start = |start: &&str| text.get(..start.len()).is_some_and(|own| own.eq_ignore_ascii_case(start.as_bytes()));
+    match ["s3:/", "https:/", "http:/"].into_iter().find(is_start) {
+        Some(start) => {
+            Err(format!("`{start}` lacks a `/`. Write `{start}/`, or `./{start}` for a folder of that name"))
+        }
+        None => Ok(()),
     }
 }
 
@@ -103,6 +114,7 @@ mod tests {
             assert!(why.contains("isn't supported") && !why.contains("hunter2"), "{why}");
         }
         assert!(Location::parse(b"s3://a@b/key").is_err() && Location::parse(b"s3:///key").is_err());
+        assert!(Location::parse(b"s3:/bucket/key").unwrap_err().contains("`s3://`"));
     }
 
     #[test]

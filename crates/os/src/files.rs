@@ -69,7 +69,7 @@ mod system {
     use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 
     pub fn file_identity(metadata: &Metadata) -> FileIdentity {
-        let nanoseconds = |seconds: i64, fraction: i64| seconds.wrapping_mul(1_000_000_000).wrapping_add(fraction);
+        let nanoseconds = |seconds: i64, fraction: i64| seconds.saturating_mul(1_000_000_000).saturating_add(fraction);
         FileIdentity {
             device: metadata.dev(),
             inode: metadata.ino(),

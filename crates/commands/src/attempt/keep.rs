@@ -2,7 +2,7 @@
 
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
-use offshoot_filetree::{Body, Entry, Glob, TreeReader, locate};
+use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileForm, FileHeader, Piece};
 use std::fs::File;
 use std::io;
@@ -63,7 +63,8 @@ impl Keep {
         if !spec.read[CommandOutput::Files as usize] || spec.keep.is_empty() && spec.keep_optional.is_empty() {
             return Ok(());
         }
-        send(attempt, TreeReader::new(all.walk(work, None), spec.kept_form, fastrand::u64(1..)), emitted, reads).await
+        let reader = TreeReader::new(all.walk(&work, None), spec.kept_form, fastrand::u64(1..));
+        send(attempt, reader.leaving(work), emitted, reads).await
     }
 }
 
@@ -73,16 +74,36 @@ fn uncollected(error: io::Error) -> CommandOutcome {
 
 /// Names the globs that match nothing, if there are any.
 fn unmatched(required: &[(Bytes, Glob)], work: &Path) -> io::Result<Option<String>> {
-    let mut names = Vec::new();
-    for (text, glob) in required {
-        if glob.walk(work, None).next().transpose()?.is_none() {
-            names.push(format!("`{}`", String::from_utf8_lossy(text)));
+    let (mut names, mut hint) = (Vec::new(), "If that may be, use `keep_optional`");
+    'globs: for (text, glob) in required {
+        let mut has_met_link = false;
+        for found in glob.walk(work, None) {
+            let found = found?;
+            if satisfies(&found, text) {
+                continue 'globs;
+            }
+            has_met_link |= found.metadata.is_symlink();
+        }
+        names.push(format!("`{}`", String::from_utf8_lossy(text)));
+        if has_met_link {
+            hint = "It never goes through a link: name the folder that the link leads to, or copy that with `cp -rL`";
+        } else if text.contains(&b'{') {
+            hint = "A glob has no `{a,b}`: list both";
         }
     }
-    let has_braces = names.iter().any(|name| name.contains('{'));
-    let hint = if has_braces { "A glob has no `{a,b}`: list both" } else { "If that may be, use `keep_optional`" };
     Ok((!names.is_empty())
         .then(|| format!("it left no file that matches {} of its `keep`. {hint}", names.join(" or "))))
+}
+
+/// `out/**` and `out/` also match `out` itself. But the first asks for something in it, and the second for a folder.
+fn satisfies(found: &Found, glob: &[u8]) -> bool {
+    let names = |path: &[u8]| path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")).count();
+    let is_itself = |folder: &[u8]| !folder.windows(2).any(|pair| pair == b"**") && names(&found.path) <= names(folder);
+    match (glob.strip_suffix(b"/**"), glob.strip_suffix(b"/")) {
+        (Some(folder), _) => !is_itself(folder),
+        (_, Some(folder)) => !is_itself(folder) || found.metadata.is_dir(),
+        _ => true,
+    }
 }
 
 pub async fn send(attempt: &Attempt, reader: TreeReader, left_out: Vec<Glob>, reads: &mut Reads) -> Step<()> {

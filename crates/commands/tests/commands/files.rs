@@ -85,3 +85,26 @@ fn each_glob_must_match_unless_the_command_has_failed() {
     let (outcome, record) = bench.run(CommandSpec { check: None, ..keeping(&globs, sh("touch a; exit 3")) }, vec![]);
     assert_eq!((outcome, record.outputs[CommandOutput::Files as usize].len()), (Accepted(3), 2));
 }
+
+#[test]
+fn a_glob_for_what_is_in_a_folder_is_not_content_with_the_folders_name() {
+    let (bench, script) = (Bench::new(), "mkdir empty real; touch real/a; ln -s real link");
+    for (glob, hint) in
+        [("empty/**", "keep_optional"), ("./e*/**", "keep_optional"), ("link/**", "a link"), ("link/", "a link")]
+    {
+        let message = bench.failure(keeping(&[glob], sh(script)), vec![]);
+        assert!(message.contains(glob) && message.contains(hint), "{message}");
+    }
+    let globs = ["empty", "empty/", "link", "real/", "*/**", "**/real/**"];
+    assert_eq!(bench.run(keeping(&globs, sh(script)), vec![]).0, Accepted(0));
+}
+
+#[test]
+fn a_kept_link_into_the_working_folder_outlives_it() {
+    let script = r#"mkdir -p d/e; ln -s "$PWD/d/f" a; ln -s "$PWD" b; ln -s "$PWD/d/f" d/e/c; ln -s /etc/hosts d/e/g"#;
+    let links = [("a", "d/f"), ("b", "."), ("d/e/c", "../f"), ("d/e/g", "/etc/hosts")];
+    let links = links.map(|(path, target)| file(path.as_bytes(), FileKind::Symlink, 0o777, target.as_bytes()));
+    let spec = CommandSpec { kept_form: FileForm::First, ..keeping(&["**"], sh(script)) };
+    let (_, record) = Bench::new().run(spec, vec![]);
+    assert!(joined(&record.outputs[CommandOutput::Files as usize]) == links.concat());
+}
