@@ -1,7 +1,9 @@
-//! The tar archives in which a run's inputs and outputs travel. They keep modes, times, links and empty folders.
+//! The tar archives in which a run's inputs and outputs travel. They keep modes, times, links of both kinds and empty
+//! folders.
 
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use offshoot_os::{file_identity, name_count};
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
@@ -74,8 +76,22 @@ impl Packing {
     fn write(self, out: impl Write) -> io::Result<()> {
         let mut archive = tar::Builder::new(out);
         archive.follow_symlinks(false);
+        let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| !name.as_os_str().is_empty()) {
-            archive.append_path_with_name(source, name).map_err(about(source))?;
+            let file = source.symlink_metadata().map_err(about(source))?;
+            let (identity, is_shared) = (file_identity(&file), file.is_file() && name_count(&file) > 1);
+            let first =
+                if is_shared { *first_names.entry((identity.device, identity.inode)).or_insert(name) } else { name };
+            let appended = if first == name {
+                archive.append_path_with_name(source, name)
+            } else {
+                let mut header = tar::Header::new_gnu();
+                header.set_metadata(&file);
+                header.set_entry_type(tar::EntryType::Link);
+                header.set_size(0);
+                archive.append_link(&mut header, name, first)
+            };
+            appended.map_err(about(source))?;
         }
         archive.into_inner()?.flush()
     }
@@ -117,8 +133,16 @@ impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
 
 /// Nothing is written outside the folder, or through a link that leaves it.
 pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<()> {
+    read(parts, |archive| archive.unpack(folder))
+}
+
+/// Fails unless the archive is whole.
+pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
+    parts: I,
+    take: impl FnOnce(&mut tar::Archive<Joined<I>>) -> io::Result<()>,
+) -> io::Result<()> {
     let mut archive = tar::Archive::new(Joined { parts, current: Bytes::new() });
-    archive.unpack(folder).map_err(|error| {
+    take(&mut archive).map_err(|error| {
         // The library's own message leaves out the cause.
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
         io::Error::new(error.kind(), causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
@@ -140,6 +164,6 @@ pub(crate) fn sync_tree(folder: &Path) -> io::Result<()> {
     })
 }
 
-fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+pub(crate) fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("`{}`: {error}", path.display()))
 }

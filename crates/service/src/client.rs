@@ -1,6 +1,6 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
-use crate::archive::{self, Packing};
+use crate::archive::Packing;
 use crate::model::{About, Problem, Run, Submission, TakeOver, UploadedPart};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
@@ -127,8 +127,9 @@ impl Client {
         let elsewhere = response.headers().get(ELSEWHERE_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
         let (runtime, folder) = (tokio::runtime::Handle::current(), folder.to_owned());
         let next = move || runtime.block_on(response.chunk()).map_err(std::io::Error::other).transpose();
-        let unpack =
-            move || archive::unpack(std::iter::from_fn(next), &folder).map_err(Error::cannot("download the outputs"));
+        let unpack = move || {
+            crate::download::deliver(std::iter::from_fn(next), &folder).map_err(Error::cannot("download the outputs"))
+        };
         blocking(unpack).await.map(|()| elsewhere.unwrap_or_default())
     }
 

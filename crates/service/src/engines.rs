@@ -4,7 +4,7 @@ use crate::folder::save_private;
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use clap::{Args, FromArgMatches};
-use offshoot_orchestrator::{LocalOptions, Service, ServiceOptions};
+use offshoot_orchestrator::{Service, ServiceOptions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -31,10 +31,9 @@ impl Engines {
         ensure_token_file(&token_file)?;
         let token = read_tokens(&token_file)?.swap_remove(0);
         let defaults = ServiceOptions::augment_args(clap::Command::new("")).get_matches_from(["", "--backend=local"]);
-        let scratch = options.local.scratch.clone().or_else(|| Some(options.data.join("engines")));
         let settings = ServiceOptions {
             listen: (Ipv4Addr::LOCALHOST, choose_port(&options.data.join("orchestrator.port"))?).into(),
-            common: LocalOptions { scratch, ..options.local.clone() },
+            common: options.local.clone(),
             stock: options.stock.clone(),
             ..ServiceOptions::from_arg_matches(&defaults).expect("every option has a default")
         };

@@ -185,7 +185,7 @@ fn events_and_logs_come_while_the_run_is_going() {
 
 #[test]
 fn ended_runs_expire_by_age_and_by_number_and_leave_nothing() {
-    let mut service = Service::new(&[]);
+    let mut service = Service::new(&["--scratch", "engines"]);
     let held = service.submit_held("held");
     let [old, new] = ["a", "b"].map(|name| {
         let id = service.submit(&service.submission(name));
@@ -194,7 +194,7 @@ fn ended_runs_expire_by_age_and_by_number_and_leave_nothing() {
     });
     for (option, value, gone, left) in [("--keep-runs", "1", &old, 2), ("--keep-for", "1ms", &new, 1)] {
         service.kill();
-        service.start(&[option, value]);
+        service.start(&["--scratch", "engines", option, value]);
         eventually("the folder to go", || (!service.run_path(gone, "").exists()).then_some(()));
         answer(service.request(Method::GET, &format!("/v1/runs/{gone}")), 404);
         assert_eq!(service.get("/v1/runs")["runs"].as_array().unwrap().len(), left);
@@ -202,7 +202,7 @@ fn ended_runs_expire_by_age_and_by_number_and_leave_nothing() {
     service.release("held");
     eventually("the last folder to go", || (!service.run_path(&held, "").exists()).then_some(()));
     assert_eq!(service.read("held.out"), "DONE\n");
-    eventually("the engines to go", || (!has_folders(&service, ".offshoot/service/engines")).then_some(()));
+    eventually("the engines to go", || (!has_folders(&service, "engines")).then_some(()));
 }
 
 fn has_folders(service: &Service, name: &str) -> bool {

@@ -86,3 +86,24 @@ fn an_upload_that_is_too_big_or_unsound_is_refused_and_writes_nothing_outside_it
     }
     assert!(!service.path("far/in").exists());
 }
+
+#[test]
+fn a_download_keeps_hard_links_and_opens_nothing_up() {
+    let service = Service::new(&[]);
+    service.write("copy.flow", r#"treatment main() { read_files("in/**") | write_files("out") }"#);
+    for (path, mode) in [("in/a", 0o644), ("in/key", 0o644), ("got/out/key", 0o600), ("kept", 0o644)] {
+        service.write(path, path);
+        offshoot_os::set_file_mode(&service.path(path), mode).unwrap();
+    }
+    fs::hard_link(service.path("in/a"), service.path("in/b")).unwrap();
+    std::os::unix::fs::symlink("../../kept", service.path("got/out/a")).unwrap();
+    // A default ACL stands in for the umask, which is the whole process's.
+    let acl = std::process::Command::new("setfacl").args(["-dm", "o::-"]).arg(service.path("got/out")).status();
+    assert!(acl.unwrap().success());
+    service.command(&["submit", "copy.flow", "--upload", "in", "--download", "got"], 0);
+    let found = |path| service.path(path).symlink_metadata().unwrap();
+    assert_eq!(["got/out/key", "got/out/a"].map(|path| offshoot_os::file_mode(&found(path))), [0o600, 0o640]);
+    assert_eq!(offshoot_os::name_count(&found("got/out/b")), 2);
+    assert_eq!(["got/out/key", "got/out/b", "kept"].map(|path| service.read(path)), ["in/key", "in/a", "kept"]);
+    assert_eq!(fs::read_dir(service.path("got/out")).unwrap().count(), 3);
+}
