@@ -34,6 +34,7 @@ pub fn wait(wait: &Wait) -> String {
         Wait::Reader => "waits for a reader".into(),
         Wait::Turn => "waits for its turn".into(),
         Wait::Credit => "waits for credit".into(),
+        Wait::Memory => "waits for memory".into(),
         Wait::Disk => "waits for the disk".into(),
     }
 }

@@ -5,7 +5,7 @@ use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::{self, Execution, Plans};
 use crate::validation::{Validity, require};
 use crate::wire::{Body, FromRoot, ToRoot};
-use crate::{Action, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
+use crate::{Action, Archive, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
 use bytes::Bytes;
 use offshoot_graph::{Program, Value};
 use offshoot_treatment::Registry;
@@ -20,6 +20,7 @@ pub struct Setup {
     pub registry: Registry,
     /// Passed on to treatments.
     pub scratch: PathBuf,
+    pub archive: Archive,
 }
 
 /// Each secret, by the value that stands for it in the program.
@@ -31,7 +32,7 @@ pub struct Run {
     pub arguments: Vec<Value>,
     pub secrets: Secrets,
     /// The journal of earlier incarnations.
-    pub records: Vec<Vec<u8>>,
+    pub records: Box<dyn Iterator<Item = Result<Vec<u8>, String>>>,
     /// The engines that the run is expected to need, and when.
     pub forecast: offshoot_fleet::Forecast,
     pub seed: u64,
@@ -78,8 +79,8 @@ impl Engine {
     }
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {
-        let pid = setup.pid;
-        let mut engine = Self::new(setup, root, Plans::new(), CheckpointStore::default(), now);
+        let (pid, checkpoints) = (setup.pid, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()));
+        let mut engine = Self::new(setup, root, Plans::new(), checkpoints, now);
         engine.tell_root(ToRoot::Hello { pid });
         engine
     }
@@ -138,6 +139,7 @@ impl Engine {
             Input::JobDone(done) => self.execution.on_job_done(done),
             Input::PageWritten { page, saved } => self.execution.streams_mut().on_page_written(page, saved),
             Input::PageRead { page, pieces } => self.execution.streams_mut().on_page_read(page, pieces),
+            Input::Resident { bytes } => self.execution.note_resident(bytes),
             Input::Leave => self.execution.placement_mut().leave(),
             Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
             Input::Journalled { id, result } => self.coordinator().on_journalled(id, result),

@@ -11,9 +11,11 @@
 //! | `placement` | Hand-offs, pools, moves and leases | Stream data, or the inside of a subgraph |
 //! | `streams` | Connections, channels, the memory that they share and the spool | Nodes, frames or pools |
 //! | `checkpoints` | The points from which steps start again | Buffers, or engines |
+//! | `budget` | What takes how much memory, and who may have more | What that memory is for |
 //! | `plan` | Graphs, annotated with what could differ between attempts | Anything that runs |
 //! | `wire` | The formats of messages and of the journal | |
 
+mod budget;
 mod checkpoints;
 mod coordinator;
 mod engine;

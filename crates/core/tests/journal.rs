@@ -1,6 +1,6 @@
 //! A root refuses a journal whose checkpoints don't fit its program.
 
-use offshoot_core::{Engine, Limits, Peer, Run, Settings, Setup, Time};
+use offshoot_core::{Engine, Limits, Peer, Record, Run, Settings, Setup, Time};
 use offshoot_graph::{Expr, Graph, Node, Op, Program, Shape, Type, Value};
 
 /// Starts a program of one step, which gives a value.
@@ -23,8 +23,9 @@ fn start(record: &[u8]) -> Result<Engine, String> {
         limits: Limits::new(Limits::MEMORY_MIN, 1),
     };
     let me = Peer { id: 0, address: ([127, 0, 0, 1], 1).into() };
-    let setup = Setup { me, pid: 1, settings, registry: Default::default(), scratch: Default::default() };
-    let records = vec![record.into()];
+    let archive = std::sync::Arc::new(Record::in_memory);
+    let setup = Setup { me, pid: 1, settings, registry: Default::default(), scratch: Default::default(), archive };
+    let records = Box::new([Ok(record.to_vec())].into_iter());
     let run = Run {
         program,
         arguments: vec![],

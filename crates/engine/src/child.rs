@@ -45,7 +45,7 @@ fn serve(
     registry: Registry,
 ) -> io::Result<Option<String>> {
     let Bootstrap { root, membership, commands } = bootstrap;
-    let driver = Driver::new(&ticket.scratch, store.clone());
+    let driver = Driver::new(&ticket.scratch, store.clone(), membership.memory_bytes);
     let sender = driver.clone();
     store.connect_to_root(move |message| sender.send_to_store(root, message));
     let runner = commands::runner(
@@ -56,7 +56,14 @@ fn serve(
     )?;
     let (network, me) = membership.join(process.runtime(), &driver, ticket.engine, ticket.listen, Some(root))?;
     let (settings, scratch) = (membership.settings, ticket.scratch.clone());
-    let setup = Setup { me, pid: std::process::id(), settings, registry, scratch };
+    let setup = Setup {
+        me,
+        pid: std::process::id(),
+        settings,
+        registry,
+        archive: crate::archive::in_folder(&scratch),
+        scratch,
+    };
     let core = Engine::child(setup, root, offshoot_os::now());
     let signalled = driver.clone();
     process.on_stop_signal(move |_| signalled.hand_in([Input::Leave]));

@@ -3,6 +3,7 @@
 //! Whichever thread has an input takes the lock, hands the input in and carries out what follows. Under the lock an
 //! action is only ever queued, so lease traffic never waits for a disk. Jobs and pages go to workers afterwards.
 
+use crate::resident::Resident;
 use crate::root::Ports;
 use crate::spool::Spool;
 use crate::squeeze::Squeeze;
@@ -54,6 +55,7 @@ struct Shared {
     spool: Spool,
     squeezes: Mutex<BTreeMap<EngineId, Squeeze>>,
     store: Arc<Store>,
+    memory_bytes: u64,
 }
 
 struct State {
@@ -61,10 +63,11 @@ struct State {
     ending: Option<Ending>,
     /// When the thread in `run` will next wake by itself.
     alarm_at: Time,
+    resident: Resident,
 }
 
 impl Driver {
-    pub fn new(scratch: &Path, store: Arc<Store>) -> Self {
+    pub fn new(scratch: &Path, store: Arc<Store>, memory_bytes: u64) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self(Arc::new(Shared {
             state: OnceLock::new(),
@@ -73,12 +76,18 @@ impl Driver {
             squeezes: Mutex::default(),
             spool: Spool::new(scratch.join("spool")),
             store,
+            memory_bytes,
         }))
     }
 
     /// Keeps the core's time on this thread until its last action. Later inputs are dropped.
     pub fn run(&self, wiring: Wiring) -> (Ending, Wiring) {
-        let state = State { wiring: Some(wiring), ending: None, alarm_at: Time::ZERO };
+        let state = State {
+            wiring: Some(wiring),
+            ending: None,
+            alarm_at: Time::ZERO,
+            resident: Resident::new(self.0.memory_bytes),
+        };
         let mut state = self.0.state.get_or_init(|| Mutex::new(state)).lock();
         loop {
             let tasks = self.advance(&mut state, [Input::Tick]);
@@ -186,9 +195,9 @@ impl Driver {
     /// Gives the tasks that the caller must start once it has unlocked.
     fn advance(&self, state: &mut State, inputs: impl IntoIterator<Item = Input>) -> Vec<Task> {
         let mut tasks = Vec::new();
-        let State { wiring: Some(wiring), ending: ending @ None, alarm_at } = state else { return tasks };
+        let State { wiring: Some(wiring), ending: ending @ None, alarm_at, resident } = state else { return tasks };
         let now = offshoot_os::now();
-        inputs.into_iter().for_each(|input| wiring.core.handle(now, input));
+        inputs.into_iter().chain(resident.look(now)).for_each(|input| wiring.core.handle(now, input));
         while ending.is_none()
             && let Some(action) = wiring.core.poll_action()
         {

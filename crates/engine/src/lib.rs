@@ -3,11 +3,13 @@
 //! `driver` holds the core and carries out its actions. [`Root`] adds what only a run's first engine has: the
 //! journal, events, logs, the orchestrator and the control endpoint. [`run_child`] is every other engine.
 
+mod archive;
 mod child;
 mod commands;
 mod driver;
 mod network;
 mod process;
+mod resident;
 mod root;
 mod spool;
 mod squeeze;

@@ -172,6 +172,21 @@ pub(crate) fn take_flat_record<'a, const N: usize>(encoded: &mut &'a [u8]) -> Op
     Some(fields)
 }
 
+/// How many values an item consists of, and how many of those are lists or records.
+pub fn census(mut item: &[u8]) -> (usize, usize) {
+    let (mut values, mut lists) = (0, 0);
+    while !item.is_empty() {
+        values += 1;
+        if matches!(item[0], LIST | RECORD) {
+            lists += 1;
+            item.advance(1 + size_of::<u64>());
+        } else {
+            take_encoded(&mut item);
+        }
+    }
+    (values, lists)
+}
+
 /// Takes the first item without decoding it.
 #[inline]
 pub fn take_encoded<'a>(batch: &mut &'a [u8]) -> &'a [u8] {

@@ -2,13 +2,16 @@
 
 use std::io;
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+const HEAP_BYTES_MAX: i32 = 2 << 20;
+
 /// Makes freed stream buffers serve again without page faults, while resident memory stays near what is live.
 /// Call it before any thread starts. Only glibc needs it.
 pub fn tune_allocator() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     for (setting, value) in [
         // Stream buffers come from the heap. Larger values get a mapping of their own, which `free` gives back.
-        (libc::M_MMAP_THRESHOLD, 2 << 20),
+        (libc::M_MMAP_THRESHOLD, HEAP_BYTES_MAX),
         // Room for the buffers in flight on a busy stream, so that the heap doesn't shrink and grow for each.
         (libc::M_TRIM_THRESHOLD, 8 << 20),
         // Buffers are freed by other threads than made them, and every arena would keep its own peak.
@@ -17,6 +20,61 @@ pub fn tune_allocator() {
         // SAFETY: `mallopt` takes the allocator's lock and changes only these settings.
         unsafe { libc::mallopt(setting, value) };
     }
+}
+
+/// While it is frugal, buffers get mappings of their own. That costs page faults, but leaves no holes in the heap.
+pub fn set_allocator_frugal(is_frugal: bool) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes the allocator's lock and changes only this setting.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, if is_frugal { 128 << 10 } else { HEAP_BYTES_MAX })
+    };
+    _ = is_frugal;
+}
+
+/// Gives the holes in the heap back to the system. Other allocators than glibc's do that by themselves.
+pub fn trim_allocator() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes the allocator's lock, and touches only what is free.
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}
+
+/// Reads how much of this process is resident, cheaply and often.
+pub struct ResidentSize {
+    #[cfg(target_os = "linux")]
+    statm: Option<std::fs::File>,
+}
+
+impl ResidentSize {
+    #[expect(clippy::new_without_default, reason = "it opens a file")]
+    pub fn new() -> Self {
+        Self {
+            #[cfg(target_os = "linux")]
+            statm: std::fs::File::open("/proc/self/statm").ok(),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn bytes(&self) -> Option<u64> {
+        let mut text = [0; 128];
+        let length = std::os::unix::fs::FileExt::read_at(self.statm.as_ref()?, &mut text, 0).ok()?;
+        let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        // SAFETY: it only reads a constant of the system.
+        Some(pages * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn bytes(&self) -> Option<u64> {
+        sizes(std::process::id()).ok().map(|(now, _)| now)
+    }
+}
+
+/// The most memory that a running process has had resident.
+#[cfg(not(target_os = "linux"))]
+pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
+    sizes(pid).map(|(_, peak)| peak)
 }
 
 /// The most memory that a running process has had resident.
@@ -30,22 +88,22 @@ pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
         .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the process has exited"))
 }
 
-/// The most memory that a running process has had resident.
+/// What a running process has resident, and the most that it has had.
 #[cfg(target_os = "macos")]
-pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
+fn sizes(pid: u32) -> io::Result<(u64, u64)> {
     // SAFETY: the record is plain numbers, and is the one that this version of the call fills.
     unsafe {
         let mut usage: libc::rusage_info_v4 = std::mem::zeroed();
         match libc::proc_pid_rusage(pid as i32, libc::RUSAGE_INFO_V4, (&raw mut usage).cast()) {
-            0 => Ok(usage.ri_lifetime_max_phys_footprint),
+            0 => Ok((usage.ri_phys_footprint, usage.ri_lifetime_max_phys_footprint)),
             _ => Err(io::Error::last_os_error()),
         }
     }
 }
 
-/// The most memory that a running process has had resident.
+/// What a running process has resident, and the most that it has had.
 #[cfg(windows)]
-pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
+fn sizes(pid: u32) -> io::Result<(u64, u64)> {
     use std::os::windows::io::AsRawHandle;
     use windows_sys::Win32::System::ProcessStatus::{GetProcessMemoryInfo, PROCESS_MEMORY_COUNTERS};
     use windows_sys::Win32::System::Threading::PROCESS_QUERY_LIMITED_INFORMATION;
@@ -55,6 +113,6 @@ pub fn peak_rss_bytes(pid: u32) -> io::Result<u64> {
     // SAFETY: the handle is open, and the size is the record's.
     match unsafe { GetProcessMemoryInfo(process.as_raw_handle(), &mut counters, size) } {
         0 => Err(io::Error::last_os_error()),
-        _ => Ok(counters.PeakWorkingSetSize as u64),
+        _ => Ok((counters.WorkingSetSize as u64, counters.PeakWorkingSetSize as u64)),
     }
 }

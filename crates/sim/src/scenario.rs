@@ -193,8 +193,13 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
     // A written program's streams are short, and must still take several chunks.
     let chunk = dice.magnitude(4..=if options.program.is_some() { 256 } else { 2048 });
     let window_bytes_min = dice.magnitude(chunk / 4..=chunk * 2);
+    let mut memory = Dice::new(seed, "memory");
     let limits = Limits {
         buffer_bytes: dice.magnitude(chunk..=chunk * 128),
+        // Half of all runs are short of memory, so that items and calls wait, and built-ins spill.
+        work_bytes: if memory.percent(50) { memory.magnitude(4 << 10..=1 << 20) } else { 64 << 20 },
+        resident_bytes: u64::MAX,
+        held_bytes_max: 1 << 40,
         spool_bytes: 1 << 30,
         value_bytes_max: 16 << 20,
         window_bytes_max: dice.magnitude(window_bytes_min..=chunk * 16),
@@ -205,7 +210,6 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
         whole_bytes_max: dice.magnitude(1..=(chunk * 4).min(512)),
         copy_bytes_a_worked_second: dice.one_of([1, 1000, 5_000_000]),
         lend_bytes_min: (chunk / 4).min(window_bytes_min).max(1),
-        saved_items_max: u64::MAX,
     };
     if let Some(program) = &options.program {
         return (limits, program.clone());

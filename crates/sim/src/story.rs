@@ -120,6 +120,7 @@ fn make_plain(settings: &mut Settings, timing: &mut Timing) {
     settings.policy = Policy { ask_ahead: false, extra: 0.0, spares: 0, ..Policy::default() };
     settings.limits = Limits {
         buffer_bytes: 16 << 10,
+        work_bytes: 64 << 20,
         window_bytes_max: 64,
         window_bytes_min: 32,
         chunk_bytes_max: 32,

@@ -84,29 +84,32 @@ impl Store {
     /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
-        Self::open_if(dir, observer, &|| Ok(()))
+        let mut records = Vec::new();
+        let (store, run) = Self::open_if(dir, observer, &|| Ok(()), &mut |record| records.push(record.to_vec()))?;
+        Ok((store, Recovered { run, records }))
     }
 
     /// Takes a run in object storage over only while `may_take_over` agrees, however long this process stands still.
+    /// The engine's records go to `take_record` one by one, and the run's own is given back.
     pub fn open_if(
         dir: &Path,
         observer: Observer,
         may_take_over: &dyn Fn() -> Result<(), Fault>,
-    ) -> Result<(Arc<Self>, Recovered), Error> {
+        take_record: &mut dyn FnMut(&[u8]),
+    ) -> Result<(Arc<Self>, Vec<u8>), Error> {
         let folder = Arc::new(match Location::is_object(path_bytes(dir)) {
             true => Folder::mirrored(Mirror::take_over(dir, may_take_over)?)?,
             false if dir.join(JOURNAL).try_exists().cant("read", dir)? => Folder::lock(dir)?,
             false => journal::no_run(dir)?,
         });
-        let (mut records, mut identities, mut sinks) =
-            (Vec::new(), Identities::new(&folder.path), Sinks::new(&folder.path));
+        let (mut identities, mut sinks) = (Identities::new(&folder.path), Sinks::new(&folder.path));
         // The trees that the last commit settled. Its root may have died before it removed their staging folders.
         let (mut untidy, mut areas) = (Vec::new(), Vec::new());
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
-            Entry::Record(record) => records.push(record.to_vec()),
+            Entry::Record(record) => take_record(record),
             Entry::Commit { record, .. } => {
-                records.push(record.to_vec());
+                take_record(record);
                 untidy.clear();
             }
             Entry::Settled(state) => {
@@ -126,7 +129,7 @@ impl Store {
             root.areas.find(&root.staging_in(&root.locate(&dir), sink))?.inspect(|it| _ = std::fs::remove_dir_all(it));
         }
         commit::recover(root, summary).map_err(Error::Run)?;
-        Ok((store, Recovered { run: header.run, records }))
+        Ok((store, header.run))
     }
 
     /// 1 for the root that started the run, and one more for each that resumed it.
@@ -196,8 +199,8 @@ impl Store {
         footprint::check_outputs(self.root()?)
     }
 
-    /// Replaces all earlier records by this one, in one step.
-    pub fn compact(&self, snapshot: &[u8]) -> Result<(), Fault> {
+    /// Replaces all earlier records by these, in one step.
+    pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<(), Fault> {
         let root = self.root()?;
         root.folder.quota.while_freeing(|| root.journal.compact(snapshot))
     }

@@ -1,6 +1,7 @@
 //! Turns a treatment's fault into a failure that a `try` can catch.
 
-use crate::{Failing, Fault, Input, Output, Treatment, Want};
+use crate::{Failing, Fault, Input, Memory, Output, Treatment, Want};
+use std::path::Path;
 
 /// Makes a treatment finish as [`Failing::Own`] where it, or its start, would have given a [`Fault::Failed`]. What it had
 /// emitted stays, so it must keep the rule of [`crate::Fails::OnInput`].
@@ -40,6 +41,14 @@ impl Treatment for Catching {
 
     fn skim(&mut self, length: u64) -> Option<crate::Skim> {
         if let Self::Running(treatment) = self { treatment.skim(length) } else { None }
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        if let Self::Running(treatment) = self { treatment.memory(input_bytes) } else { Memory::default() }
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        if let Self::Running(treatment) = self { treatment.shed(scratch) } else { Ok(()) }
     }
 
     fn failing(&self) -> Option<Failing> {

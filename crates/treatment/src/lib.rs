@@ -6,12 +6,14 @@
 
 mod catching;
 mod hidden;
+mod memory;
 mod registry;
 
 use bytes::Bytes;
 pub use catching::catching;
 pub use hidden::Hidden;
-use offshoot_graph::{EvalError, Expr, Piece, Shape, Value};
+pub use memory::Memory;
+use offshoot_graph::{Arena, EvalError, Expr, Piece, Shape, Value};
 pub use registry::{Builtin, Cost, Fails, Reads, Registry, Role, Takes};
 use std::path::Path;
 
@@ -45,6 +47,17 @@ pub trait Treatment: Send {
     /// [`Failing::Caught`] describes. Says whether it carries on. If not, it is dropped and its output ends the same way.
     fn take_failure(&mut self, _level: u16, _out: &mut Output) -> bool {
         false
+    }
+
+    /// What it keeps, and what it needs for a step that is given `input_bytes`. Those are 0 for an end, or for room. The
+    /// engine takes that step only once its budget has the memory.
+    fn memory(&self, _input_bytes: usize) -> Memory {
+        Memory::default()
+    }
+
+    /// Frees all that it counts as sheddable, if need be by moving it to a file in `scratch`. Its output stays the same.
+    fn shed(&mut self, _scratch: &Path) -> Result<(), Fault> {
+        Ok(())
     }
 
     /// Once it has finished: whether its output ends in a failure.
@@ -95,11 +108,13 @@ pub enum Input {
 pub struct Output {
     pub pieces: Vec<Piece>,
     room: usize,
+    /// The most that its lambdas took at once, which can't be known ahead. The next step is expected to take as much.
+    pub evaluated_bytes: usize,
 }
 
 impl Output {
     pub fn new(room: usize) -> Self {
-        Self { pieces: Vec::new(), room }
+        Self { pieces: Vec::new(), room, evaluated_bytes: 0 }
     }
 
     /// How many bytes one step should aim for. At least 1.
@@ -119,6 +134,12 @@ impl Output {
     /// Emits one item, or a block's value.
     pub fn value(&mut self, value: &Value) {
         self.data(offshoot_graph::item::to_bytes(value));
+    }
+
+    /// Notes how large an arena has grown.
+    #[inline]
+    pub fn note_arena(&mut self, arena: &Arena) {
+        self.evaluated_bytes = self.evaluated_bytes.max(arena.allocated_bytes());
     }
 
     pub fn piece(&mut self, piece: Piece) {

@@ -6,16 +6,18 @@
 
 use crate::Entry;
 use crate::support::state::Added;
-use crate::support::{Stage, Started, drive, int_within, room, state};
+use crate::support::{Pile, Stage, Started, drive, int_within, room};
 use bytes::Bytes;
 use libdeflater::{CompressionLvl, Compressor};
 use offshoot_graph::FileForm;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use std::io;
+use std::path::Path;
 use zlib_rs::{Deflate, DeflateFlush};
 
 const ZSTD_FRAME_BYTES: usize = 2 << 20;
 const GZIP_FRAME_BYTES: usize = 1 << 20;
+const GZIP_TABLES_BYTES: usize = 768 << 10;
 
 pub const ZSTD: Entry = Entry {
     signature: "zstd(data: Stream<Byte>, level: Int = 3) -> Stream<Byte>",
@@ -27,9 +29,7 @@ pub const ZSTD: Entry = Entry {
     reads: Reads::All,
     start: |start| {
         let level = int_within(&start.args[0], "the level", -7..=22)? as i32;
-        let mut compressor = zstd::bulk::Compressor::new(level).map_err(fault)?;
-        compressor.include_checksum(true).map_err(fault)?;
-        framed(start, ZSTD_FRAME_BYTES, whole_frames(move |frame| compressor.compress(frame).map_err(fault)))
+        framed(start, ZSTD_FRAME_BYTES, zstd_tables_bytes(level), whole_frames(move |frame| zstd_frame(level, frame)))
     },
 };
 
@@ -43,16 +43,34 @@ pub const GZIP: Entry = Entry {
     start: |start| {
         let level = int_within(&start.args[0], "the level", 0..=9)? as i32;
         if FileForm::of_arguments(start.args) != FileForm::First {
-            return framed(start, GZIP_FRAME_BYTES, move |frame, place| Ok(gzip_part(level, frame, place)));
+            return framed(start, GZIP_FRAME_BYTES, GZIP_TABLES_BYTES, move |frame, place| {
+                Ok(gzip_part(level, frame, place))
+            });
         }
         // Such a run may have begun its output with a member for each frame, and must go on so.
-        let mut compressor = Compressor::new(CompressionLvl::new(level).expect("the library has these levels"));
-        framed(start, GZIP_FRAME_BYTES, whole_frames(move |frame| Ok(gzip_member(&mut compressor, frame))))
+        framed(start, GZIP_FRAME_BYTES, GZIP_TABLES_BYTES, whole_frames(move |frame| Ok(gzip_member(level, frame))))
     },
 };
 
 fn fault(error: io::Error) -> Fault {
     Fault::Failed(format!("can't compress: {error}"))
+}
+
+/// What the library takes to compress a whole frame, rounded up.
+fn zstd_tables_bytes(level: i32) -> usize {
+    let mebibytes = match level {
+        ..=3 => 2,
+        4..=6 => 4,
+        7..=9 => 11,
+        _ => 35,
+    };
+    mebibytes << 20
+}
+
+fn zstd_frame(level: i32, frame: &[u8]) -> Result<Vec<u8>, Fault> {
+    let mut compressor = zstd::bulk::Compressor::new(level).map_err(fault)?;
+    compressor.include_checksum(true).map_err(fault)?;
+    compressor.compress(frame).map_err(fault)
 }
 
 /// One frame's part of the member. Unless it is the last, it ends on a byte, with a block that isn't final.
@@ -78,7 +96,8 @@ fn gzip_part(level: i32, frame: &[u8], place: Place<'_>) -> Vec<u8> {
     part
 }
 
-fn gzip_member(compressor: &mut Compressor, data: &[u8]) -> Vec<u8> {
+fn gzip_member(level: i32, data: &[u8]) -> Vec<u8> {
+    let mut compressor = Compressor::new(CompressionLvl::new(level).expect("the library has these levels"));
     let mut member = vec![0; compressor.gzip_compress_bound(data.len())];
     let length = compressor.gzip_compress(data, &mut member).expect("the bound is enough");
     member.truncate(length);
@@ -102,21 +121,21 @@ fn whole_frames(
     move |frame, place| if frame.is_empty() && !place.is_first { Ok(Vec::new()) } else { compress(frame) }
 }
 
-fn framed<Compress>(start: &Start<'_>, frame_bytes: usize, compress: Compress) -> Started
+fn framed<Compress>(start: &Start<'_>, frame_bytes: usize, tables_bytes: usize, compress: Compress) -> Started
 where
     Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault> + Send + 'static,
 {
-    drive(
-        start,
-        Framed { compress, frame_bytes, frame: Vec::new(), backlog: Bytes::new(), wrote_any: false, sums: (0, 0) },
-    )
+    let (frame, backlog) = Default::default();
+    drive(start, Framed { compress, frame_bytes, tables_bytes, frame, backlog, wrote_any: false, sums: (0, 0) })
 }
 
 struct Framed<Compress> {
     compress: Compress,
     frame_bytes: usize,
-    frame: Vec<u8>,
-    backlog: Bytes,
+    /// What `compress` takes while it runs. It keeps nothing between frames.
+    tables_bytes: usize,
+    frame: Pile,
+    backlog: Pile,
     wrote_any: bool,
     sums: Sums,
 }
@@ -124,8 +143,11 @@ struct Framed<Compress> {
 impl<Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault>> Framed<Compress> {
     fn end_frame(&mut self, is_last: bool) -> Result<(), Fault> {
         let place = Place { is_first: !self.wrote_any, is_last, sums: &mut self.sums };
-        self.backlog = (self.compress)(&self.frame, place)?.into_boxed_slice().into();
-        self.frame.clear();
+        let frame = self.frame.load()?;
+        let mut compressed = (self.compress)(frame, place)?;
+        compressed.shrink_to_fit();
+        self.backlog = compressed.into();
+        frame.clear();
         self.wrote_any = true;
         Ok(())
     }
@@ -136,7 +158,8 @@ impl<Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault> + Send + 'stati
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
-        self.frame.extend_from_slice(&data.split_to(data.len().min(self.frame_bytes - self.frame.len())));
+        let part = data.split_to(data.len().min(self.frame_bytes - self.frame.len()));
+        self.frame.end().extend_from_slice(&part);
         if self.frame.len() == self.frame_bytes { self.end_frame(false) } else { Ok(()) }
     }
 
@@ -149,16 +172,35 @@ impl<Compress: FnMut(&[u8], Place<'_>) -> Result<Vec<u8>, Fault> + Send + 'stati
     }
 
     fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
-        out.data(self.backlog.split_to(self.backlog.len().min(room(out))));
+        out.data(self.backlog.take(room(out))?);
         Ok(())
     }
 
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let added = input_bytes.min(self.frame_bytes - self.frame.len());
+        let length = self.frame.len() + added;
+        let frame = if self.has_backlog() {
+            self.frame.memory(0)
+        } else if input_bytes > 0 && length < self.frame_bytes {
+            self.frame.memory(added)
+        } else {
+            // The library fits its tables to a short frame.
+            let tables = self.tables_bytes.min(GZIP_TABLES_BYTES + 32 * length);
+            self.frame.memory_to_load(added) + Memory { working: tables + length, ..Memory::default() }
+        };
+        frame + self.backlog.memory(0)
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.frame.shed(scratch).and_then(|()| self.backlog.shed(scratch))
+    }
+
     fn save(&self) -> Option<Self::State> {
-        Some((state::small(&self.frame)?, self.wrote_any, Added(self.sums)))
+        Some((self.frame.small()?, self.wrote_any, Added(self.sums)))
     }
 
     fn restore(&mut self, (frame, wrote_any, Added(sums)): Self::State) {
-        (self.frame, self.wrote_any, self.sums) = (frame.into(), wrote_any, sums);
+        (self.frame, self.wrote_any, self.sums) = (Vec::from(frame).into(), wrote_any, sums);
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

@@ -4,7 +4,8 @@ use crate::Entry;
 use crate::support::{Limit, Stage, Started, drive, emit, emit_and_fail, room};
 use bytes::{Buf, Bytes};
 use flate2::{Decompress, FlushDecompress, Status};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
+use std::path::Path;
 use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
 use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
 
@@ -38,25 +39,42 @@ trait Decoder: Send + 'static {
     /// Takes from `input` and fills `output`'s spare capacity. It stops at the end of a frame, and says if it did.
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault>;
 
+    /// What its window takes now, and the most that it may come to for one frame.
+    fn sizes(&self) -> (usize, usize);
+
+    /// What it takes besides.
+    fn fixed_bytes(&self) -> usize {
+        0
+    }
+
+    /// Frees what it keeps for the next frame.
+    fn rest(&mut self) -> Result<(), Fault> {
+        Ok(())
+    }
+
     fn damaged(reason: impl std::fmt::Display) -> Fault {
         Fault::Failed(format!("the input is damaged, or isn't {}: {reason}", Self::FORMAT))
     }
 }
 
+const WINDOW_BYTES_USUAL_MAX: usize = 8 << 20;
+
 struct Zstd {
     context: DCtx<'static>,
+    /// What the context takes before it has a window.
+    resting_bytes: usize,
     limit: Limit,
 }
 
 impl Zstd {
     fn new(limit: Limit) -> Result<Self, Fault> {
         // From what every ordinary level needs, to the most that the library takes.
-        let window_log = limit.0.clamp(8 << 20, 1 << 31).ilog2();
+        let window_log = limit.0.clamp(WINDOW_BYTES_USUAL_MAX, 1 << 31).ilog2();
         let mut context = DCtx::create();
         context
             .set_parameter(DParameter::WindowLogMax(window_log))
             .map_err(|code| Self::damaged(get_error_name(code)))?;
-        Ok(Self { context, limit })
+        Ok(Self { resting_bytes: context.sizeof(), context, limit })
     }
 
     fn call(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
@@ -75,6 +93,19 @@ impl Zstd {
 
 impl Decoder for Zstd {
     const FORMAT: &str = "Zstandard";
+
+    fn sizes(&self) -> (usize, usize) {
+        (self.context.sizeof().saturating_sub(self.resting_bytes), self.limit.0.max(WINDOW_BYTES_USUAL_MAX))
+    }
+
+    fn fixed_bytes(&self) -> usize {
+        self.resting_bytes
+    }
+
+    fn rest(&mut self) -> Result<(), Fault> {
+        *self = Self::new(self.limit)?;
+        Ok(())
+    }
 
     /// A call that fails doesn't say what it wrote. So each call either writes or reads, and no output is lost.
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
@@ -98,6 +129,11 @@ impl Decoder for Gzip {
     const FORMAT: &str = "gzip";
     /// Some archivers fill their last block, and the `gzip` tool accepts that.
     const MAY_BE_PADDED: bool = true;
+
+    fn sizes(&self) -> (usize, usize) {
+        const MEMBER_BYTES: usize = 48 << 10;
+        (self.0.as_ref().map_or(0, |_| MEMBER_BYTES), MEMBER_BYTES)
+    }
 
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
         const WINDOW_BITS: u8 = 15;
@@ -165,6 +201,21 @@ impl<D: Decoder> Stage for Decompressor<D> {
             Place::Start => Err(D::damaged("it is empty")),
             _ => Err(Fault::Failed(format!("the {} input is cut short", D::FORMAT))),
         }
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let (now, most) = self.decoder.sizes();
+        Memory::held(self.decoder.fixed_bytes())
+            + match self.place {
+                Place::Start | Place::AfterFrame => {
+                    Memory { sheddable: now, growth: if input_bytes > 0 { most } else { 0 }, ..Memory::default() }
+                }
+                Place::InFrame | Place::InFrameWithOutput => Memory::held(now),
+            }
+    }
+
+    fn shed(&mut self, _: &Path) -> Result<(), Fault> {
+        if matches!(self.place, Place::Start | Place::AfterFrame) { self.decoder.rest() } else { Ok(()) }
     }
 
     fn save(&self) -> Option<bool> {

@@ -2,9 +2,12 @@
 
 use super::key;
 use super::sorter::{Sorted, Sorter};
-use crate::support::{Encoding, Started, emit, emit_and_fail, lambda, over_headers, room, scratch_fault};
+use crate::support::{
+    Encoding, Started, decoded_bytes, emit, emit_and_fail, lambda, over_headers, room, scratch_fault,
+};
 use offshoot_graph::{Arena, Lambda, Piece, Value, View, item};
-use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
+use std::path::Path;
 
 /// Receives items by rising key. Among equal keys, later inputs come first, and each input keeps its order.
 pub trait Consumer: Send + 'static {
@@ -18,7 +21,19 @@ pub trait Consumer: Send + 'static {
     fn item(&mut self, input: usize, item: &[u8], arena: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault>;
 
     /// Follows the last item of each key.
-    fn end_key(&mut self, _out: &mut Vec<u8>) {}
+    fn end_key(&mut self, _out: &mut Vec<u8>) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// For a step that gathers `input_bytes`. What it has absorbed counts as sheddable.
+    fn memory(&self, _input_bytes: usize) -> Memory {
+        Memory::default()
+    }
+
+    /// Comes after `take_absorbed`. It absorbs nothing from then on.
+    fn shed(&mut self, _scratch: &Path) -> Result<(), Fault> {
+        Ok(())
+    }
 
     /// Offers an item before it is sorted, and says whether it was taken. Once one is declined, all of its key must be.
     fn absorb(&mut self, _encoded_key: &[u8], _key: View<'_>, _item: View<'_>, _: &Arena) -> Result<bool, Fault> {
@@ -72,7 +87,7 @@ struct ByKey<C> {
 }
 
 impl<C: Consumer> ByKey<C> {
-    fn gather(&mut self, mut batch: &[u8]) -> Result<(), Fault> {
+    fn gather(&mut self, mut batch: &[u8], out: &mut Output) -> Result<(), Fault> {
         let (encoding, key_of) = &self.inputs[self.inputs_ended];
         let (mut arena, mut entry) = (Arena::new(), Vec::new());
         while !batch.is_empty() {
@@ -94,6 +109,7 @@ impl<C: Consumer> ByKey<C> {
             entry.clear();
             arena.reset();
         }
+        out.note_arena(&arena);
         Ok(())
     }
 
@@ -109,7 +125,7 @@ impl<C: Consumer> ByKey<C> {
             let view = || item::take_view(&mut &*encoded, &arena);
             let partial = (input == self.inputs.len()).then(|| view().items());
             if self.key.as_deref() != Some(key) {
-                self.key.iter().for_each(|_| self.consumer.end_key(&mut batch));
+                self.key.iter().try_for_each(|_| self.consumer.end_key(&mut batch))?;
                 key.clone_into(self.key.get_or_insert_default());
                 match partial {
                     Some(partial) => self.consumer.start_key(partial.field(0)),
@@ -129,8 +145,9 @@ impl<C: Consumer> ByKey<C> {
             sorted.advance().map_err(scratch_fault)?;
         }
         if sorted.peek().is_none() && self.key.take().is_some() {
-            self.consumer.end_key(&mut batch);
+            self.consumer.end_key(&mut batch)?;
         }
+        out.note_arena(&arena);
         emit(batch, out);
         Ok(())
     }
@@ -167,7 +184,7 @@ impl<C: Consumer> Treatment for ByKey<C> {
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
         match input {
-            Input::Piece(Piece::Data(batch)) => self.gather(&batch)?,
+            Input::Piece(Piece::Data(batch)) => self.gather(&batch, out)?,
             Input::End if self.inputs_ended + 1 < self.inputs.len() => self.inputs_ended += 1,
             Input::End => {
                 sort_absorbed(&mut self.consumer, self.inputs.len(), &mut self.sorter)?;
@@ -176,5 +193,18 @@ impl<C: Consumer> Treatment for ByKey<C> {
             _ => {}
         }
         self.consume(out)
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let entries =
+            self.sorted.as_ref().map_or_else(|| self.sorter.memory(decoded_bytes(input_bytes)), Sorted::memory);
+        entries + self.consumer.memory(input_bytes)
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        sort_absorbed(&mut self.consumer, self.inputs.len(), &mut self.sorter)?;
+        self.sorter.shed().map_err(scratch_fault)?;
+        self.sorted.iter_mut().try_for_each(|sorted| self.sorter.shed_result(sorted)).map_err(scratch_fault)?;
+        self.consumer.shed(scratch)
     }
 }

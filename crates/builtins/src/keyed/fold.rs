@@ -1,10 +1,12 @@
 //! `fold_by`. Most streams have few keys, or a few frequent ones, so it folds the first in a table and sorts the rest.
 
 use super::by_key::{Consumer, Partial};
+use crate::support::decoded_bytes;
 use offshoot_graph::{Arena, EvalError, Folded, Folding, Value, View, item};
-use offshoot_treatment::Fault;
+use offshoot_treatment::{Fault, Memory};
 use smallvec::SmallVec;
 use std::collections::HashMap;
+use std::path::Path;
 
 /// What a key costs in the table besides its data, with the table's spare places.
 const ENTRY_BYTES: usize = 256;
@@ -88,10 +90,22 @@ impl Consumer for Fold {
         Ok(true)
     }
 
-    fn end_key(&mut self, out: &mut Vec<u8>) {
+    fn end_key(&mut self, out: &mut Vec<u8>) -> Result<(), Fault> {
         item::put_record_prefix(2, out);
         out.append(&mut self.key);
         item::put(&self.so_far.to_value(), out);
         self.so_far = self.f.begin(self.first.clone());
+        Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let room = if self.takes_new_keys { self.table_bytes_max.saturating_sub(self.table_bytes) } else { 0 };
+        let (held, working) = (self.so_far.footprint(), room.min(2 * decoded_bytes(input_bytes)));
+        Memory { held, sheddable: if self.table.is_empty() { 0 } else { self.table_bytes }, growth: 0, working }
+    }
+
+    fn shed(&mut self, _: &Path) -> Result<(), Fault> {
+        self.takes_new_keys = false;
+        Ok(())
     }
 }

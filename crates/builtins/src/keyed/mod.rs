@@ -13,7 +13,8 @@ use crate::support::{Encoding, Limit, folding};
 use by_key::{Consumer, by_key};
 use fold::Fold;
 use offshoot_graph::{Arena, View, item};
-use offshoot_treatment::{Cost, Fails, Fault, Reads, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Reads, Takes};
+use std::path::Path;
 
 pub(crate) const ALL: &[Entry] = &[FOLD_BY, GROUP_BY, JOIN_BY, SORT_BY];
 
@@ -70,10 +71,19 @@ impl Consumer for Group {
         self.items.push(item::take_view(&mut item, arena), self.limit, "one key's group").map(|()| true)
     }
 
-    fn end_key(&mut self, out: &mut Vec<u8>) {
+    fn end_key(&mut self, out: &mut Vec<u8>) -> Result<(), Fault> {
         item::put_record_prefix(2, out);
-        self.items.move_to(out);
+        self.items.move_to(out)?;
         out.append(&mut self.key);
+        Ok(())
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        self.items.memory(0)
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.items.shed(scratch)
     }
 }
 
@@ -126,7 +136,12 @@ impl Consumer for Join {
         Ok(unpaired.is_empty())
     }
 
-    fn end_key(&mut self, _: &mut Vec<u8>) {
+    fn end_key(&mut self, _: &mut Vec<u8>) -> Result<(), Fault> {
         self.rights.clear();
+        Ok(())
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        Memory::held(self.rights.capacity())
     }
 }

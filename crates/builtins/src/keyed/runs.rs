@@ -12,6 +12,8 @@ const LENGTH_BYTES: usize = size_of::<u64>();
 pub struct Run {
     file: File,
     blocks: u64,
+    /// What reading it takes.
+    pub block_bytes_max: usize,
 }
 
 pub struct RunWriter {
@@ -23,7 +25,7 @@ pub struct RunWriter {
 
 impl RunWriter {
     pub fn new(scratch: &Path, block_bytes: usize) -> io::Result<Self> {
-        let run = Run { file: tempfile::tempfile_in(scratch)?, blocks: 0 };
+        let run = Run { file: tempfile::tempfile_in(scratch)?, blocks: 0, block_bytes_max: 0 };
         Ok(Self { run, block: vec![0; LENGTH_BYTES], block_bytes })
     }
 
@@ -39,6 +41,7 @@ impl RunWriter {
             self.block[..LENGTH_BYTES].copy_from_slice(&(length as u64).to_le_bytes());
             self.run.file.write_all(&self.block)?;
             self.run.blocks += 1;
+            self.run.block_bytes_max = self.run.block_bytes_max.max(length);
             self.block.truncate(LENGTH_BYTES);
         }
         Ok(())
@@ -109,6 +112,10 @@ impl Merge {
         }
         (0..merge.heads.len()).rev().for_each(|place| merge.sink(place));
         Ok(merge)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.readers.iter().map(|reader| reader.block.capacity()).sum()
     }
 
     #[inline]

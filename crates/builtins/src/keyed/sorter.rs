@@ -5,6 +5,7 @@
 
 use super::entry::{self, Entry, Prefix};
 use super::runs::{Merge, Run, RunWriter};
+use offshoot_treatment::Memory;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -12,10 +13,12 @@ use std::path::{Path, PathBuf};
 const MERGE_WIDTH: usize = 32;
 /// How many entries are fetched into the cache together.
 const FETCHED_TOGETHER: usize = 32;
+const BLOCK_BYTES_MIN: usize = 4 << 10;
 
 pub struct Sorter {
     scratch: PathBuf,
     memory_bytes_max: usize,
+    block_bytes: usize,
     buffer: Buffer,
     /// Each with the number of merges that made it, which never rises along the list.
     runs: Vec<(u32, Run)>,
@@ -23,7 +26,8 @@ pub struct Sorter {
 
 impl Sorter {
     pub fn new(scratch: &Path, memory_bytes_max: usize) -> Self {
-        Self { scratch: scratch.into(), memory_bytes_max, buffer: Buffer::default(), runs: Vec::new() }
+        let block_bytes = (memory_bytes_max / (8 * MERGE_WIDTH)).clamp(BLOCK_BYTES_MIN, 256 << 10);
+        Self { scratch: scratch.into(), memory_bytes_max, block_bytes, buffer: Buffer::default(), runs: Vec::new() }
     }
 
     #[inline]
@@ -44,18 +48,42 @@ impl Sorter {
         self.merge_from(0).map(Sorted::Merging)
     }
 
+    /// For a step that pushes about `added` bytes, or with none, finishes.
+    pub fn memory(&self, added: usize) -> Memory {
+        let (sheddable, merging) =
+            (self.buffer.memory_bytes(), self.runs.iter().map(|(_, run)| run.block_bytes_max).sum());
+        if added == 0 {
+            return Memory { sheddable, growth: merging, ..Memory::default() };
+        }
+        let grown = (2 * (self.buffer.bytes() + added)).min(self.memory_bytes_max);
+        Memory { sheddable, working: grown.saturating_sub(sheddable) + merging, ..Memory::default() }
+    }
+
+    pub fn shed(&mut self) -> io::Result<()> {
+        // The engine has many sorters, whose merges will all want their blocks at once.
+        self.block_bytes = BLOCK_BYTES_MIN;
+        if !self.buffer.places.is_empty() {
+            self.spill()?;
+        }
+        self.buffer = Buffer::default();
+        Ok(())
+    }
+
+    /// Moves what is left of its result to disk, if it is in memory.
+    pub fn shed_result(&self, sorted: &mut Sorted) -> io::Result<()> {
+        if let Sorted::InMemory(buffer, next) = sorted {
+            *sorted = Sorted::Merging(Merge::new([buffer.write_from(*next, self.new_run()?)?].into_iter())?);
+        }
+        Ok(())
+    }
+
     fn new_run(&self) -> io::Result<RunWriter> {
-        RunWriter::new(&self.scratch, (self.memory_bytes_max / (8 * MERGE_WIDTH)).clamp(4 << 10, 256 << 10))
+        RunWriter::new(&self.scratch, self.block_bytes)
     }
 
     fn spill(&mut self) -> io::Result<()> {
         self.buffer.sort();
-        let mut run = self.new_run()?;
-        for index in 0..self.buffer.places.len() {
-            self.buffer.fetch_from(index);
-            run.write(self.buffer.entry(index))?;
-        }
-        self.runs.push((0, run.finish()?));
+        self.runs.push((0, self.buffer.write_from(0, self.new_run()?)?));
         self.buffer.data.clear();
         self.buffer.places.clear();
         while let Some(first) = self.runs.len().checked_sub(MERGE_WIDTH)
@@ -84,6 +112,13 @@ pub enum Sorted {
 }
 
 impl Sorted {
+    pub fn memory(&self) -> Memory {
+        match self {
+            Self::InMemory(buffer, _) => Memory { sheddable: buffer.memory_bytes(), ..Memory::default() },
+            Self::Merging(merge) => Memory::held(merge.memory_bytes()),
+        }
+    }
+
     #[inline]
     pub fn peek(&self) -> Option<Entry<'_>> {
         match self {
@@ -113,6 +148,18 @@ pub struct Buffer {
 }
 
 impl Buffer {
+    fn memory_bytes(&self) -> usize {
+        self.data.capacity() + self.places.capacity() * size_of::<(Prefix, usize)>()
+    }
+
+    fn write_from(&self, first: usize, mut run: RunWriter) -> io::Result<Run> {
+        for index in first..self.places.len() {
+            self.fetch_from(index);
+            run.write(self.entry(index))?;
+        }
+        run.finish()
+    }
+
     fn bytes(&self) -> usize {
         self.data.len() + size_of_val(&self.places[..])
     }

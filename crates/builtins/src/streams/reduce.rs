@@ -1,10 +1,11 @@
 //! Built-ins that turn a stream into one block.
 
 use crate::Entry;
-use crate::support::{Encoding, Limit, Stage, drive, folding, item_type, over_headers, state};
+use crate::support::{Encoding, Limit, Pile, Stage, decoded_bytes, drive, folding, item_type, over_headers, state};
 use bytes::Bytes;
 use offshoot_graph::{Arena, Folded, Folding, Type, Value, View, item};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
+use std::path::Path;
 
 pub const COUNT: Entry = Entry {
     signature: "count<T>(items: Stream<T>) -> Block<Int>",
@@ -122,28 +123,36 @@ impl Stage for Collect {
 
     fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
         let mut list = Vec::new();
-        self.list.move_to(&mut list);
+        self.list.move_to(&mut list)?;
         out.data(list);
         Ok(())
     }
 
+    fn memory(&self, input_bytes: usize) -> Memory {
+        self.list.memory(input_bytes)
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.list.shed(scratch)
+    }
+
     fn save(&self) -> Option<Self::State> {
-        Some((state::small(&self.list.encoded)?, self.list.count, self.list.footprint))
+        Some((self.list.encoded.small()?, self.list.count, self.list.footprint))
     }
 
     fn restore(&mut self, (encoded, count, footprint): Self::State) {
-        self.list = ListBuilder { encoded: encoded.into(), count, footprint };
+        self.list = ListBuilder { encoded: Vec::from(encoded).into(), count, footprint };
     }
 
     fn is_sound(&self, start: &Start<'_>) -> bool {
-        item::count(&self.list.encoded, item_type(&start.inputs[0])) == Some(self.list.count)
+        self.list.encoded.small().and_then(|it| item::count(&it, item_type(&start.inputs[0]))) == Some(self.list.count)
     }
 }
 
 /// Builds a list in its encoded form.
 #[derive(Default)]
 pub struct ListBuilder {
-    encoded: Vec<u8>,
+    encoded: Pile,
     count: usize,
     footprint: usize,
 }
@@ -152,16 +161,29 @@ impl ListBuilder {
     pub fn push(&mut self, item: View<'_>, limit: Limit, what: &str) -> Result<(), Fault> {
         self.footprint += item.footprint_as_item();
         limit.check(self.footprint, what)?;
-        item::put_view(item, &mut self.encoded);
+        item::put_view(item, self.encoded.end());
         self.count += 1;
         Ok(())
     }
 
     /// Appends the list to `out`, and starts an empty one.
-    pub fn move_to(&mut self, out: &mut Vec<u8>) {
+    pub fn move_to(&mut self, out: &mut Vec<u8>) -> Result<(), Fault> {
         item::put_list_prefix(self.count, out);
-        out.append(&mut self.encoded);
+        out.append(self.encoded.load()?);
         (self.count, self.footprint) = (0, 0);
+        Ok(())
+    }
+
+    /// For a step that adds `input_bytes`, or with none, may move it out.
+    pub fn memory(&self, input_bytes: usize) -> Memory {
+        match input_bytes {
+            0 => self.encoded.memory_to_load(0) + Memory { working: self.encoded.len(), ..Memory::default() },
+            _ => self.encoded.memory(input_bytes),
+        }
+    }
+
+    pub fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.encoded.shed(scratch)
     }
 }
 
@@ -178,6 +200,7 @@ pub const FOLD: Entry = Entry {
             from: Encoding::of(&start.inputs[0]),
             so_far: f.begin(start.args[0].clone()),
             f,
+            may_grow: !matches!(result, Type::Bool | Type::Int | Type::Float | Type::Duration),
             result,
             is_sound: true,
         };
@@ -190,6 +213,7 @@ struct Fold {
     f: Folding,
     so_far: Folded,
     result: Type,
+    may_grow: bool,
     /// Whether what it restored has that type.
     is_sound: bool,
 }
@@ -198,7 +222,7 @@ impl Stage for Fold {
     type State = Value;
     const MAY_HOLD_MUCH: bool = true;
 
-    fn feed(&mut self, data: &mut Bytes, _: &mut Output) -> Result<(), Fault> {
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         /// Earlier results pile up in the arena. At this size the latest is copied out, and the rest are freed.
         const ARENA_BYTES_MAX: usize = 256 << 10;
         let mut rest = &std::mem::take(data)[..];
@@ -215,6 +239,7 @@ impl Stage for Fold {
             while goes_on(rest) {
                 self.f.add(&mut self.so_far, self.from.take(&mut rest, &arena), &arena)?;
             }
+            out.note_arena(&arena);
         }
         Ok(())
     }
@@ -222,6 +247,13 @@ impl Stage for Fold {
     fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
         out.value(&self.so_far.to_value());
         Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let held = self.so_far.footprint();
+        let growth = if self.may_grow { decoded_bytes(input_bytes) } else { 0 };
+        // At the end it is copied, and then encoded.
+        Memory { held, sheddable: 0, growth, working: if input_bytes == 0 { 2 * held } else { held } }
     }
 
     fn save(&self) -> Option<Value> {

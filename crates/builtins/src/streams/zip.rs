@@ -4,7 +4,7 @@ use crate::Entry;
 use crate::support::{Encoding, emit, over_headers, room, state};
 use bytes::{Buf, Bytes};
 use offshoot_graph::{Piece, item};
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Memory, Output, Reads, Takes, Treatment, Want};
 
 pub const ZIP: Entry = Entry {
     signature: "zip<A, B>(left: Stream<A>, right: Stream<B>) -> Stream<{ left: A, right: B }>",
@@ -54,6 +54,10 @@ impl Treatment for Zip {
         }
         emit(batch, out);
         Ok(())
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        Memory::held(self.unread.iter().map(Bytes::len).sum())
     }
 
     fn save(&self) -> Option<Vec<u8>> {

@@ -6,7 +6,8 @@
 use super::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{Piece, Shape, Type, file, item};
-use offshoot_treatment::{Fault, Input, Output, Skim, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Memory, Output, Skim, Start, Treatment, Want};
+use std::path::Path;
 
 pub fn over_headers(start: &Start<'_>, start_inner: impl FnOnce(&Start<'_>) -> Started) -> Started {
     let is_files = |shape: &Shape| matches!(shape, Shape::Stream(Type::File));
@@ -61,6 +62,14 @@ impl Treatment for OverHeaders {
     fn skim(&mut self, _length: u64) -> Option<Skim> {
         let from_files = matches!(self.wants(), Want::Input(index) if self.takes_files[index]);
         from_files.then_some(if self.passing { Skim::Pass } else { Skim::Drop })
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        self.inner.memory(input_bytes)
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.inner.shed(scratch)
     }
 
     fn saves_between_items(&self) -> bool {

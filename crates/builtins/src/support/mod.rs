@@ -3,6 +3,7 @@
 mod encoding;
 mod headers;
 mod per_item;
+mod pile;
 mod source;
 mod stage;
 pub mod state;
@@ -12,6 +13,7 @@ pub use headers::over_headers;
 use offshoot_graph::{Folding, Lambda, Value};
 use offshoot_treatment::{Fault, Output, Start, Treatment};
 pub use per_item::per_item;
+pub use pile::Pile;
 pub use source::source;
 pub use stage::{Stage, drive};
 use std::io::{self, ErrorKind};
@@ -58,6 +60,12 @@ pub fn zeros(count: u64, out: &mut Output) -> u64 {
 pub fn emit_and_fail(batch: Vec<u8>, out: &mut Output, fault: Fault) -> Result<(), Fault> {
     emit(batch, out);
     Err(fault)
+}
+
+/// About the most that a batch of this size takes as values, where one byte of a string's length becomes a whole item.
+pub fn decoded_bytes(encoded_bytes: usize) -> usize {
+    const EXPANSION_USUAL_MAX: usize = 16;
+    encoded_bytes * EXPANSION_USUAL_MAX
 }
 
 pub fn lambda(start: &Start<'_>, index: usize) -> Lambda {

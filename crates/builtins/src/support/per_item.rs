@@ -34,6 +34,7 @@ where
             self.index += 1;
             arena.reset();
         }
+        out.note_arena(&arena);
         data.advance(data.len() - rest.len());
         emit(batch, out);
         Ok(())

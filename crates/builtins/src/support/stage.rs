@@ -3,9 +3,10 @@
 use super::{Started, state};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_treatment::{Fault, Input, Output, Skim, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Memory, Output, Skim, Start, Treatment, Want};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::path::Path;
 
 pub trait Stage: Send + 'static {
     type State: Serialize + DeserializeOwned;
@@ -48,6 +49,15 @@ pub trait Stage: Send + 'static {
     }
 
     fn end_file(&mut self, _out: &mut Output) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// As [`Treatment::memory`].
+    fn memory(&self, _input_bytes: usize) -> Memory {
+        Memory::default()
+    }
+
+    fn shed(&mut self, _scratch: &Path) -> Result<(), Fault> {
         Ok(())
     }
 
@@ -116,6 +126,14 @@ impl<S: Stage> Treatment for Driver<S> {
             self.unread = Bytes::new();
         }
         Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        self.stage.memory(input_bytes + self.unread.len()) + Memory::held(self.unread.len())
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.stage.shed(scratch)
     }
 
     fn saves_between_items(&self) -> bool {

@@ -1,10 +1,11 @@
 //! Bytes to lines and back.
 
 use crate::Entry;
-use crate::support::{Limit, Stage, Started, batch_for, drive, emit, emit_and_fail, per_item, state};
+use crate::support::{Limit, Pile, Stage, Started, batch_for, drive, emit, emit_and_fail, per_item};
 use bytes::{Buf, Bytes};
 use offshoot_graph::item;
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
+use std::path::Path;
 
 pub const LINES: Entry = Entry {
     signature: "lines(data: Stream<Byte>) -> Stream<String>",
@@ -43,14 +44,14 @@ pub fn per_line<Convert>(start: &Start<'_>, convert: Convert) -> Started
 where
     Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'static,
 {
-    drive(start, PerLine { convert, limit: Limit::of(start), unfinished: Vec::new(), number: 1 })
+    drive(start, PerLine { convert, limit: Limit::of(start), unfinished: Pile::default(), number: 1 })
 }
 
 struct PerLine<Convert> {
     convert: Convert,
     limit: Limit,
     /// The start of line `number`, from earlier pieces.
-    unfinished: Vec<u8>,
+    unfinished: Pile,
     number: u64,
 }
 
@@ -66,8 +67,8 @@ impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault>> PerLine<Conv
         if self.unfinished.is_empty() {
             (self.convert)(end, self.number, batch)?;
         } else {
-            self.unfinished.extend_from_slice(end);
-            (self.convert)(&std::mem::take(&mut self.unfinished), self.number, batch)?;
+            self.unfinished.end().extend_from_slice(end);
+            (self.convert)(&self.unfinished.take_all()?, self.number, batch)?;
         }
         self.number += 1;
         Ok(())
@@ -84,7 +85,7 @@ impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'sta
         while batch.len() < enough {
             let Some(end) = ends.next() else {
                 self.check(&data[taken..])?;
-                self.unfinished.extend_from_slice(&data[taken..]);
+                self.unfinished.end().extend_from_slice(&data[taken..]);
                 taken = data.len();
                 break;
             };
@@ -107,11 +108,20 @@ impl<Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'sta
         Ok(())
     }
 
+    fn memory(&self, _: usize) -> Memory {
+        // If the line ends, it is in memory once as it came and once as it is emitted.
+        self.unfinished.memory_to_load(0) + Memory { working: self.unfinished.len(), ..Memory::default() }
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        self.unfinished.shed(scratch)
+    }
+
     fn save(&self) -> Option<Self::State> {
-        Some((state::small(&self.unfinished)?, self.number))
+        Some((self.unfinished.small()?, self.number))
     }
 
     fn restore(&mut self, (unfinished, number): Self::State) {
-        (self.unfinished, self.number) = (unfinished.into(), number);
+        (self.unfinished, self.number) = (Vec::from(unfinished).into(), number);
     }
 }

@@ -153,7 +153,7 @@ impl Call {
         );
     }
 
-    /// With random cuts and room, and thrown back to its latest mark at random steps.
+    /// With random cuts and room, and at random steps made to shed, or thrown back to its latest mark.
     pub fn run_roughly(&self, random: &mut Rng) -> Result<(Stream, Trace), Fault> {
         let inputs = self.inputs.iter().map(|input| cut(input, random)).collect();
         let room_max = 1 << random.u32(0..18);
@@ -168,7 +168,7 @@ impl Call {
         room: std::ops::RangeInclusive<usize>,
         mut restarts_left: usize,
     ) -> Result<(Stream, Trace), Fault> {
-        let scratch = tempfile::tempdir().unwrap();
+        let (scratch, is_rough) = (tempfile::tempdir().unwrap(), restarts_left > 0);
         let mut mark = Mark { state: None, read: vec![0; inputs.len()], written: 0 };
         let (mut read, mut written, mut trace) = (mark.read.clone(), Vec::new(), Trace::default());
         let mut treatment = self.start(None, scratch.path())?;
@@ -197,6 +197,10 @@ impl Call {
             written.extend(out.pieces);
             if let Some(state) = treatment.save() {
                 mark = Mark { state: Some(state), read: read.clone(), written: written.len() };
+            }
+            if is_rough && random.usize(..steps_per_restart) == 0 {
+                treatment.shed(scratch.path())?;
+                assert_eq!(treatment.memory(0).sheddable, 0, "{} keeps what it said it could shed", self.name);
             }
             if restarts_left > 0 && random.usize(..steps_per_restart) == 0 {
                 // A restart from the very start redoes everything, so a run has few of those.

@@ -4,6 +4,7 @@
 //! It names the data by digest, so an out-of-date checkpoint can cost time but can't give a wrong answer.
 
 pub(crate) mod cuts;
+mod leaves;
 mod position;
 mod span;
 mod store;
@@ -70,6 +71,14 @@ impl Checkpoint {
     /// Orders the checkpoints of one attempt at one step. Never 0.
     pub fn progress(&self) -> u64 {
         if self.done { u64::MAX } else { 1 + self.ins.iter().chain(&self.outs).map(|pos| pos.rank()).sum::<u64>() }
+    }
+
+    /// About what it takes in memory.
+    pub fn weight(&self) -> u64 {
+        const FIXED_BYTES: usize = 320;
+        let saved = self.saved.iter().flatten().flatten().map(|piece| size_of::<Piece>() + piece.size());
+        let positions = (self.ins.len() + self.outs.len()) * size_of::<Pos>();
+        (FIXED_BYTES * (1 + self.inner.len()) + positions + self.state.len() + saved.sum::<usize>()) as u64
     }
 
     pub fn holds_sink(&self) -> bool {

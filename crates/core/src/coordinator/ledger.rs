@@ -6,7 +6,7 @@ use crate::execution::Execution;
 use crate::plan::bodies;
 use crate::wire::journal::{Entry, decode, encode};
 use crate::wire::{Commit, FromRoot};
-use crate::{Action, JournalOrder, Outcome, Peer, Status};
+use crate::{Action, JournalOrder, Outcome, Peer, Record, Status};
 use std::collections::BTreeMap;
 
 /// The journal is rewritten when it has grown by this much, and to twice its size.
@@ -39,11 +39,17 @@ impl Coordinator {
         digests[&0]
     }
 
-    pub(super) fn replay(&mut self, records: &[Vec<u8>]) -> Result<CheckpointStore, String> {
-        let (layout, mut checkpoints) = (self.layout(), CheckpointStore::default());
+    pub(super) fn replay(
+        &mut self,
+        records: impl Iterator<Item = Result<Vec<u8>, String>>,
+        mut checkpoints: CheckpointStore,
+    ) -> Result<CheckpointStore, String> {
+        let (layout, mut records) = (self.layout(), records.peekable());
+        let is_new = records.peek().is_none();
         for record in records {
+            let record = record?;
             self.ledger.added_bytes += record.len();
-            for entry in decode(record) {
+            for entry in decode(&record) {
                 match entry.map_err(|error| format!("the journal is damaged: {error}"))? {
                     Entry::Layout(found) if found == layout => {}
                     Entry::Layout(_) => return Err("the journal belongs to a different program".into()),
@@ -63,7 +69,7 @@ impl Coordinator {
         // This root has checked no staged data, so a sink that waits for its commit must start, and can't be stood in for.
         let hides_sink = |outer: &Checkpoint| outer.inner.iter().any(|(_, inner)| inner.sink == Some(Staging::OnRoot));
         checkpoints.remove(&[], |checkpoint, committed| !committed && hides_sink(checkpoint));
-        if records.is_empty() {
+        if is_new {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
         }
         Ok(checkpoints)
@@ -81,10 +87,10 @@ impl Coordinator {
         self.append(execution.take_unjournalled());
         if self.ledger.added_bytes > self.ledger.compacted_bytes.max(COMPACT_BYTES_MIN) {
             let head = [Entry::Layout(self.layout())].into_iter();
-            let updates = execution.checkpoints().export(&[]).into_iter().map(Entry::Update);
-            let record = encode(head.chain(updates).chain(self.once.started.iter().cloned().map(Entry::Claim)));
-            (self.ledger.compacted_bytes, self.ledger.added_bytes) = (record.len(), 0);
-            self.outbox.act(Action::Journal(JournalOrder::Compact { record }));
+            let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
+            let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
+            (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);
+            self.outbox.act(Action::Journal(JournalOrder::Compact { records }));
         }
     }
 

@@ -119,7 +119,8 @@ impl Coordinator {
             queries: BTreeMap::new(),
             bytes_redone: 0,
         };
-        let checkpoints = coordinator.replay(&run.records)?;
+        let checkpoints =
+            coordinator.replay(run.records, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()))?;
         while coordinator.follow_broker() {}
         match run.ended {
             Some(outcome) => coordinator.start_ended(outcome),

@@ -1,15 +1,17 @@
 //! Steps a built-in treatment, on this thread or in a job, and checkpoints it as it goes.
 
+use super::memory::JOB_BYTES;
 use super::recovery::Going;
 use super::{NodeId, State};
+use crate::budget::Charge;
 use crate::checkpoints::{self, Checkpoint, Cut, End, Pos};
 use crate::execution::Execution;
-use crate::io::{Stepped, Unstarted, Work};
+use crate::io::{Reserved, Stepped, Unstarted, Work};
 use crate::plan::Contents;
-use crate::streams::{Next, Part, ReaderId};
+use crate::streams::{Next, Part, ReaderId, Waiting};
 use crate::{Action, Job, JobDone, Outcome, Status, Time, Wait};
-use offshoot_graph::{Failure, Piece, Value, item};
-use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Output, Reads, Role, Skim, Treatment, Want};
+use offshoot_graph::{Failure, Op, Piece, Value, item};
+use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Memory, Output, Reads, Role, Skim, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +40,16 @@ pub(crate) struct BuiltinRun {
     /// Whether it couldn't checkpoint where the last item ended, so that later checkpoints don't replace the one before
     /// that.
     missed_barrier: bool,
+    /// For what the treatment keeps, and of that what it can shed.
+    held: Charge,
+    sheddable: Charge,
+    /// Its place among the built-ins that may be asked to shed.
+    idle_ticket: Option<u64>,
+    is_shedding: bool,
+    /// For its next step, while the input to that is read from the spool.
+    reserved: Option<Reserved>,
+    /// What its last step took without having announced it.
+    unforeseen_bytes: u64,
 }
 
 impl BuiltinRun {
@@ -98,9 +110,15 @@ impl Execution {
             checkpointed: 0,
             checkpointed_at,
             missed_barrier: false,
+            held: self.budget.held.charge(0),
+            sheddable: self.budget.sheddable.charge(0),
+            idle_ticket: None,
+            is_shedding: false,
+            reserved: None,
+            unforeseen_bytes: 0,
         };
         self.nodes[id].state = State::Builtin(Box::new(run));
-        self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking)?;
+        self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking, self.reserve(0, 0))?;
         self.run_builtin(id)
     }
 
@@ -118,6 +136,7 @@ impl Execution {
     fn step_builtin(&mut self, id: NodeId) -> Result<bool, Fault> {
         let (out, is_sink) = (self.nodes[id].outs[0], self.nodes[id].is_sink());
         let run = self.builtin(id);
+        let reserved = run.reserved.take();
         let (wants, started, cost, moved) =
             (run.treatment.as_ref().map(|it| it.wants()), run.started, run.cost, run.moved);
         if wants == Some(Want::Nothing) {
@@ -139,6 +158,8 @@ impl Execution {
         }
         let mut room = self.streams.room(out);
         let mut small = moved < INLINE_BYTES_MAX;
+        let reserved = if reserved.is_some() { reserved } else { self.reserve_step(id, wants, room)? };
+        let Some(reserved) = reserved else { return Ok(false) };
         let inputs = match wants {
             Want::Input(port) => {
                 let reader = self.nodes[id].inputs()[port];
@@ -147,7 +168,12 @@ impl Execution {
                 }
                 let from = self.streams.pos(reader);
                 let (inputs, ends): (Vec<Input>, Vec<Pos>) = match self.peek_input(id, reader, room) {
-                    Next::Wait => return Ok(false),
+                    Next::Wait => {
+                        // Or its page could be gone again by the time that its turn had come.
+                        let is_loading = self.streams.waiting(reader) == Waiting::Disk;
+                        self.builtin(id).reserved = is_loading.then_some(reserved);
+                        return Ok(false);
+                    }
                     Next::Barrier => return Ok(self.checkpoint_at_barrier(id)),
                     Next::End if self.is_cut_short(id, reader) => {
                         self.pass_news(id, reader, from);
@@ -176,9 +202,78 @@ impl Execution {
         if inline && cost == Cost::Heavy {
             room = room.min(INLINE_BYTES_MAX);
         }
-        let treatment = self.builtin(id).treatment.take().expect("it isn't in a job");
-        self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize }, inline)?;
+        let treatment = self.take_treatment(id);
+        self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize }, inline, reserved)?;
         Ok(inline)
+    }
+
+    /// The memory for the next step, or `None` if it must wait for that.
+    fn reserve_step(&mut self, id: NodeId, wants: Want, room: u64) -> Result<Option<Reserved>, Fault> {
+        let Some(input_bytes) = self.next_input_bytes(id, wants, room) else { return Ok(Some(self.reserve(0, 0))) };
+        let evaluates = matches!(&self.nodes[id].step().node.op, Op::Builtin { lambdas, .. } if !lambdas.is_empty());
+        let run = self.builtin(id);
+        let memory = run.treatment.as_ref().expect("it isn't in a job").memory(input_bytes as usize);
+        let (growth, mut working) = (memory.growth as u64, memory.working as u64 + run.unforeseen_bytes);
+        if run.role == Role::Pure && run.cost != Cost::Light {
+            working += JOB_BYTES;
+        }
+        let may_overfill = (evaluates || memory.working > 0) && run.role == Role::Pure && self.are_streams_overfull();
+        if (growth > 0 || may_overfill) && !self.ask_to_keep(id, growth)? {
+            return Ok(None);
+        }
+        if working > 0 && !self.ask_to_step(id, growth + working) {
+            return Ok(None);
+        }
+        Ok(Some(self.reserve(growth, working)))
+    }
+
+    fn reserve(&self, growth: u64, working: u64) -> Reserved {
+        [self.budget.held.charge(growth), self.budget.working.charge(working)]
+    }
+
+    /// About how much the next step will be given, if there can be one now.
+    fn next_input_bytes(&self, id: NodeId, wants: Want, room: u64) -> Option<u64> {
+        let Want::Input(port) = wants else { return (room > 0).then_some(0) };
+        let reader = self.nodes[id].inputs()[port];
+        let head = self.streams.head(self.streams.stream_of(reader));
+        match (head.offset.saturating_sub(self.streams.pos(reader).offset), self.batch_bytes(id, room)) {
+            (0, _) => head.ended().then_some(0),
+            (_, 0) => None,
+            (unread, batch) => Some(unread.min(batch)),
+        }
+    }
+
+    fn take_treatment(&mut self, id: NodeId) -> Box<dyn Treatment> {
+        if let Some(ticket) = self.builtin(id).idle_ticket.take() {
+            self.waiters.remove_idle(ticket);
+        }
+        self.builtin(id).treatment.take().expect("it isn't in a job")
+    }
+
+    fn put_treatment_back(&mut self, id: NodeId, treatment: Box<dyn Treatment>) {
+        let Memory { held, sheddable, .. } = treatment.memory(0);
+        let is_worth_shedding = sheddable as u64 > self.limits.window_bytes_min && !self.builtin(id).is_shedding;
+        let idle_ticket = is_worth_shedding.then(|| self.waiters.add_idle(id));
+        let run = self.builtin(id);
+        let sheddable_now = if is_worth_shedding { sheddable } else { 0 };
+        run.held.set((held + sheddable - sheddable_now) as u64);
+        run.sheddable.set(sheddable_now as u64);
+        (run.treatment, run.idle_ticket) = (Some(treatment), idle_ticket);
+    }
+
+    /// Has an idle built-in free what it can.
+    pub(super) fn shed(&mut self, id: NodeId) {
+        let (treatment, scratch) = (self.take_treatment(id), self.scratch.clone());
+        let run = self.builtin(id);
+        let bytes = run.sheddable.bytes();
+        run.sheddable.set(0);
+        // Its steps may use the disk from now on.
+        (run.is_shedding, run.cost) = (true, Cost::Blocking);
+        self.start_job(id, Work::Shed { treatment, scratch }, self.reserve(0, bytes));
+    }
+
+    pub(super) fn halt_builtin(&mut self, run: &BuiltinRun) {
+        run.idle_ticket.into_iter().for_each(|ticket| self.waiters.remove_idle(ticket));
     }
 
     /// Whether it holds a sink's end back for its `after`. Only a group's last cut includes such a step.
@@ -253,14 +348,18 @@ impl Execution {
         if self.streams.is_block(self.nodes[id].outs[0]) { 4 * self.limits.chunk_bytes_max } else { room }
     }
 
-    fn perform(&mut self, id: NodeId, work: Work, inline: bool) -> Result<(), Fault> {
+    fn perform(&mut self, id: NodeId, work: Work, inline: bool, reserved: Reserved) -> Result<(), Fault> {
         if inline {
             return self.take_result(id, work.run());
         }
+        self.start_job(id, work, reserved);
+        Ok(())
+    }
+
+    fn start_job(&mut self, id: NodeId, work: Work, reserved: Reserved) {
         let job = self.outbox.new_id();
         self.builtin(id).job = Some(job);
-        self.outbox.act(Action::Run(Job { node: id, id: job, work }));
-        Ok(())
+        self.outbox.act(Action::Run(Job { node: id, id: job, work, reserved }));
     }
 
     pub fn on_job_done(&mut self, done: JobDone) {
@@ -278,7 +377,7 @@ impl Execution {
     }
 
     fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
-        let Stepped { treatment, taken, pieces } = match result {
+        let Stepped { treatment, taken, pieces, unforeseen_bytes } = match result {
             Err(Fault::StaleState) if self.nodes[id].is_sink() && self.builtin(id).started => {
                 self.go_back(id, Going::ToReplay, |_| true);
                 return Ok(());
@@ -286,8 +385,12 @@ impl Execution {
             Err(Fault::StaleState) => return self.try_earlier_checkpoint(id),
             result => result?,
         };
+        self.put_treatment_back(id, treatment);
         let run = self.builtin(id);
-        run.treatment = Some(treatment);
+        if std::mem::take(&mut run.is_shedding) {
+            return Ok(());
+        }
+        run.unforeseen_bytes = if run.role == Role::Pure { unforeseen_bytes as u64 } else { 0 };
         if !std::mem::replace(&mut run.started, true) {
             self.on_started(id);
             return Ok(());

@@ -263,6 +263,11 @@ impl Execution {
         each.filling.as_ref()
     }
 
+    /// Whether no item before this one is unfinished.
+    pub(super) fn is_first_item(&self, id: NodeId, number: u64) -> bool {
+        matches!(&self.nodes[id].state, State::Each(each) if number <= each.front)
+    }
+
     pub(super) fn width_of(&self, id: NodeId) -> u64 {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         each.width
@@ -321,18 +326,6 @@ impl Execution {
     fn remembers_items(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         node.step().acknowledges && (!node.outs.is_empty() || node.step().nondeterministic)
-    }
-
-    /// Ends the run if it must remember more items than the memory limit has room for.
-    fn check_remembered_items(&mut self, id: NodeId) {
-        let most = self.limits.saved_items_max;
-        if self.each(id).head > most && self.remembers_items(id) {
-            let message = format!(
-                "each of its items saves output and must be remembered, and --memory has room for {most}. Resume with \
-                 more memory, or have the items give files to one `write_files`"
-            );
-            self.fail(Outcome::of(&self.node_name(id), Status::OverLimit, &message));
-        }
     }
 
     /// Whether a rollback of the stream of items leaves those that were joined alone.

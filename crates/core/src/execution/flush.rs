@@ -5,6 +5,7 @@ use crate::Time;
 use crate::checkpoints::Update;
 use crate::execution::Execution;
 use crate::wire::{ToOwner, ToRoot};
+use offshoot_graph::Op;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -114,9 +115,26 @@ impl Execution {
         }
     }
 
+    /// Among very many steps, or with a long path, a checkpoint costs more than the little work that it would save.
+    fn is_not_worth_storing(&self, id: NodeId) -> bool {
+        const DEPTH_MAX: u32 = 32;
+        let node = &self.nodes[id];
+        let offsets = node.checkpoints.last().into_iter().flat_map(|last| last.ins.iter().chain(&last.outs));
+        (self.budget.is_short_of_frames() || self.frames[node.frame].depth > DEPTH_MAX)
+            && !node.is_stored
+            && !matches!(node.step().node.op, Op::Each { .. })
+            && node.is_cheap_to_redo()
+            && offsets.map(|pos| pos.offset).sum::<u64>() < self.limits.checkpoint_every_bytes
+    }
+
     fn flush_node(&mut self, id: NodeId) {
         self.checkpoint_each(id);
+        if self.is_not_worth_storing(id) {
+            self.nodes[id].dirty = false;
+            return;
+        }
         let (path, forget) = (self.node_path(id), self.forget_items(id));
+        self.nodes[id].is_stored = true;
         let node = &mut self.nodes[id];
         node.dirty = false;
         // A scope's other checkpoints are cuts of what is inside it, whose checkpoints go up on their own.

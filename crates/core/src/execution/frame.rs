@@ -3,8 +3,10 @@
 use super::agenda::Task;
 use super::copies::Copy;
 use super::groups::GroupState;
+use super::values::own_bytes;
 use super::{Event, FrameId, NodeId};
 use crate::Time;
+use crate::budget::Charge;
 use crate::checkpoints::{Checkpoint, Path, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
@@ -21,6 +23,11 @@ use std::sync::Arc;
 const DEPTH_MAX: u32 = 2048;
 /// Ends a recursion that goes from engine to engine.
 const PATH_LENGTH_MAX: usize = 4096;
+
+/// What a running plan takes, with its steps' checkpoints and its streams' bookkeeping.
+pub(super) fn frame_bytes(plan: &Plan) -> u64 {
+    (512 + 1536 * plan.standing + 1024 * plan.wires.len()) as u64
+}
 
 #[derive(Debug)]
 pub(super) enum Parent {
@@ -56,8 +63,9 @@ pub(super) struct Frame {
     pub parent: Parent,
     /// The outermost frame around it on this engine, which may be itself.
     pub top: FrameId,
-    depth: u32,
-    in_item: bool,
+    pub depth: u32,
+    /// For its bookkeeping and its own values.
+    pub charge: Charge,
     pub variables: Vec<Value>,
     /// By wire. Those of its inputs and outputs belong to whoever started it.
     pub streams: Vec<StreamId>,
@@ -85,12 +93,12 @@ impl Execution {
         outputs: &[StreamId],
     ) -> FrameId {
         let plan = self.plans[&plan_id].clone();
-        let (top, depth, in_item) = match &parent {
-            Parent::Run(_) => (None, 0, false),
-            Parent::Guest(guest) => (None, if guest.place.path.len() > PATH_LENGTH_MAX { u32::MAX } else { 0 }, false),
+        let (top, depth) = match &parent {
+            Parent::Run(_) => (None, 0),
+            Parent::Guest(guest) => (None, if guest.place.path.len() > PATH_LENGTH_MAX { u32::MAX } else { 0 }),
             Parent::Scope { node, .. } | Parent::Item { node, .. } => {
                 let outer = &self.frames[self.nodes[*node].frame];
-                (Some(outer.top), outer.depth + 1, outer.in_item || matches!(parent, Parent::Item { .. }))
+                (Some(outer.top), outer.depth + 1)
             }
         };
         let id = self.frames.insert_with_key(|id| Frame {
@@ -100,7 +108,7 @@ impl Execution {
             parent,
             top: top.unwrap_or(id),
             depth,
-            in_item,
+            charge: self.budget.frames.charge(frame_bytes(&plan)),
             variables,
             streams: Vec::with_capacity(plan.wires.len()),
             nodes: Vec::with_capacity(plan.standing),
@@ -135,7 +143,6 @@ impl Execution {
             self.frames[id].nodes.push(node);
         }
         self.start_copies(id, path.is_some());
-        self.item_nodes += if in_item { plan.standing as u64 } else { 0 };
         if plan.standing == 0 {
             self.review(id);
         }
@@ -151,6 +158,7 @@ impl Execution {
             let value = eval(expr, &frame.variables, self.limits.value_bytes_max as usize)?;
             frame.variables.push(value);
         }
+        frame.charge.set(frame.charge.bytes() + own_bytes(&frame.variables));
         Ok(())
     }
 
@@ -169,7 +177,6 @@ impl Execution {
             }
         }
         frame.groups.iter().filter_map(|group| group.committing).for_each(|commit| _ = self.commits.remove(&commit));
-        self.item_nodes -= if frame.in_item { frame.nodes.len() as u64 } else { 0 };
     }
 
     /// Has the frame looked at soon.
@@ -206,6 +213,7 @@ impl Execution {
     pub(super) fn pass_aligned(&mut self, id: FrameId, checkpoint: Checkpoint) {
         match self.frames[id].parent {
             Parent::Run(_) => self.events.push_back(Event::Ended(checkpoint.uncaught.outcome())),
+            Parent::Scope { node, .. } if checkpoint.done && self.may_collapse(node) => self.collapse(node, checkpoint),
             Parent::Scope { node, .. } => {
                 self.nodes[node].worked = self.worked_in(id);
                 self.checkpoint_scope(node, checkpoint);

@@ -210,7 +210,7 @@ impl Execution {
         let committed = |&step: &u32| {
             let node = self.node_at(frame, step)?;
             let is_restored = matches!(self.nodes[node].state, super::State::Finished { .. });
-            self.checkpoints.committed(&self.node_path(node)).filter(|it| it.done && is_restored).cloned()
+            self.checkpoints.committed(&self.node_path(node)).filter(|it| it.done && is_restored)
         };
         let choice: Choice = plan.groups[number].members.iter().map(committed).collect();
         let mut kept = Search::found(&Running(self, frame), &plan.groups[number], &choice).kept();

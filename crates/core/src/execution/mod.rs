@@ -21,6 +21,7 @@ mod groups;
 mod guests;
 mod hand_offs;
 mod live;
+mod memory;
 mod names;
 mod node;
 mod queueing;
@@ -33,7 +34,9 @@ mod stalls;
 mod status;
 mod turns;
 mod validation;
+mod values;
 
+use crate::budget::Budget;
 use crate::checkpoints::{CheckpointStore, Path, Update};
 use crate::outbox::Outbox;
 use crate::placement::{GuestId, HandOffId, Placement};
@@ -108,8 +111,9 @@ pub(crate) struct Execution {
     plans: Plans,
     frames: SlotMap<FrameId, Frame>,
     nodes: SlotMap<NodeId, Node>,
-    /// How many of the nodes are inside items of an `each`.
-    item_nodes: u64,
+    budget: Budget,
+    waiters: memory::Waiters,
+    values: values::Values,
     producers: SecondaryMap<StreamId, Producer>,
     /// A reader that only keeps data has none.
     consumers: SecondaryMap<ReaderId, Consumer>,
@@ -145,6 +149,7 @@ pub(crate) struct Execution {
 impl Execution {
     pub fn new(setup: Setup, root: Peer, plans: Plans, checkpoints: CheckpointStore, now: Time) -> Self {
         let outbox = || Outbox::new(setup.me, root);
+        let budget = Budget::new(&setup.settings.limits, checkpoints.account());
         Self {
             streams: Streams::new(outbox(), &setup.settings, now),
             placement: Placement::new(outbox(), setup.settings.lease, now),
@@ -160,7 +165,9 @@ impl Execution {
             plans,
             frames: SlotMap::default(),
             nodes: SlotMap::default(),
-            item_nodes: 0,
+            waiters: memory::Waiters::default(),
+            values: values::Values::new(budget.held.clone()),
+            budget,
             producers: SecondaryMap::new(),
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),

@@ -5,8 +5,11 @@ use super::builtin::BuiltinRun;
 use super::command::CommandRun;
 use super::each::Each;
 use super::evaluator::Evaluator;
+use super::frame::frame_bytes;
 use super::scope::Scope;
+use super::values::{Decoded, own_bytes};
 use super::{Consumer, FrameId, NodeId, Parent};
+use crate::budget::Charge;
 use crate::checkpoints::{self, Checkpoint, Cut, End, Pos, Staging, Uncaught};
 use crate::execution::Execution;
 use crate::execution::Producer;
@@ -42,14 +45,18 @@ pub(super) struct Node {
     pub readers: Vec<ReaderId>,
     pub outs: Vec<StreamId>,
     /// The values of its blocks so far, and how many of those have ended.
-    pub values: Vec<Value>,
+    values: Vec<Arc<Decoded>>,
     pub blocks_ended: usize,
+    /// For the arguments that it has worked out from those.
+    charge: Charge,
     pub state: State,
     /// In order. It starts from the last.
     pub checkpoints: Vec<Arc<Checkpoint>>,
     /// The progress up to which the engine's store has the same checkpoints.
     pub flushed: u64,
     pub dirty: bool,
+    /// Whether that store may have any of them.
+    pub is_stored: bool,
     /// How often its command has ended with a status that wasn't accepted.
     pub failures: i64,
     /// Once it has finished, what failed in it.
@@ -81,6 +88,20 @@ impl Node {
         matches!(self.step().node.op, Op::Scope { .. } | Op::If { .. })
     }
 
+    /// Whether doing it again would run no command, save nothing, and give the same.
+    pub(super) fn is_cheap_to_redo(&self) -> bool {
+        let step = self.step();
+        let has_effects =
+            [Contents::COMMAND, Contents::SINK, Contents::HAND_OFF].iter().any(|&it| step.contents.has(it));
+        let reads_costly = plan::reads(&step.node).any(|wire| self.plan.wires[wire as usize].costly);
+        !has_effects && !step.nondeterministic && !reads_costly && step.duty == Duty::Own && !self.plan.is_copier
+    }
+
+    pub(super) fn drop_values(&mut self) {
+        self.values = Vec::new();
+        self.charge.set(0);
+    }
+
     pub(super) fn is_sink(&self) -> bool {
         self.step().is_sink()
     }
@@ -104,8 +125,10 @@ impl Execution {
             outs,
             values: Vec::new(),
             blocks_ended: 0,
+            charge: self.budget.held.charge(0),
             state: State::Waiting,
             flushed: checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()),
+            is_stored: !checkpoints.is_empty(),
             checkpoints,
             dirty: false,
             failures: 0,
@@ -138,11 +161,13 @@ impl Execution {
 
     /// Stops whatever the node is running.
     pub(super) fn halt(&mut self, id: NodeId) {
+        self.waiters.remove(id);
         match std::mem::replace(&mut self.nodes[id].state, State::Waiting) {
             State::Command(run) => self.halt_command(&run),
             State::Scope(scope) => self.halt_scope(id, *scope),
             State::Each(each) => self.halt_each(id, *each),
-            State::Waiting | State::Builtin(_) | State::Holding(_) | State::Finished { .. } => {}
+            State::Builtin(run) => self.halt_builtin(&run),
+            State::Waiting | State::Holding(_) | State::Finished { .. } => {}
         }
     }
 
@@ -195,7 +220,7 @@ impl Execution {
 
     fn begin(&mut self, id: NodeId) -> Result<(), Fault> {
         if !(self.is_past_gate(id) || self.follows_running_command(id))
-            || !self.read_blocks(id)
+            || !self.read_blocks(id)?
             || self.holds_gate(id)
             || self.drop_foreign_checkpoints(id)
         {
@@ -221,7 +246,12 @@ impl Execution {
         if node.values.len() != node.blocks_ended {
             return Err(Fault::Failed("what it was given makes no sense: a block without its one value".into()));
         }
-        let variables = [&self.frames[node.frame].variables[..], &node.values].concat();
+        if !self.ask_to_begin(id)? {
+            return Ok(());
+        }
+        let node = &self.nodes[id];
+        let blocks = node.values.iter().map(|decoded| &decoded.value);
+        let variables = self.frames[node.frame].variables.iter().chain(blocks).cloned().collect();
         let values = Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize };
         let plan = node.plan.clone();
         let step = &plan.steps[node.index].node;
@@ -232,7 +262,8 @@ impl Execution {
                 None => return Ok(()),
             },
         };
-        for (&wire, &out) in step.outputs.iter().zip(&node.outs) {
+        self.nodes[id].charge.set(own_bytes(&args));
+        for (&wire, &out) in step.outputs.iter().zip(&self.nodes[id].outs) {
             if plan.wires[wire as usize].costly {
                 self.streams.begin_work(out);
             }
@@ -251,22 +282,35 @@ impl Execution {
         Ok(())
     }
 
+    /// What its arguments will take is only known once they are worked out, so it asks only that the budget isn't spent.
+    fn ask_to_begin(&mut self, id: NodeId) -> Result<bool, Fault> {
+        let node = &self.nodes[id];
+        let frames = plan::bodies(&node.step().node.op).map(|body| frame_bytes(&self.plans[&body]));
+        match frames.max().filter(|_| node.is_scope()) {
+            Some(bytes) => self.ask_to_expand(id, bytes),
+            None => self.ask_to_keep(id, 0),
+        }
+    }
+
     /// Whether all of the node's blocks have arrived.
-    fn read_blocks(&mut self, id: NodeId) -> bool {
+    fn read_blocks(&mut self, id: NodeId) -> Result<bool, Fault> {
         while self.nodes[id].blocks_ended < self.nodes[id].step().node.blocks.len() {
             let reader = self.nodes[id].readers[self.nodes[id].blocks_ended];
             match self.streams.peek(reader, u64::MAX) {
-                Next::Wait => return false,
+                Next::Wait => return Ok(false),
                 Next::Barrier => {}
                 Next::End => self.nodes[id].blocks_ended += 1,
                 Next::Pieces(pieces) => {
-                    let (Piece::Data(mut encoded), pos) = pieces[0].clone() else { unreachable!("a block is an item") };
-                    self.nodes[id].values.push(item::take(&mut encoded));
+                    let (Piece::Data(encoded), pos) = pieces[0].clone() else { unreachable!("a block is an item") };
+                    if !self.ask_to_keep(id, self.values.cost(pos.digest, &encoded))? {
+                        return Ok(false);
+                    }
+                    self.nodes[id].values.push(self.values.decode(pos.digest, encoded));
                     self.streams.advance(reader, pos);
                 }
             }
         }
-        true
+        Ok(true)
     }
 
     fn give_value(&mut self, id: NodeId, args: Vec<Value>) {
@@ -305,6 +349,7 @@ impl Execution {
         self.release_pools(id);
         (0..self.nodes[id].outs.len()).for_each(|port| self.streams.end_stream(self.nodes[id].outs[port], end(port)));
         (0..self.nodes[id].readers.len()).for_each(|at| self.streams.stop(self.nodes[id].readers[at]));
+        self.nodes[id].drop_values();
         self.nodes[id].state = State::Finished { state, sinks };
         self.conclude(id);
     }

@@ -74,6 +74,7 @@ impl Execution {
             let reader = self.nodes[id].readers[at];
             self.streams.stop_at(reader, pos);
         }
+        self.nodes[id].drop_values();
         self.nodes[id].uncaught = checkpoint.uncaught.clone();
         self.nodes[id].state = State::Finished { state: checkpoint.state.clone(), sinks: checkpoint.inner.clone() };
         self.wake(id);
@@ -81,7 +82,7 @@ impl Execution {
 
     /// The checkpoint at which the root has acknowledged a sink.
     pub(super) fn acknowledged(&self, id: NodeId) -> Option<Arc<Checkpoint>> {
-        self.outbox.is_root().then(|| self.checkpoints.committed(&self.node_path(id)).map(reopened))?
+        self.outbox.is_root().then(|| self.checkpoints.committed(&self.node_path(id)).as_ref().map(reopened))?
     }
 
     /// Keeps a sink from starting below what is acknowledged.
@@ -95,7 +96,8 @@ impl Execution {
 
     fn await_blocks(&mut self, id: NodeId) {
         let node = &mut self.nodes[id];
-        (node.values, node.blocks_ended) = (Vec::new(), 0);
+        node.drop_values();
+        node.blocks_ended = 0;
         (0..node.step().node.blocks.len()).for_each(|at| self.streams.seek(self.nodes[id].readers[at], Pos::START));
     }
 
@@ -133,7 +135,7 @@ impl Execution {
         if matches!(self.nodes[id].state, State::Each(_)) {
             self.flush_checkpoints();
         }
-        let committed = self.checkpoints.committed(&self.node_path(id)).filter(|committed| !committed.done).cloned();
+        let committed = self.checkpoints.committed(&self.node_path(id)).filter(|committed| !committed.done);
         let node = &mut self.nodes[id];
         if let Some(committed) = committed
             .filter(|committed| node.checkpoints.last().is_some_and(|last| committed.progress() < last.progress()))

@@ -18,6 +18,7 @@ impl Execution {
         self.streams.tick_shelf();
         self.review_stalls();
         self.wake_askers();
+        self.review_waiters();
         self.flush_on_time();
         self.consider_due_copies();
         self.explain_held_gates();
@@ -29,7 +30,12 @@ impl Execution {
     pub fn poll_timeout(&self) -> Option<Time> {
         let alarms = [&self.alarms, &self.held_gates].map(|alarms| alarms.front().map(|it| it.0));
         let others = [self.streams.poll_timeout(), self.flush.poll_timeout(), self.copies_due.front().map(|it| it.0)];
-        alarms.into_iter().chain(others).chain([self.askers.poll_timeout()]).flatten().min()
+        alarms
+            .into_iter()
+            .chain(others)
+            .chain([self.askers.poll_timeout(), self.waiters.poll_timeout()])
+            .flatten()
+            .min()
     }
 
     pub fn has_work(&self) -> bool {
@@ -62,7 +68,7 @@ impl Execution {
         } else if self.flush.is_urgent() {
             self.flush_checkpoints();
         } else {
-            return false;
+            return self.serve_waiters();
         }
         true
     }
@@ -80,6 +86,7 @@ impl Execution {
         }
         let (pending, is_mostly_waiting) = (self.placement.pending(), self.placement.is_mostly_waiting());
         self.streams.set_backlog(Backlog { pending, is_mostly_waiting });
+        self.streams.set_buffer_bytes(self.budget.buffer_bytes());
         let produced = self.streams.take_produced_bytes();
         self.agenda.spend(produced);
         self.has_worked |= produced > 0;

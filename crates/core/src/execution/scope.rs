@@ -98,6 +98,19 @@ impl Execution {
         }
     }
 
+    /// Whether a scope that has finished here should give up its frame, and be worked out again if need be.
+    pub(super) fn may_collapse(&self, id: NodeId) -> bool {
+        let is_local = matches!(&self.nodes[id].state, State::Scope(scope) if scope.hand_off.is_none());
+        self.budget.is_short_of_frames() && is_local && self.nodes[id].is_cheap_to_redo()
+    }
+
+    /// `checkpoint` is the frame's last.
+    pub(super) fn collapse(&mut self, id: NodeId, checkpoint: Checkpoint) {
+        let checkpoint = self.with_blocks(id, checkpoint);
+        self.halt(id);
+        self.stand_in(id, &checkpoint);
+    }
+
     /// Whether it is a scope that has yet to start.
     pub(super) fn is_unplaced(&self, id: NodeId) -> bool {
         self.nodes[id].is_scope() && matches!(self.nodes[id].state, State::Waiting)

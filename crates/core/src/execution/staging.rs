@@ -63,7 +63,7 @@ impl Execution {
     }
 
     /// The checkpoint that the root's sink made itself at the same point.
-    fn own_checkpoint(&self, path: &Path, checkpoint: &Checkpoint) -> Option<&Arc<Checkpoint>> {
+    fn own_checkpoint(&self, path: &Path, checkpoint: &Checkpoint) -> Option<Arc<Checkpoint>> {
         let staged = match self.staged.get(&without_keys(path)) {
             Some(Staged::Running { node, .. }) => &self.nodes[*node].checkpoints[..],
             Some(Staged::Complete(last)) => std::slice::from_ref(last),
@@ -72,7 +72,7 @@ impl Execution {
         let is_same = |own: &&Arc<Checkpoint>| {
             (own.ins[0], own.done, own.sink) == (checkpoint.ins[0], checkpoint.done, checkpoint.sink)
         };
-        staged.iter().chain(self.checkpoints.committed(path)).find(is_same)
+        staged.iter().chain(&self.checkpoints.committed(path)).find(is_same).cloned()
     }
 
     fn staged(&mut self, id: NodeId) -> Option<(&mut BTreeMap<Path, Staged>, Path)> {

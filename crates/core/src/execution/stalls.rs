@@ -46,6 +46,7 @@ impl Execution {
         let hungry = |&other: &ReaderId| other != reader && self.streams.waiting(other) == Waiting::Data;
         match node.state {
             State::Waiting => true,
+            _ if self.waiters.is_held_back(id) => true,
             State::Scope(ref scope) => scope.hand_off.is_some_and(|id| self.placement.is_in_full_pool(id)),
             State::Each(_) => {
                 node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.stream_of(outer)))

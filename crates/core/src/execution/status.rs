@@ -91,6 +91,7 @@ impl Execution {
             },
             State::Waiting | State::Command(_) if self.is_queued_command(id) => Wait::Turn,
             State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
+            _ if self.waiters.contains(id) => Wait::Memory,
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,
             State::Builtin(_) if self.is_ahead_of_commit(id) => Wait::Disk,
             _ => match node.outs.iter().find_map(|&out| self.streams.held_by(out)) {

@@ -1,5 +1,6 @@
 //! A few steps of one built-in treatment, packed so that any thread can take them.
 
+use crate::budget::Charge;
 use crate::execution::NodeId;
 use crate::plan::Plan;
 use bytes::Bytes;
@@ -8,16 +9,22 @@ use offshoot_treatment::{Builtin, Fails, Fault, Input, Output, Start, Treatment,
 use std::path::Path;
 use std::sync::Arc;
 
+/// What a step may add to what its treatment holds, and what it may take besides.
+pub(crate) type Reserved = [Charge; 2];
+
 pub struct Job {
     pub(crate) node: NodeId,
     pub(crate) id: u64,
     pub(crate) work: Work,
+    pub(crate) reserved: Reserved,
 }
 
 pub struct JobDone {
     pub(crate) node: NodeId,
     pub(crate) id: u64,
     pub(crate) result: Result<Stepped, Fault>,
+    /// What it made is counted elsewhere only once it has been handed in.
+    pub(crate) _reserved: Reserved,
 }
 
 pub(crate) enum Work {
@@ -27,6 +34,10 @@ pub(crate) enum Work {
         treatment: Box<dyn Treatment>,
         inputs: Vec<Input>,
         room: usize,
+    },
+    Shed {
+        treatment: Box<dyn Treatment>,
+        scratch: Arc<Path>,
     },
 }
 
@@ -49,11 +60,13 @@ pub(crate) struct Stepped {
     /// How many of the inputs it took.
     pub taken: usize,
     pub pieces: Vec<Piece>,
+    /// What it took that it couldn't announce: for its lambdas, and for output beyond its room.
+    pub unforeseen_bytes: usize,
 }
 
 impl Job {
     pub fn run(self) -> JobDone {
-        JobDone { node: self.node, id: self.id, result: self.work.run() }
+        JobDone { node: self.node, id: self.id, result: self.work.run(), _reserved: self.reserved }
     }
 }
 
@@ -62,6 +75,10 @@ impl Work {
         let (mut treatment, inputs, room) = match self {
             Self::Start(unstarted) => (unstarted.start()?, Vec::new(), 1),
             Self::Step { treatment, inputs, room } => (treatment, inputs, room),
+            Self::Shed { mut treatment, scratch } => {
+                treatment.shed(&scratch)?;
+                (treatment, Vec::new(), 1)
+            }
         };
         let (wanted, mut out): (Want, _) = (treatment.wants(), Output::new(room));
         let (mut taken, mut emitted) = (0, 0);
@@ -74,7 +91,8 @@ impl Work {
                 break;
             }
         }
-        Ok(Stepped { treatment, taken, pieces: out.pieces })
+        let unforeseen_bytes = out.evaluated_bytes + emitted.saturating_sub(2 * room);
+        Ok(Stepped { treatment, taken, pieces: out.pieces, unforeseen_bytes })
     }
 }
 

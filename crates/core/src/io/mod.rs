@@ -1,11 +1,13 @@
 //! Everything that passes between an engine's core and whatever drives it: real sockets and disks, or the simulator.
 
+mod archive;
 mod job;
 mod report;
 mod settings;
 
+pub use archive::{Archive, Record};
 pub use job::{Job, JobDone};
-pub(crate) use job::{Stepped, Unstarted, Work};
+pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use report::{EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
 pub use settings::{Limits, Settings};
 
@@ -54,6 +56,10 @@ pub enum Input {
     Leave,
     /// The same, unless the work has moved for this reason before.
     ShortOfDisk,
+    /// The process's resident size, or 0 once that is far from the limit. It comes often while it isn't.
+    Resident {
+        bytes: u64,
+    },
     /// Root only: from the orchestrator.
     Notice(Notice),
     /// Root only: answers a [`JournalOrder`] that has an id.
@@ -163,7 +169,7 @@ pub enum JournalOrder {
     /// one another may be merged by joining their records end to end, and their `acks`.
     Commit { id: u64, record: Vec<u8>, acks: Vec<Bytes> },
     /// Replaces every earlier record.
-    Compact { record: Vec<u8> },
+    Compact { records: Vec<Record> },
     /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all
     /// that could still fail it, such as writing out `stdout`. Later orders mustn't wait for that.
     Conclude { id: u64, succeeded: bool },

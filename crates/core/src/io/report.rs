@@ -162,4 +162,6 @@ pub enum Wait {
     Disk,
     /// It is a command that is queued on a pool's engine.
     Turn,
+    /// Its turn at the engine's memory.
+    Memory,
 }

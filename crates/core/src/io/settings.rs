@@ -33,8 +33,14 @@ pub struct Settings {
 /// Sizes in bytes. Any positive values give right answers: they only trade memory for speed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Limits {
+    /// The process's resident size that the budget aims to stay under, with all that it doesn't count itself.
+    pub resident_bytes: u64,
     /// Stream data in memory, over the whole engine.
     pub buffer_bytes: u64,
+    /// All else in memory: graphs, values and built-ins. Beyond it they wait or spill, unless they are the oldest work.
+    pub work_bytes: u64,
+    /// What of that can't wait or spill, at most. More ends the run. At least twice `work_bytes`.
+    pub held_bytes_max: u64,
     /// Stream data on disk, over the whole engine.
     pub spool_bytes: u64,
     /// One value, or one treatment's own buffers.
@@ -55,20 +61,23 @@ pub struct Limits {
     pub copy_bytes_a_worked_second: u64,
     /// The smallest piece that travels by reference.
     pub lend_bytes_min: u64,
-    /// How many finished items one `each` may have to remember, because they saved output. A count, not a size.
-    pub saved_items_max: u64,
 }
 
 impl Limits {
     /// The smallest `memory` that the limits fit in.
     pub const MEMORY_MIN: u64 = 64 * MIB;
 
-    /// Limits that keep an engine's resident size under `memory`. What the buffer leaves is for the program's own
-    /// code, values, connections, bookkeeping and the allocator's slack.
+    /// Limits that keep an engine's resident size under `memory`. What the budget leaves is for the program's own
+    /// code, threads, sockets and the allocator's slack.
     pub fn new(memory: u64, spool: u64) -> Self {
         let buffer_bytes = memory.saturating_sub(48 * MIB) / 2;
+        let held_bytes_max = (memory / 8 * 5).saturating_sub(12 * MIB);
         Self {
+            // The rest is for the guard, and for what is taken between two readings.
+            resident_bytes: (memory / 8 * 7).saturating_sub(6 * MIB),
             buffer_bytes,
+            work_bytes: held_bytes_max / 2,
+            held_bytes_max,
             spool_bytes: spool,
             value_bytes_max: memory / 16,
             window_bytes_max: (buffer_bytes / 4).min(32 * MIB),
@@ -79,8 +88,6 @@ impl Limits {
             whole_bytes_max: 4 * KIB,
             copy_bytes_a_worked_second: 5_000_000,
             lend_bytes_min: 2 * KIB,
-            // An item with a command and a sink takes 3 KiB while the journal is being rewritten.
-            saved_items_max: memory.saturating_sub(32 * MIB) / (4 * KIB),
         }
     }
 }

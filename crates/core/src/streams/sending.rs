@@ -182,7 +182,10 @@ impl Streams {
         if credit.need == Need::All || (credit.need == Need::Next && credit.received == head) {
             return credit.need;
         }
-        self.outbox.send(consumer, Body::Downstream { channel, news: Downstream::Ask { insists } });
+        // A consumer that is ahead has said all that it can, and each answer would only bring the next question.
+        if insists || credit.need != Need::Next || credit.received.offset <= head.offset {
+            self.outbox.send(consumer, Body::Downstream { channel, news: Downstream::Ask { insists } });
+        }
         Need::Unsure
     }
 

@@ -1,4 +1,4 @@
-//! The memory budget: how far each producer may run ahead of its readers.
+//! The streams' part of the memory budget: how far each producer may run ahead of its readers.
 //!
 //! Connections that are flowing share half of the buffer equally. The rest holds data that is retained, or drained
 //! ahead of its reader, on its way to the spool. When the buffer is full every window shrinks to the reserved
@@ -38,6 +38,11 @@ impl Usage {
 }
 
 impl Streams {
+    /// The buffer shrinks while the rest of the engine needs its memory.
+    pub fn set_buffer_bytes(&mut self, bytes: u64) {
+        self.limits.buffer_bytes = bytes;
+    }
+
     /// Brings the engine's totals up to date with one stream.
     pub(super) fn account(&mut self, id: StreamId) {
         let stream = &self.streams[id];
@@ -101,7 +106,7 @@ impl Streams {
         FIRST_WINDOW_CHUNKS * self.limits.chunk_bytes_max
     }
 
-    pub(super) fn share(&self) -> u64 {
+    pub fn share(&self) -> u64 {
         let sharers = self.usage.flowing + self.backlog.pending.min(PENDING_SHARES_MAX);
         self.limits.buffer_bytes / 2 / sharers.max(1)
     }

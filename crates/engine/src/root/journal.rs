@@ -1,7 +1,7 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
 use bytes::Bytes;
-use offshoot_core::{Input, JournalOrder};
+use offshoot_core::{Input, JournalOrder, Record};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use std::sync::mpsc::Receiver;
@@ -33,7 +33,7 @@ pub fn write(
         let mut group = Group::default();
         health = match order {
             JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
-            JournalOrder::Compact { record } => health.and_then(|()| store.compact(&record)),
+            JournalOrder::Compact { records } => health.and_then(|()| store.compact(records.iter().map(Record::read))),
             JournalOrder::Conclude { id, succeeded } => {
                 conclude(id, succeeded.then(|| health.clone()));
                 continue;

@@ -3,6 +3,7 @@
 use super::control::Control;
 use super::events::EventFile;
 use super::logs::{LogWriter, Printed};
+use super::records::Records;
 use super::tenure::{Loss, Watch};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
@@ -53,7 +54,7 @@ impl Live {
         root.store.set_secrets(launch.secrets.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
 
-        let driver = Driver::new(&folder, root.store());
+        let driver = Driver::new(&folder, root.store(), memory_bytes);
         let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
@@ -71,14 +72,22 @@ impl Live {
         let past = launch.past.filter(|_| forecast.can_learn());
         past.iter().for_each(|past| forecast.recall(past.load()));
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
-        let setup = Setup { me, pid: std::process::id(), settings, registry, scratch: folder };
+        let setup = Setup {
+            me,
+            pid: std::process::id(),
+            settings,
+            registry,
+            archive: crate::archive::in_folder(&folder),
+            scratch: folder,
+        };
+        let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
         let secrets = Vec::from_iter(launch.secrets.values().cloned());
         let has_finally = program.finally.is_some();
         let run = Run {
             program,
             arguments,
             secrets: launch.secrets,
-            records: std::mem::take(&mut root.records),
+            records: Box::new(records.into_iter().flatten()),
             forecast,
             seed,
             ended: launch.ended,

@@ -6,6 +6,7 @@ mod journal;
 mod live;
 pub mod logs;
 mod ports;
+mod records;
 mod scratch;
 mod tenure;
 
@@ -20,8 +21,9 @@ use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_run::turn::{self, Turn};
 use offshoot_run::{Record, folder};
-use offshoot_storage::{Observer, OutputEvent, Recovered, Store};
+use offshoot_storage::{Observer, OutputEvent, Store};
 use offshoot_treatment::{Fault, Registry};
+use records::Records;
 use scratch::Scratch;
 use std::io::ErrorKind;
 use std::net::IpAddr;
@@ -37,7 +39,7 @@ pub struct Root {
     /// The state folder's file of them, if it has been opened.
     own_events: Option<EventFile>,
     /// The journal of earlier incarnations.
-    records: Vec<Vec<u8>>,
+    records: Option<Records>,
 }
 
 /// What to run, and how.
@@ -118,15 +120,23 @@ impl Successor {
             Ok(true) => Err(Fault::Failed(turn::TAKEN_OVER.into())),
             Err(error) => Err(Fault::Failed(error.to_string())),
         };
-        let opened = Store::open_if(&state, observer(events.clone()), &is_our_turn);
-        let (store, Recovered { records, .. }) = opened.map_err(|error| match error {
+        let mut records = Records::new(&folder::local(&state));
+        let opened = Store::open_if(&state, observer(events.clone()), &is_our_turn, &mut |record| records.add(record));
+        let (store, _) = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),
             offshoot_storage::Error::Run(fault) => {
                 Scratch::prepare(None, &folder::local(&state)).remove();
                 fault.into()
             }
         })?;
-        Ok(Root { process, state: folder::local(&state), store, events, own_events: Some(own_events), records })
+        Ok(Root {
+            process,
+            state: folder::local(&state),
+            store,
+            events,
+            own_events: Some(own_events),
+            records: Some(records),
+        })
     }
 }
 
@@ -141,7 +151,7 @@ impl Root {
                 turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
                 Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())
             })?;
-        Ok(Self { process, state: make_local_folder(state)?, store, events, own_events: None, records: Vec::new() })
+        Ok(Self { process, state: make_local_folder(state)?, store, events, own_events: None, records: None })
     }
 
     /// Where the state folder keeps its own copy of the events.

@@ -75,7 +75,7 @@ impl World<'_> {
             program: scenario.program.clone(),
             arguments: scenario.arguments.clone(),
             secrets: Default::default(),
-            records: self.journal.records.clone(),
+            records: Box::new(self.journal.records.clone().into_iter().map(Ok)),
             forecast: offshoot_fleet::forecast(&scenario.program, &scenario.arguments, &size_of),
             seed: scenario.seed,
         };

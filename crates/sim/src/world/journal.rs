@@ -67,7 +67,9 @@ impl World<'_> {
         while let Some(order) = journal.orders.pop_front_if(|order| goes_on(&commit, order)) {
             match order {
                 JournalOrder::Append { record } => journal.records.push(record),
-                JournalOrder::Compact { record } => (journal.records, journal.synced) = (vec![record], 1),
+                JournalOrder::Compact { records } => {
+                    (journal.records, journal.synced) = (records.iter().map(|it| it.read()).collect(), records.len());
+                }
                 JournalOrder::Conclude { id, .. } => commit.ids.push(id),
                 JournalOrder::Commit { id, record, acks } => {
                     commit.ids.push(id);

@@ -75,7 +75,14 @@ impl World<'_> {
             _ => {}
         }
         let registry = storage::registry((id == self.root).then_some(&self.storage));
-        Setup { me: peer(id), pid: id as u32, settings, registry, scratch: Default::default() }
+        Setup {
+            me: peer(id),
+            pid: id as u32,
+            settings,
+            registry,
+            scratch: std::env::temp_dir(),
+            archive: std::sync::Arc::new(offshoot_core::Record::in_memory),
+        }
     }
 
     pub(super) fn launch(&mut self, id: EngineId, core: impl FnOnce(Setup, Time) -> Result<Engine, String>) -> Checked {

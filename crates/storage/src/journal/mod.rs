@@ -52,7 +52,7 @@ impl Journal {
         self.logs.read().journal.sync()
     }
 
-    pub fn compact(&self, snapshot: &[u8]) -> Result<()> {
+    pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<()> {
         let logs = &mut *self.logs.write();
         let ledger = match &logs.ledger {
             Some(ledger) => ledger,
@@ -69,7 +69,7 @@ impl Journal {
         let next = Log::open(&self.folder, NEXT_JOURNAL, 0, |_| Ok(()))?;
         let incarnation = summary.incarnation;
         summary.into_entries().try_for_each(|entry| next.append(&encode(&entry)))?;
-        next.append(&encode(&Entry::Record(snapshot)))?;
+        snapshot.into_iter().try_for_each(|record| next.append(&encode(&Entry::Record(record.as_ref()))))?;
         logs.journal = next.replace(&logs.journal)?;
         // A frame after the sync is what tells damage to the snapshot from a torn tail.
         logs.journal.append(&encode(&Entry::Incarnation(incarnation)))

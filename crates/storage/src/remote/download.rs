@@ -9,7 +9,7 @@ use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_graph::ObjectUrl;
 use offshoot_s3::{ErrorKind, Metadata, Object, Task};
-use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -44,6 +44,12 @@ impl Download {
     /// What it holds, or has asked for.
     pub fn memory_bytes(&self) -> u64 {
         self.asked.end - self.asked.start
+    }
+
+    /// Ranges that were dropped would have to be fetched again, so all are held.
+    pub fn memory(&self) -> Memory {
+        let most = (self.len - self.asked.start).min(self.range_bytes * (RANGES_AHEAD as u64 + 1));
+        Memory::held_up_to(self.memory_bytes() as usize, most as usize)
     }
 
     pub fn fetch_ahead(&mut self, ranges: usize) -> Result<()> {
@@ -120,6 +126,10 @@ impl Treatment for Reader {
         self.offset += data.len() as u64;
         out.data(data);
         Ok(())
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        self.download.memory()
     }
 
     fn save(&self) -> Option<Vec<u8>> {

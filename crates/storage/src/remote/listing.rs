@@ -22,7 +22,7 @@ use offshoot_filetree::Glob;
 use offshoot_graph::{FileForm, FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Metadata, Object, Task};
-use offshoot_treatment::{Start, Treatment};
+use offshoot_treatment::{Memory, Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -220,6 +220,13 @@ async fn look_at_empty(object: Object, takes_folders: bool) -> Result<Look> {
 }
 
 impl Listing for ObjectListing {
+    fn memory(&self) -> Memory {
+        const KEY_BYTES: usize = 512;
+        let fetched = self.upcoming.iter().map(|it| it.download.memory_bytes() as usize).sum::<usize>();
+        let listed = Memory::held(fetched + (self.window.len() + self.registered.len()) * KEY_BYTES);
+        listed + self.current.as_ref().map_or(Memory::held_up_to(0, self.buffer_bytes_max / 2), Download::memory)
+    }
+
     fn next(&mut self) -> Result<Option<Match>> {
         loop {
             self.begin_more()?;

@@ -59,6 +59,18 @@ impl Part {
         if matches!(self.content, Content::Memory(..)) { self.len } else { 0 }
     }
 
+    /// Moves it to a scratch file, where the rest will go too.
+    pub fn shed(&mut self, scratch: &Path) -> Result<()> {
+        let Content::Memory(pieces, small) = &self.content else { return Ok(()) };
+        let (file, mut written) = (tempfile::tempfile_in(scratch).cant("write in", scratch)?, Prefix::default());
+        for piece in pieces.iter().map(|piece| &piece[..]).chain([&small[..]]) {
+            write_at(&file, written.len, piece).cant("write in", scratch)?;
+            written = written.then(piece);
+        }
+        self.content = Content::File(file, written);
+        Ok(())
+    }
+
     /// Takes as much of `data` as fits.
     pub fn fill(&mut self, data: &mut Bytes, scratch: &Path) -> Result<()> {
         let taken = data.split_to((self.capacity - self.len).min(data.len() as u64) as usize);

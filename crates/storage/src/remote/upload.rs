@@ -18,10 +18,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_graph::{FileForm, FileHeader, FileKind, FileLayout, ObjectUrl, Piece, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Metadata, Object, Task, Upload};
-use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -313,6 +313,20 @@ impl Treatment for Uploader {
         }
         out.value(&Value::Int(self.state.received.len as i64));
         (self.state.complete, self.is_done) = (true, true);
+        Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let parts =
+            self.requests.iter().map(|sent| sent.memory_bytes).chain(self.filling.iter().map(Part::memory_bytes));
+        Memory { sheddable: parts.sum::<u64>() as usize, working: input_bytes, ..Memory::default() }
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<()> {
+        self.filling.iter_mut().try_for_each(|part| part.shed(scratch))?;
+        while !self.requests.is_empty() {
+            self.await_request().or_else(|fault| self.try_again(fault))?;
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use crate::encoding::{decode_state, encode};
 use crate::error::{Result, fail};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_treatment::{Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use serde::{Deserialize, Serialize};
 
 /// What a file's two pieces count for against a step's room, so that a step over tiny files is short too.
@@ -28,6 +28,10 @@ pub trait Listing: Send {
     /// Called before anything that has been listed is emitted.
     fn record(&mut self) -> Result<()> {
         Ok(())
+    }
+
+    fn memory(&self) -> Memory {
+        Memory::default()
     }
 }
 
@@ -101,6 +105,10 @@ impl<L: Listing> Treatment for Files<L> {
             }
         }
         self.listing.record()
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        self.listing.memory()
     }
 
     fn save(&self) -> Option<Vec<u8>> {

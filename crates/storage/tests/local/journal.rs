@@ -24,7 +24,7 @@ fn a_folder_holds_one_run_and_has_one_root() {
         let (engine, recovered) = Engine::resume(base.path());
         assert_eq!((&recovered.run[..], recovered.records.len()), (&b"the run"[..], 1));
         assert_eq!(engine.store.incarnation(), incarnation);
-        engine.store.compact(b"snapshot").unwrap();
+        engine.store.compact([b"snapshot"]).unwrap();
     }
 }
 
@@ -85,11 +85,11 @@ fn a_crash_at_each_step_of_compaction_keeps_the_old_records_or_the_new() {
     let (state, before, after) = (base.path().join("state"), base.path().join("before"), base.path().join("after"));
     let engine = Engine::create(base.path());
     engine.save("write", 1, "a", &data(b"a")).unwrap();
-    engine.store.compact(b"first").unwrap();
+    engine.store.compact([b"first"]).unwrap();
     engine.save("write", 2, "b", &data(b"bb")).unwrap();
     engine.commit(&engine.start("write", 3, &["c"], None).unwrap().put(b"ccc").unwrap()).unwrap();
     copy_folder(&state, &before);
-    engine.store.compact(b"second").unwrap();
+    engine.store.compact([b"second"]).unwrap();
     copy_folder(&state, &after);
     drop(engine);
     let expected = outputs(&before).unwrap();
@@ -103,7 +103,7 @@ fn a_crash_at_each_step_of_compaction_keeps_the_old_records_or_the_new() {
         fs::write(state.join("journal.next"), &journal[..journal_len]).unwrap();
         let (engine, recovered) = Engine::resume(base.path());
         assert_eq!(recovered.records, [&b"first"[..], b"commit", b"commit"]);
-        engine.store.compact(b"again").unwrap();
+        engine.store.compact([b"again"]).unwrap();
         assert_eq!(outputs(&state).unwrap(), expected);
     }
     assert_eq!(Engine::resume_at(&after).unwrap().1.records, [b"second"]);

@@ -190,7 +190,7 @@ impl World {
                 4 => self.crash(false),
                 5 => self.crash(true),
                 6 => {
-                    self.engine().store.compact(b"snapshot").unwrap();
+                    self.engine().store.compact([b"snapshot"]).unwrap();
                     self.records = vec![b"snapshot".to_vec()];
                     self.note_sync();
                 }

@@ -45,7 +45,7 @@ fn a_changed_file_is_noticed_while_reading_on_a_restart_and_after_resume() {
         assert_fails(source.drain(), "in/a` has changed");
         assert_fails(engine.start(name, 1, &[path], Some(&state)), "a`");
         assert_fails(engine.read(name, &[path]), "has changed");
-        engine.store.compact(b"").unwrap();
+        engine.store.compact([b""]).unwrap();
         drop((source, engine));
         assert_fails(Engine::resume_at(&base.path().join("state")), "in/a` has changed");
     }

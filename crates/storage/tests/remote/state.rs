@@ -21,16 +21,16 @@ fn any_machine_resumes_and_the_old_root_is_fenced() {
         old.save("write", 2, "s3://test/run-out/a", &data(b"a")).unwrap();
         (0..10).for_each(|_| old.store.append(b"early", true).unwrap());
         let objects = keys("run").len();
-        old.store.compact(b"snapshot").unwrap();
+        old.store.compact([b"snapshot"]).unwrap();
         assert!(keys("run").len() < objects - 8);
         old.store.append(b"late", true).unwrap();
         assert_eq!(outputs(url).unwrap()[0].path, "s3://test/run-out/a");
 
         let (new, recovered) = Engine::resume_at(url).unwrap();
         assert_eq!((recovered.records, new.store.incarnation()), (vec![b"snapshot".to_vec(), b"late".to_vec()], 2));
-        new.store.compact(b"newer").unwrap();
+        new.store.compact([b"newer"]).unwrap();
         assert_fails(old.save("write", 3, "s3://test/run-out/b", &data(b"zombie")), "taken over");
-        assert_fails(old.store.compact(b"zombie"), "taken over");
+        assert_fails(old.store.compact([b"zombie"]), "taken over");
         assert_eq!(get("run-out/b"), None);
         assert_eq!(new.read("stdin", &[]), Ok(data(b"typed")));
         assert!(new.read("_stored", &["key"]).unwrap() == joined(stored));

@@ -6,18 +6,14 @@ use super::paths::{PATH_BYTES_MAX, refuse};
 use super::{BLOCK_BYTES, padding};
 use crate::Entry;
 use crate::support::state::Added;
-use crate::support::{Stage, drive, emit, room, scratch_fault};
+use crate::support::{Pile, Stage, drive, room};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, Value};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-use std::io::{self, Cursor, Read, Seek, Write};
-use std::path::PathBuf;
-use tempfile::{SpooledTempFile, spooled_tempfile_in};
+use std::path::{Path, PathBuf};
 
-/// A body that must be held until it ends stays in memory up to this size, and then goes to disk.
-const BODY_BYTES_IN_MEMORY_MAX: usize = 1 << 20;
 /// So that the state stays small. A link to an earlier file than these becomes a copy.
 const LINKED_FILES_MAX: usize = 400;
 /// What tools give a folder that an archive doesn't list.
@@ -34,23 +30,18 @@ pub const TAR: Entry = Entry {
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {
-        let memory_bytes_max = BODY_BYTES_IN_MEMORY_MAX.min(start.value_bytes_max);
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
-        drive(
-            start,
-            Tar { keeps_times, scratch, memory_bytes_max, state: State::default(), held: None, outgoing: None },
-        )
+        drive(start, Tar { keeps_times, scratch, state: State::default(), held: None, outgoing: VecDeque::new() })
     },
 };
 
 struct Tar {
     keeps_times: bool,
     scratch: PathBuf,
-    memory_bytes_max: usize,
     state: State,
     held: Option<Held>,
     /// What has yet to be emitted of the last entry.
-    outgoing: Option<io::Take<Box<dyn Read + Send>>>,
+    outgoing: VecDeque<Pile>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -68,7 +59,7 @@ type Hash = [u8; 16];
 /// A file whose entry can't be written before its end: its size isn't known, or it may turn out to be a hard link.
 struct Held {
     file: FileHeader,
-    body: SpooledTempFile,
+    body: Pile,
     content: Option<blake3::Hasher>,
 }
 
@@ -77,11 +68,11 @@ fn short(hash: blake3::Hash) -> Hash {
 }
 
 impl Tar {
-    /// Queues `head`, `size` bytes of `body`, and the padding after them.
-    fn send(&mut self, head: Vec<u8>, body: impl Read + Send + 'static, size: u64) {
-        let length = (head.len() + padding(size)) as u64 + size;
-        let entry: Box<dyn Read + Send> = Box::new(Cursor::new(head).chain(body.take(size)).chain(io::repeat(0)));
-        self.outgoing = Some(entry.take(length));
+    /// Queues `head`, `body`, and the padding after them.
+    fn send(&mut self, head: Vec<u8>, mut body: Pile) {
+        let zeros = padding(body.len() as u64);
+        body.end().extend(std::iter::repeat_n(0, zeros));
+        self.outgoing.extend([head.into(), body]);
     }
 
     /// The blocks of an entry, after those of the folders that it is the first of a run to be in.
@@ -106,15 +97,11 @@ impl Tar {
     }
 
     fn send_held(&mut self, Held { mut file, mut body, content }: Held) -> Result<(), Fault> {
-        let mut size = body.stream_position().map_err(scratch_fault)?;
-        body.rewind().map_err(scratch_fault)?;
         if file.has_target_as_body() {
-            if std::mem::take(&mut size) > PATH_BYTES_MAX as u64 {
+            if body.len() > PATH_BYTES_MAX {
                 return Err(refuse(&file.path, "is a link whose target is too long"));
             }
-            let mut target = Vec::new();
-            body.read_to_end(&mut target).map_err(scratch_fault)?;
-            file.layout.target = target.into();
+            file.layout.target = body.take_all()?.into();
         }
         let content = content.map(|hasher| short(hasher.finalize()));
         let is_packed =
@@ -124,9 +111,9 @@ impl Tar {
             self.state.linked.push_back((short(blake3::hash(&file.path)), content));
             self.state.linked.drain(..self.state.linked.len().saturating_sub(LINKED_FILES_MAX));
         }
-        let size = if same_as.is_some() { 0 } else { size };
-        let head = self.head(&file, same_as.as_deref(), size);
-        self.send(head, body, size);
+        let body = if same_as.is_some() { Pile::default() } else { body };
+        let head = self.head(&file, same_as.as_deref(), body.len() as u64);
+        self.send(head, body);
         Ok(())
     }
 }
@@ -153,8 +140,7 @@ impl Stage for Tar {
                 let mut content = is_linked.then(blake3::Hasher::new);
                 let outline = postcard::to_stdvec(&(file.mode, &file.layout.holes)).unwrap_or_default();
                 content.iter_mut().for_each(|content| _ = content.update(&outline));
-                self.held =
-                    Some(Held { file, body: spooled_tempfile_in(self.memory_bytes_max, &self.scratch), content });
+                self.held = Some(Held { file, body: Pile::default(), content });
             }
         }
         Ok(())
@@ -164,7 +150,7 @@ impl Stage for Tar {
         let data = std::mem::take(data);
         if let Some(Held { body, content, .. }) = &mut self.held {
             content.iter_mut().for_each(|content| _ = content.update(&data));
-            body.write_all(&data).map_err(scratch_fault)?;
+            body.add_to_body(&data, &self.scratch)?;
         } else if let Some((_, left)) = &mut self.state.passing {
             let longer = || refuse(&self.state.last, "is longer than its header said");
             *left = left.checked_sub(data.len() as u64).ok_or_else(longer)?;
@@ -183,22 +169,33 @@ impl Stage for Tar {
     }
 
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
-        self.send(vec![0; 2 * BLOCK_BYTES], io::empty(), 0);
+        self.send(vec![0; 2 * BLOCK_BYTES], Pile::default());
         Ok(())
     }
 
     fn has_backlog(&self) -> bool {
-        self.outgoing.is_some()
+        !self.outgoing.is_empty()
     }
 
     fn flush(&mut self, out: &mut Output) -> Result<(), Fault> {
-        if let Some(entry) = &mut self.outgoing {
-            let mut data = vec![0; entry.limit().min(room(out) as u64) as usize];
-            entry.read_exact(&mut data).map_err(scratch_fault)?;
-            emit(data, out);
+        let mut room = room(out);
+        while let Some(part) = self.outgoing.front_mut().filter(|_| room > 0) {
+            let data = part.take(room)?;
+            room -= data.len();
+            out.data(data);
+            self.outgoing.pop_front_if(|part| part.is_empty());
         }
-        self.outgoing.take_if(|entry| entry.limit() == 0);
         Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let held = self.held.iter().map(|held| held.body.memory(input_bytes));
+        held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(Memory::default(), |all, one| all + one)
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
+        let held = self.held.iter_mut().map(|held| &mut held.body);
+        held.chain(&mut self.outgoing).try_for_each(|pile| pile.shed(scratch))
     }
 
     fn save(&self) -> Option<Self::State> {

@@ -70,6 +70,7 @@ fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
         Wait::Reader => "reader".into(),
         Wait::Turn => "turn".into(),
         Wait::Credit => "credit".into(),
+        Wait::Memory => "memory".into(),
         Wait::Disk => "disk".into(),
     };
     part

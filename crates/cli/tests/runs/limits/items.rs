@@ -13,13 +13,22 @@ fn saved_items_are_forgotten_if_nothing_reads_their_results() {
 }
 
 #[test]
-#[ignore = "saves 8,000 files one by one"]
-fn too_many_saved_items_are_named_and_resume_with_more_memory() {
+#[ignore = "saves 20,000 files one by one"]
+fn saved_items_whose_results_are_read_are_all_remembered_across_a_resume() {
+    const COUNT: usize = 20_000;
     let folder = Folder::new();
-    let body = format!(r#"{ITEMS} | map(size => "{{size}}") | unlines() | write("sizes")"#);
-    let ended = folder.start_body(&body, "--memory 64MiB").ends("over_limit");
-    ended.assert_says("has room for 8192").assert_kept_to(64);
-    folder.resume(&ended.state, "--memory 128MiB").succeeds();
-    assert_eq!(folder.text("sizes"), String::from_iter((0..8300).map(|n| format!("{}\n", n.to_string().len()))));
-    assert_eq!(folder.files("out").len(), 8300);
+    let body = format!(
+        r#"let sizes = {} | map(size => "{{size}}") | unlines()
+        sizes | exec(["sh", "-c", "cat && test -e {}"]) | write("sizes")"#,
+        ITEMS.replace("8300", &COUNT.to_string()),
+        folder.path("go").display(),
+    );
+    let ended = folder.start_body(&body, "--memory 64MiB").ends("failed");
+    ended.assert_kept_to(64);
+    // An item that ran again would put its file back.
+    std::fs::remove_file(folder.path("out/7/7")).unwrap();
+    std::fs::write(folder.path("go"), "").unwrap();
+    folder.resume(&ended.state, "--memory 64MiB").succeeds().assert_kept_to(64);
+    assert_eq!(folder.text("sizes"), String::from_iter((0..COUNT).map(|n| format!("{}\n", n.to_string().len()))));
+    assert_eq!(folder.files("out").len(), COUNT - 1);
 }

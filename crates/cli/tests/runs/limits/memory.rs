@@ -136,3 +136,59 @@ fn a_value_too_large_for_the_limit_is_named() {
         ended.assert_says("giant").assert_kept_to(64);
     }
 }
+
+#[test]
+fn a_storm_whose_items_each_compress_their_input_keeps_to_the_limit() {
+    let text = r#"
+        treatment main(out: String) {
+            range(120) | each(n => random_bytes(1MB, n) | gzip(1) | gunzip() on engine() | sha256(), width: 120)
+                | unlines() | write(out)
+        }"#;
+    let folder = Folder::new();
+    folder.run(text, "out=out --memory 64MiB --delay 1..1 --capacity 40").assert_kept_to(64);
+    assert_eq!(folder.text("out"), storm_digests(120, 1_000_000));
+}
+
+#[test]
+fn a_table_that_200_items_use_at_once_keeps_to_the_limit() {
+    let body = r#"
+        let squares = range(60000) | map(n => n * n) | collect()
+        range(200) | each(n => exec(["sh", "-c", "sleep 1; echo 3"]) | lines() | map(it => "{squares[n * to_int(it)]}")
+            | unlines(), width: 200) | write("out")"#;
+    let folder = Folder::new();
+    folder.start_body(body, "--memory 64MiB").succeeds().assert_kept_to(64);
+    assert_eq!(folder.text("out"), String::from_iter((0..200).map(|n| format!("{}\n", 9 * n * n))));
+}
+
+const LEAVES: &str = r#"
+    treatment leaves(depth: Int) -> Block<Int> { if depth == 0 { 1 } else { leaves(depth - 1) + leaves(depth - 1) } }
+    treatment main(depth: Int) { "{leaves(depth)}" | bytes() | write("out") }"#;
+
+#[test]
+fn a_recursion_that_branches_takes_only_its_depth() {
+    let folder = Folder::new();
+    folder.run(LEAVES, "depth=14 --memory 64MiB").assert_kept_to(64);
+    assert_eq!(folder.text("out"), "16384");
+}
+
+#[test]
+fn an_endless_recursion_that_branches_ends_over_its_limit() {
+    let folder = Folder::new();
+    folder.start(LEAVES, "depth=-1 --memory 64MiB").ends("over_limit").assert_says("leaves").assert_kept_to(64);
+}
+
+#[test]
+fn results_that_wait_for_the_first_item_leave_it_its_width() {
+    let folder = Folder::new();
+    // None of the eight commands ends until all have started.
+    let meet =
+        format!("touch '{0}'/$0; until [ $(ls '{0}' | wc -l) = 8 ]; do sleep 0.05; done", folder.path("met").display());
+    std::fs::create_dir(folder.path("met")).unwrap();
+    let body = format!(
+        r#"range(20000) | each(n => if n > 0 {{ bytes("x") }} else {{
+            sh("sleep 2; seq 8") | lines() | each(it => exec(["sh", "-c", "{meet}", it]), width: 8)
+        }}, width: 4) | write("out")"#
+    );
+    folder.start_body(&body, "--memory 64MiB").succeeds().assert_kept_to(64);
+    assert_eq!(folder.text("out"), "x".repeat(19999));
+}

@@ -141,7 +141,6 @@ impl Execution {
             self.checkpoint_each(id);
         }
         self.note_dirty(id);
-        self.check_remembered_items(id);
     }
 
     /// Records how a nondeterministic outer connection ended for the first item, so that the node hears if that is

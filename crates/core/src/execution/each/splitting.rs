@@ -10,9 +10,6 @@ use crate::plan::Contents;
 use crate::streams::{Next, Part, Remaking, StreamId, Streams};
 use offshoot_graph::{Piece, Shape, Type, Value, file, item};
 
-/// Of the buffer, for each step of an item that is running or waiting its turn. This bounds their bookkeeping.
-const BUFFER_BYTES_A_NODE: u64 = 8 << 10;
-const ITEM_NODES_MIN: u64 = 1024;
 /// How many times its width an `each` holds for a slow reader, counting the items that are running.
 const BACKLOG_WIDTHS: u64 = 2;
 /// How many items start before other nodes get a turn.
@@ -39,7 +36,7 @@ impl Execution {
     }
 
     fn has_place(&mut self, id: NodeId) -> bool {
-        let crowded = self.item_nodes >= (self.limits.buffer_bytes / BUFFER_BYTES_A_NODE).max(ITEM_NODES_MIN);
+        let crowded = !self.has_memory_for_item(id);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
         let (items, running, width) = (each.items.len() as u64, each.running, each.width);
         let is_narrow = running < width || running.saturating_sub(self.items_kept_to_width(id)) < width;
@@ -74,6 +71,7 @@ impl Execution {
             return false;
         }
         let (reader, has_place) = (self.items_reader(id), self.has_place(id));
+        let has_place = has_place && (self.each(id).items.is_empty() || self.ask_to_add_item(id));
         let start = self.streams.pos(reader);
         let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
@@ -134,6 +132,8 @@ impl Execution {
         let joins = outputs.iter().map(join).collect();
         let read = self.streams.pos(self.items_reader(id));
         let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key, read }, args, &inputs, &outputs);
+        let charge = &mut self.frames[frame].charge;
+        charge.set(charge.bytes() + piece.size() as u64);
         let each = self.each(id);
         each.items.push_back(Item { start, frame, body, joins, done: None });
         each.running += 1;

@@ -1,0 +1,200 @@
+//! The one budget of an engine's memory. It knows sizes and ranks, and nothing of what they belong to.
+//!
+//! Whatever holds memory has a [`Charge`], and whatever grows asks first. There are two questions:
+//!
+//! - *May it keep more?* What is kept may never come back unless other work goes on, so waiting for it could deadlock.
+//!   So work has a [`Rank`], and later work stops short of the limit. The rest is the reserve of the oldest.
+//! - *May it take a step?* A step's memory comes back by itself, and what is sheddable can be sent to disk, so this
+//!   wait always ends.
+//!
+//! Streams keep their own count. They are part of both answers, and get a smaller buffer while the rest is large.
+//!
+//! What nobody counts, such as sockets, threads and the allocator's holes, shows in the process's resident size. If it
+//! is more than was allowed for, the *shortfall* comes off the limits.
+
+use crate::Limits;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A sum of charges.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Account(Arc<AtomicU64>);
+
+impl Account {
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub fn charge(&self, bytes: u64) -> Charge {
+        self.0.fetch_add(bytes, Relaxed);
+        Charge { account: self.clone(), bytes }
+    }
+}
+
+/// It lies beside what it stands for, and so ends with it, on whatever path that is dropped.
+#[derive(Debug)]
+pub(crate) struct Charge {
+    account: Account,
+    bytes: u64,
+}
+
+impl Charge {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn set(&mut self, bytes: u64) {
+        if bytes != self.bytes {
+            self.account.0.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+            self.bytes = bytes;
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rank {
+    /// Every item that it is in is the first unfinished one of its `each`.
+    Oldest,
+    /// It holds an engine or a slot that older work may be waiting for.
+    InTheWay,
+    /// Only this many of the items that it is in, from the outermost on, are the first unfinished ones.
+    Later { firsts: u32 },
+}
+
+impl Rank {
+    pub const LAST: Self = Self::Later { firsts: 0 };
+}
+
+#[derive(Debug)]
+pub(crate) struct Budget {
+    resident_bytes: u64,
+    shortfall_bytes: u64,
+    buffer_bytes: u64,
+    work_bytes: u64,
+    held_bytes_max: u64,
+    /// The bookkeeping of running graphs.
+    pub frames: Account,
+    /// Values, and what built-ins can't do without.
+    pub held: Account,
+    /// What can go to disk when asked.
+    pub sheddable: Account,
+    /// What the jobs under way may take.
+    pub working: Account,
+    /// The checkpoints in memory, which their store keeps to a share by itself.
+    checkpoints: Account,
+}
+
+impl Budget {
+    pub fn new(limits: &Limits, checkpoints: Account) -> Self {
+        let (frames, held, sheddable, working) = Default::default();
+        let Limits { resident_bytes, buffer_bytes, work_bytes, held_bytes_max, .. } = *limits;
+        Self {
+            resident_bytes,
+            shortfall_bytes: 0,
+            buffer_bytes,
+            work_bytes,
+            held_bytes_max,
+            frames,
+            held,
+            sheddable,
+            working,
+            checkpoints,
+        }
+    }
+
+    pub fn note_resident(&mut self, bytes: u64, stream_bytes: u64) {
+        // Jobs seldom take all that they may, and one that waits for a thread has taken nothing.
+        let uncounted = bytes.saturating_sub(stream_bytes + self.used_bytes() - self.working.bytes() / 4 * 3);
+        let shortfall = (uncounted + self.buffer_bytes + self.work_bytes).saturating_sub(self.resident_bytes);
+        self.shortfall_bytes = if bytes == 0 { 0 } else { shortfall };
+    }
+
+    /// What can't be freed on request.
+    pub fn kept_bytes(&self) -> u64 {
+        self.frames.bytes() + self.held.bytes()
+    }
+
+    /// All but the streams.
+    pub fn used_bytes(&self) -> u64 {
+        self.kept_bytes() + self.checkpoints.bytes() + self.sheddable.bytes() + self.working.bytes()
+    }
+
+    /// Each level of first items gets half of what the one around it left, so no `each` can starve one in its head.
+    fn limit(&self, rank: Rank) -> u64 {
+        let later_max = self.work_bytes + self.work_bytes / 2;
+        match rank {
+            Rank::Oldest => self.held_bytes_max,
+            Rank::InTheWay => later_max.midpoint(self.held_bytes_max),
+            Rank::Later { firsts } => later_max - (self.work_bytes / 2).unbounded_shr(firsts),
+        }
+    }
+
+    /// What streams hold beyond their buffer, since a value is never cut, holds later work back too.
+    pub fn may_keep(&self, bytes: u64, rank: Rank, stream_bytes: u64) -> bool {
+        let excess = (stream_bytes + self.shortfall_bytes).saturating_sub(self.buffer_bytes);
+        let excess = if rank == Rank::Oldest { 0 } else { excess };
+        self.kept_bytes() + excess + bytes <= self.limit(rank)
+    }
+
+    /// Items stop at half of the limit, which leaves room for what they will hold.
+    pub fn may_add_item(&self, rank: Rank, stream_bytes: u64) -> bool {
+        self.frames.bytes() < self.limit(rank) / 2 && self.may_keep(0, rank, stream_bytes)
+    }
+
+    /// Whether finished work should give its frames up.
+    pub fn is_short_of_frames(&self) -> bool {
+        self.frames.bytes() > self.work_bytes / 4
+    }
+
+    /// Steps always have a small share, however much is kept.
+    pub fn may_step(&self, bytes: u64, stream_bytes: u64) -> bool {
+        stream_bytes + self.used_bytes() + self.shortfall_bytes + bytes <= self.buffer_bytes + self.work_bytes
+            || self.sheddable.bytes() + self.working.bytes() + bytes <= self.work_bytes / 8
+    }
+
+    /// Whether a step that waits does so more for what lies idle than for other steps.
+    pub fn is_worth_shedding(&self) -> bool {
+        self.sheddable.bytes() > self.working.bytes()
+    }
+
+    /// What is left for streams.
+    pub fn buffer_bytes(&self) -> u64 {
+        let borrowed = (self.used_bytes() + self.shortfall_bytes).saturating_sub(self.work_bytes);
+        self.buffer_bytes - borrowed.min(self.buffer_bytes / 4 * 3)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn a_charge_ends_with_its_owner() {
+        let account = Account::default();
+        let (mut one, other) = (account.charge(5), account.charge(7));
+        one.set(2);
+        assert_eq!(account.bytes(), 9);
+        drop((one, other));
+        assert_eq!(account.bytes(), 0);
+    }
+
+    #[test]
+    fn whatever_one_rank_takes_leaves_room_for_those_before_it() {
+        let budget = Budget::new(&Limits::new(Limits::MEMORY_MIN, MIB), Account::default());
+        let ranks = (0..8).map(|firsts| Rank::Later { firsts }).chain([Rank::InTheWay, Rank::Oldest]);
+        let mut taken = budget.held.charge(0);
+        for rank in ranks {
+            assert!(budget.may_keep(16 << 10, rank, 0), "{rank:?} is starved");
+            taken.set(budget.limit(rank));
+            assert!(!budget.may_keep(1, rank, 0));
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The store's entries in the order of their paths, of which only those in recent use are in memory.
+//!
+//! They lie in *leaves*, each with the entries from its first path up to the next leaf's. A leaf that leaves memory
+//! becomes a record of the journal's kind, so the journal can be rewritten without bringing it back.
+
+use super::{Checkpoint, Path, Pos, Update};
+use crate::budget::Charge;
+use crate::wire::journal;
+use crate::{Archive, Record};
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow, Range};
+use std::sync::Arc;
+
+/// A leaf is cut in two at this share of what may be in memory, and at this size.
+const LEAVES_IN_MEMORY_MIN: u64 = 16;
+const LEAF_BYTES_MAX: u64 = 256 << 10;
+
+#[derive(Debug, Default)]
+pub(super) struct Entry {
+    pub checkpoints: Vec<Arc<Checkpoint>>,
+    pub committed: Option<Arc<Checkpoint>>,
+    pub settled: Option<Pos>,
+}
+
+impl Entry {
+    pub fn is_empty(&self) -> bool {
+        self.checkpoints.is_empty() && self.committed.is_none() && self.settled.is_none()
+    }
+
+    /// The updates that would give an empty store this entry.
+    pub fn updates(&self, path: &Path) -> impl Iterator<Item = Update> {
+        let listed = (!self.checkpoints.is_empty()).then(|| self.checkpoints.clone());
+        let listed = listed.map(|checkpoints| Update::Checkpoints { path: path.clone(), keep: 0, checkpoints });
+        let committed = self.committed.clone().map(|checkpoint| Update::Committed { path: path.clone(), checkpoint });
+        listed
+            .into_iter()
+            .chain(committed)
+            .chain(self.settled.map(|end| Update::Settled { path: path.clone(), end: Some(end) }))
+    }
+
+    /// 0 if it is empty.
+    fn weight(&self, path: &[u64]) -> u64 {
+        const ENTRY_BYTES: u64 = 256;
+        let checkpoints = self.checkpoints.iter().chain(&self.committed).map(|checkpoint| checkpoint.weight());
+        if self.is_empty() { 0 } else { ENTRY_BYTES + size_of_val(path) as u64 + checkpoints.sum::<u64>() }
+    }
+}
+
+#[derive(Default)]
+struct Leaf {
+    /// Empty unless it is in memory.
+    entries: BTreeMap<Path, Entry>,
+    weight: u64,
+    /// The same entries, if they haven't changed since it was made.
+    record: Option<Record>,
+    /// When it was last used, if it is in memory.
+    used_at: Option<u64>,
+}
+
+impl Leaf {
+    fn encode(&self) -> Vec<u8> {
+        journal::encode(self.entries.iter().flat_map(|(path, entry)| entry.updates(path)).map(journal::Entry::Update))
+    }
+
+    fn decode(&mut self, record: &[u8]) {
+        for entry in journal::decode(record) {
+            let Ok(journal::Entry::Update(update)) = entry else { unreachable!("a leaf holds what it was given") };
+            let entry = self.entries.entry(update.path().to_vec()).or_default();
+            match update {
+                Update::Checkpoints { checkpoints, .. } => entry.checkpoints = checkpoints,
+                Update::Committed { checkpoint, .. } => entry.committed = Some(checkpoint),
+                Update::Settled { end, .. } => entry.settled = end,
+                Update::ForgetItems { .. } => unreachable!("an entry has no such update"),
+            }
+        }
+        self.weight = weigh(&self.entries);
+    }
+}
+
+fn weigh(entries: &BTreeMap<Path, Entry>) -> u64 {
+    entries.iter().map(|(path, entry)| entry.weight(path)).sum()
+}
+
+pub(super) struct Leaves {
+    /// The first has the empty path.
+    leaves: BTreeMap<Arc<[u64]>, Leaf>,
+    /// Those in memory, by when they were last used.
+    in_memory: BTreeMap<u64, Arc<[u64]>>,
+    uses: u64,
+    len: usize,
+    charge: Charge,
+    bytes_max: u64,
+    archive: Archive,
+}
+
+impl Leaves {
+    pub fn new(charge: Charge, bytes_max: u64, archive: Archive) -> Self {
+        let leaves = BTreeMap::from([(Arc::default(), Leaf::default())]);
+        Self { leaves, in_memory: BTreeMap::new(), uses: 0, len: 0, charge, bytes_max, archive }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn get<T>(&mut self, path: &[u64], read: impl FnOnce(&Entry) -> Option<T>) -> Option<T> {
+        if self.len == 0 { None } else { self.with_leaf(path, |leaf| read(leaf.entries.get(path)?)) }
+    }
+
+    /// An entry exists for as long as it isn't empty.
+    pub fn change(&mut self, path: Path, change: impl FnOnce(&mut Entry)) {
+        self.with_leaf(&path.clone(), |leaf| {
+            let mut entry = leaf.entries.remove(&path).unwrap_or_default();
+            leaf.weight -= entry.weight(&path);
+            change(&mut entry);
+            (leaf.weight, leaf.record) = (leaf.weight + entry.weight(&path), None);
+            if !entry.is_empty() {
+                leaf.entries.insert(path, entry);
+            }
+        });
+    }
+
+    /// Goes over the entries in order, and says whether `visit` broke off.
+    pub fn visit(&mut self, range: Range<Path>, mut visit: impl FnMut(&Path, &Entry) -> ControlFlow<()>) -> bool {
+        self.each_leaf(&range, |leaf| {
+            leaf.entries.range(range.clone()).try_for_each(|(path, entry)| visit(path, entry))
+        })
+    }
+
+    /// `prune` may only take from an entry.
+    pub fn prune(&mut self, range: Range<Path>, mut prune: impl FnMut(&Path, &mut Entry)) {
+        self.each_leaf(&range, |Leaf { entries, weight, record, .. }| {
+            let emptied = entries.extract_if(range.clone(), |path, entry| {
+                let before = entry.weight(path);
+                prune(path, entry);
+                let freed = before - entry.weight(path);
+                record.take_if(|_| freed > 0);
+                *weight -= freed;
+                entry.is_empty()
+            });
+            emptied.for_each(drop);
+            ControlFlow::Continue(())
+        });
+    }
+
+    /// Records that would give an empty store all of it.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let record = |leaf: &Leaf| leaf.record.clone().unwrap_or_else(|| Record::in_memory(leaf.encode()));
+        self.leaves.values().map(record).filter(|record| record.len() > 0)
+    }
+
+    fn each_leaf(&mut self, range: &Range<Path>, mut visit: impl FnMut(&mut Leaf) -> ControlFlow<()>) -> bool {
+        let mut from = Some(Arc::from(&range.start[..])).filter(|_| self.len > 0);
+        while let Some(path) = from.filter(|path: &Arc<[u64]>| path[..] < range.end[..]) {
+            let later = (Bound::Excluded(&path[..]), Bound::Unbounded);
+            from = self.leaves.range::<[u64], _>(later).next().map(|(first, _)| first.clone());
+            if self.with_leaf(&path, &mut visit).is_break() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Brings the leaf of a path into memory for `work`, and then keeps to the limits.
+    fn with_leaf<T>(&mut self, path: &[u64], work: impl FnOnce(&mut Leaf) -> T) -> T {
+        let earlier = (Bound::Unbounded, Bound::Included(path));
+        let (first, leaf) = self.leaves.range_mut::<[u64], _>(earlier).next_back().expect("the first leaf stays");
+        let (first, others) = (first.clone(), self.charge.bytes() - leaf.weight);
+        if let (None, Some(record)) = (leaf.used_at, &leaf.record) {
+            leaf.decode(&record.read());
+        }
+        if leaf.used_at != Some(self.uses) {
+            self.uses += 1;
+            leaf.used_at.replace(self.uses).and_then(|before| self.in_memory.remove(&before));
+            self.in_memory.insert(self.uses, first.clone());
+        }
+        let len = leaf.entries.len();
+        let result = work(leaf);
+        self.len = self.len - len + leaf.entries.len();
+        self.charge.set(others + leaf.weight);
+        if leaf.entries.is_empty() && !first.is_empty() {
+            self.leaves.remove(&first);
+            self.in_memory.remove(&self.uses);
+        } else if leaf.entries.len() > 1 && leaf.weight > LEAF_BYTES_MAX.min(self.bytes_max / LEAVES_IN_MEMORY_MIN) {
+            self.split(&first);
+        }
+        while self.charge.bytes() > self.bytes_max && self.in_memory.len() > 2 {
+            self.put_oldest_away();
+        }
+        result
+    }
+
+    fn split(&mut self, first: &[u64]) {
+        let leaf = self.leaves.get_mut(first).expect("the leaf exists");
+        let middle = leaf.entries.keys().nth(leaf.entries.len() / 2).expect("it has several entries").clone();
+        let entries = leaf.entries.split_off(&middle);
+        let (weight, middle) = (weigh(&entries), Arc::<[u64]>::from(middle));
+        (leaf.weight, leaf.record) = (leaf.weight - weight, None);
+        self.uses += 1;
+        self.in_memory.insert(self.uses, middle.clone());
+        self.leaves.insert(middle, Leaf { entries, weight, record: None, used_at: Some(self.uses) });
+    }
+
+    fn put_oldest_away(&mut self) {
+        let (_, first) = self.in_memory.pop_first().expect("there is one in memory");
+        let leaf = self.leaves.get_mut(&first).expect("the leaf exists");
+        let record = leaf.record.take().unwrap_or_else(|| (self.archive)(leaf.encode()));
+        self.charge.set(self.charge.bytes() - leaf.weight);
+        *leaf = Leaf { record: Some(record), ..Leaf::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::budget::Account;
+
+    #[test]
+    fn a_few_leaves_in_memory_hold_what_a_plain_map_would() {
+        const BYTES_MAX: u64 = 32 << 10;
+        let (account, mut random) = (Account::default(), fastrand::Rng::with_seed(1));
+        let mut leaves = Leaves::new(account.charge(0), BYTES_MAX, Arc::new(Record::in_memory));
+        let (mut plain, mut len_max) = (BTreeMap::new(), 0);
+        for offset in 0..20_000 {
+            let (path, end) = (vec![random.u64(..200), random.u64(..10)], Pos { offset, ..Pos::START });
+            let range = path.clone()..vec![path[0] + random.u64(1..8)];
+            match random.u8(..100) {
+                0 => {
+                    leaves.prune(range.clone(), |_, entry| entry.settled = None);
+                    plain.retain(|path, _| !range.contains(path));
+                }
+                1..10 => {
+                    let mut found = Vec::new();
+                    leaves.visit(range.clone(), |_, entry| {
+                        found.extend(entry.settled);
+                        ControlFlow::Continue(())
+                    });
+                    assert_eq!(found, Vec::from_iter(plain.range(range).map(|(_, &end)| end)));
+                }
+                10..50 => assert_eq!(leaves.get(&path, |entry| entry.settled), plain.get(&path).copied()),
+                _ => {
+                    leaves.change(path.clone(), |entry| entry.settled = Some(end));
+                    plain.insert(path, end);
+                }
+            }
+            assert!(leaves.len() == plain.len() && account.bytes() <= BYTES_MAX);
+            len_max = len_max.max(plain.len());
+        }
+        assert!(len_max > 500, "most entries were out of memory");
+        assert_eq!(leaves.records().map(|record| journal::decode(&record.read()).count()).sum::<usize>(), plain.len());
+    }
+}

@@ -1,0 +1,53 @@
+//! Watches the process's resident size, which is what `--memory` limits.
+//!
+//! The core's budget counts what is in use. The allocator also keeps what has been freed, and sockets and threads take
+//! their share. So near the limit the allocator is made to give memory back, and the core is told what is left.
+
+use offshoot_core::{Input, Time};
+use offshoot_os::ResidentSize;
+use std::time::Duration;
+
+/// A reading takes a few microseconds.
+const READ_INTERVAL: Duration = Duration::from_millis(2);
+/// Giving memory back takes at most this share of the time.
+const TRIM_TIME_PARTS: u32 = 5;
+
+pub struct Resident {
+    size: ResidentSize,
+    memory_bytes: u64,
+    read_at: Time,
+    /// While the allocator is frugal: the lowest size since it last gave memory back, and when it may again.
+    frugal: Option<(u64, Time)>,
+}
+
+impl Resident {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self { size: ResidentSize::new(), memory_bytes, read_at: Time::ZERO, frugal: None }
+    }
+
+    /// What the core should hear now, if anything.
+    pub fn look(&mut self, now: Time) -> Option<Input> {
+        if now < self.read_at + READ_INTERVAL {
+            return None;
+        }
+        self.read_at = now;
+        let mut bytes = self.size.bytes()?;
+        let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
+        if is_near != self.frugal.is_some() {
+            offshoot_os::set_allocator_frugal(is_near);
+            self.frugal = is_near.then_some((0, now));
+        } else if !is_near {
+            return None;
+        }
+        if let Some((lowest, trim_at)) = &mut self.frugal {
+            let is_long_ago = now >= *trim_at + Duration::from_secs(1);
+            if now >= *trim_at && (bytes > *lowest + self.memory_bytes / 32 || is_long_ago) {
+                offshoot_os::trim_allocator();
+                (bytes, *trim_at) = (self.size.bytes()?, now + (offshoot_os::now() - now) * TRIM_TIME_PARTS);
+                *lowest = bytes;
+            }
+            *lowest = bytes.min(*lowest);
+        }
+        Some(Input::Resident { bytes: if is_near { bytes } else { 0 } })
+    }
+}
