@@ -13,7 +13,7 @@ mod shortage;
 mod workplace;
 
 pub use guard::guard_main;
-pub use mask::{Mask, SecretForms};
+pub use mask::{Mask, SecretForms, masked};
 pub use runner::Runner;
 pub use script::script_main;
 pub use workplace::clear_abandoned;

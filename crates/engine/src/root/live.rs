@@ -32,6 +32,7 @@ pub struct Live {
     control: Control,
     writers: Writers,
     tenure: Watch,
+    secrets: Vec<bytes::Bytes>,
     is_served: bool,
     has_finally: bool,
     past: Option<PastFile>,
@@ -105,13 +106,13 @@ impl Live {
         offshoot_run::Ending::forget(&root.state);
         let ports = Ports::new(client, root.events.clone(), journal, log);
         Ok((
-            Self { driver, local, control, writers, tenure, is_served: launch.is_served, has_finally, past },
+            Self { driver, local, control, writers, tenure, secrets, is_served: launch.is_served, has_finally, past },
             Wiring { core, network, runner, root: Some(ports) },
         ))
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers, tenure, is_served, has_finally, past } = self;
+        let Self { driver, local, control, writers, tenure, secrets, is_served, has_finally, past } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move |stop| {
             if signalled.has_ended() {
@@ -160,6 +161,7 @@ impl Live {
             // All that bears on the outputs was settled before `finally` was told of the success.
             if has_finally { crate::warn(message) } else { outcome = Outcome { status, message, ..outcome } }
         }
+        outcome.message = super::logs::masked_message(&outcome.message, &secrets);
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
         if loss != Some(Loss::OutOfTouch)

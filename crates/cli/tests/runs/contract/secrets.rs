@@ -115,3 +115,18 @@ fn no_process_shows_a_secret_or_a_token_in_its_environment() {
     assert!(shown.contains("OFFSHOOT_TOKEN="));
     assert_hidden("an environment", shown.as_bytes());
 }
+
+#[test]
+fn a_failure_that_quotes_data_hides_a_secret_in_it_even_when_cut_short() {
+    let program = r#"treatment main(key: Secret) {
+        sh('''echo "$KEY"''', env: { KEY: key }) | text() | to_int() | range() | count()
+    }"#;
+    for secret in ["q7Zr0wXk".to_owned(), format!("q7Zr0wXk{}", "n4Jd8sLc2b".repeat(9))] {
+        let folder = Folder::new();
+        folder.write("key", secret);
+        let ended = folder.start(program, "key=file:key").ends("failed");
+        ended.assert_says("can't turn \"***");
+        let kept = ["events.jsonl", "outcome.json"].map(|name| folder.text(&format!("{}/{name}", ended.state)));
+        assert!(kept.iter().chain([&ended.stderr]).all(|text| !text.contains("q7Zr")));
+    }
+}

@@ -2,7 +2,8 @@
 //! a secret can also reach it as data.
 
 use super::limit::Part;
-use offshoot_commands::{Mask, SecretForms};
+use bytes::Bytes;
+use offshoot_commands::{Mask, SecretForms, masked};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -47,4 +48,13 @@ impl Masks {
         });
         parts
     }
+}
+
+/// Hides secrets in how a run ended, since a failure may quote data. A quotation that was cut short may end in the start
+/// of one.
+pub fn masked_message(message: &str, secrets: &[Bytes]) -> String {
+    const CUT: &str = "\"...";
+    let forms = Arc::new(SecretForms::new(secrets));
+    let parts = message.split(CUT).map(|part| masked(part.to_owned().into(), &forms));
+    String::from_utf8_lossy(&Vec::from_iter(parts).join(CUT.as_bytes())).into()
 }

@@ -8,6 +8,7 @@ mod reader;
 mod writer;
 
 pub use file::Entry as LogEntry;
+pub(super) use masks::masked_message;
 pub use reader::LogReader;
 pub use writer::{LogWriter, Printed};
 
