@@ -76,3 +76,8 @@ fn exit_code(status: Status) -> u8 {
         Status::Cancelled => 130,
     }
 }
+
+/// How to carry on, unless the failure has said that only a new run will do.
+pub fn advice(message: &str, way: String) -> Option<String> {
+    (!message.contains("Start a new run")).then_some(way)
+}

@@ -176,7 +176,8 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     {
         text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
     }
-    text += &format!("The run ended as `{}`. To carry on: offshoot resume {}", status.name(), shell_word(state));
+    let advice = crate::error::advice(&message, format!(" To carry on: offshoot resume {}", shell_word(state)));
+    text += &format!("The run ended as `{}`.{}", status.name(), advice.unwrap_or_default());
     Err(Error { status, text, coloured: None })
 }
 

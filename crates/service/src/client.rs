@@ -1,7 +1,7 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
 use crate::archive::Packing;
-use crate::model::{About, Problem, Run, Submission, TakeOver, UploadedPart};
+use crate::model::{About, Problem, Resumption, Run, Submission, TakeOver, UploadedPart};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
@@ -137,8 +137,11 @@ impl Client {
         self.create("take-overs", &TakeOver { state }, key).await
     }
 
-    pub async fn resume(&self, id: &str) -> Result<Run> {
-        self.json_from(|| self.request(Method::POST, &["runs", id, "resume"]), FIRST_OUTAGE_MAX).await
+    pub async fn resume(&self, id: &str, again: Vec<String>) -> Result<Run> {
+        // Sent twice, the request could let a command run twice more.
+        let patience = if again.is_empty() { FIRST_OUTAGE_MAX } else { Duration::ZERO };
+        let resumption = Resumption { again };
+        self.json_from(|| self.request(Method::POST, &["runs", id, "resume"]).json(&resumption), patience).await
     }
 
     pub async fn cancel(&self, id: &str) -> Result<Run> {

@@ -8,6 +8,7 @@
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote. |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
 //! | `briefing.json` | What a new root is told, until it has read it. |
+//! | `again.json` | The names that the last resumption gave for `--again`, until a root is started with them. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
 //! | `root.pid` | The root's process id. It counts only while that lock is held. |
 
@@ -52,6 +53,31 @@ impl RunFolder {
 
     pub fn briefing(&self) -> PathBuf {
         self.path.join("briefing.json")
+    }
+
+    fn again(&self) -> PathBuf {
+        self.path.join("again.json")
+    }
+
+    /// Replaces the names that the next root is given for `--again`. A run that never started has no use for any.
+    pub fn allow_again(&self, names: &[String]) -> Result {
+        if names.is_empty() || !self.path.exists() {
+            return self.take_again().map(drop);
+        }
+        save_private(&self.again(), &serde_json::json!(names).to_string())
+    }
+
+    /// Gives them only once, whatever fails afterwards.
+    pub fn take_again(&self) -> Result<Vec<String>> {
+        let take = || -> io::Result<Vec<String>> {
+            let text = match std::fs::read(self.again()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+                read => read?,
+            };
+            std::fs::remove_file(self.again())?;
+            offshoot_os::sync_dir(&self.path).map(|()| serde_json::from_slice(&text).unwrap_or_default())
+        };
+        take().map_err(Error::cannot("read what may run again"))
     }
 
     pub fn root_lock(&self) -> PathBuf {

@@ -60,6 +60,13 @@ pub struct TakeOver {
     pub state: String,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Resumption {
+    /// The `once` and `live` commands that may run another time, as for `resume --again`.
+    pub again: Vec<String>,
+}
+
 /// `interrupted` is a state folder whose root died. Only `offshoot view` gives it, since the service resumes such runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

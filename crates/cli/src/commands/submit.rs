@@ -36,6 +36,9 @@ pub struct Args {
     /// Resume the run with this id, or take over the one whose state is at this s3:// URL
     #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
     resume: Option<String>,
+    /// With --resume ID: let this `once` or `live` command run another time. It may be repeated
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["program", "cancel"])]
+    again: Vec<String>,
     /// Cancel the run with this id
     #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
     cancel: Option<String>,
@@ -91,9 +94,12 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
                 client.submit(&submission, args.key).await
             }
             (_, Some(url), _) if offshoot_graph::Location::is_object(url.as_bytes()) => {
+                if !args.again.is_empty() {
+                    return Err(Error::invalid("take the run over first, and then give --again with its new id"));
+                }
                 client.take_over(url, args.key).await
             }
-            (_, Some(id), _) => client.resume(&id).await,
+            (_, Some(id), _) => client.resume(&id, args.again).await,
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
         if args.wait || args.download.is_some() {
@@ -127,8 +133,9 @@ async fn wait(client: &Client, id: &str, download: Option<&Path>) -> Result {
         Ok(Status::Succeeded) => downloaded.map(drop).map_err(Error::failed),
         Ok(status) => {
             let (name, message) = (status.name(), message.unwrap_or_default());
+            let way = format!("\nTo carry on in the service: offshoot submit --resume {id}");
             let text =
-                format!("offshoot: {name}: {message}\nTo carry on in the service: offshoot submit --resume {id}");
+                format!("offshoot: {name}: {message}{}", crate::error::advice(&message, way).unwrap_or_default());
             Err(Error { status, text, coloured: None })
         }
         Err(_) => Err(Error::failed(format!("run {id} ended, and somebody has resumed it since"))),

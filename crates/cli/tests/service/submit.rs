@@ -60,3 +60,19 @@ fn it_speaks_tls_to_a_service_that_it_trusts() {
     assert_eq!(service.command(&["submit", "p.flow", "--wait", "--ca-file", "own.pem"], 0).0, "safe");
     assert_contains(service.command(&["submit", "p.flow", "--ca-file", "other.pem"], 1).1, "certificate");
 }
+
+#[test]
+fn a_once_command_runs_one_more_time_for_each_word_that_allows_it() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main(log: String) {
+        let deploy = sh('''echo $PWD >> "$LOG"; false''', env: { LOG: log }, once: true) on engine()
+    }"#;
+    service.write("once.flow", program);
+    service.command(&["submit", "once.flow", &format!("log={}", service.path("log").display()), "--wait"], 1);
+    let id = service.get("/v1/runs")["runs"][0]["id"].as_str().unwrap().to_owned();
+    for (again, times) in [(&[][..], 1), (&["--again", "deploy"], 2), (&[], 2)] {
+        service.command(&[&["submit", "--resume", &id, "--wait"], again].concat(), 1);
+        assert_eq!(service.read("log").lines().count(), times);
+    }
+    assert!(service.read("log").lines().all(|folder| folder.len() <= 32), "{}", service.read("log"));
+}

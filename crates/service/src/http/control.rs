@@ -1,7 +1,7 @@
 //! The requests that change something.
 
 use super::{App, Shared};
-use crate::model::{Problem, Run, Submission, TakeOver};
+use crate::model::{Problem, Resumption, Run, Submission, TakeOver};
 use crate::queue::{Owner, Request};
 use crate::tokens::Holder;
 use crate::{Error, Result};
@@ -76,11 +76,13 @@ pub async fn cancel(State(app): Shared, Path(id): Path<String>) -> Result<Json<R
 /// Resume a run that failed or was cancelled
 ///
 /// It joins the queue again, and keeps what it has acknowledged. One that is under way is left as it is.
-#[utoipa::path(post, path = "/v1/runs/{id}/resume", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/runs/{id}/resume", params(("id" = String, Path)), request_body = Option<Resumption>,
     responses(
         (status = 200, description = "The run", body = Run),
         (status = 409, description = "It has succeeded, or is still being cancelled", body = Problem),
         (status = 429, description = "The queue is full", body = Problem)))]
-pub async fn resume(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>> {
-    app.runs.queue()?.resume(&id).await.map(Json)
+pub async fn resume(State(app): Shared, Path(id): Path<String>, body: bytes::Bytes) -> Result<Json<Run>> {
+    let given = if body.is_empty() { Ok(Resumption::default()) } else { serde_json::from_slice(&body) };
+    let Resumption { again } = given.map_err(|error| Error::Invalid(error.to_string()))?;
+    app.runs.queue()?.resume(&id, again).await.map(Json)
 }

@@ -181,9 +181,14 @@ impl Queue {
         Ok(self.located(row).run)
     }
 
-    pub async fn resume(self: &Arc<Self>, id: &str) -> Result<Run> {
-        let queued_max = self.options.queue;
-        Ok(self.located(self.change(id, move |db, id| rows::resume(db, id, queued_max)).await?).run)
+    pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
+        let queue = self.clone();
+        let resume = move |db: &Connection, id: &str| {
+            let was_over = rows::get(db, id)?.run.status.is_over();
+            let row = rows::resume(db, id, queue.options.queue)?;
+            if was_over { queue.folder(id).allow_again(&again).map(|()| row) } else { Ok(row) }
+        };
+        Ok(self.located(self.change(id, resume).await?).run)
     }
 
     pub async fn run(&self, id: &str) -> Result<Run> {

@@ -90,7 +90,11 @@ impl Root {
                 briefing.arguments = submission.arguments();
                 add_service_options(&mut command, queue, row, &folder).arg(program)
             }
-            _ => add_service_options(command.current_dir(&folder.path).arg("resume"), queue, row, &folder).arg(state),
+            _ => {
+                command.current_dir(&folder.path).arg("resume");
+                command.args(folder.take_again()?.iter().map(|name| format!("--again={name}")));
+                add_service_options(&mut command, queue, row, &folder).arg(state)
+            }
         };
         briefing.write(&folder.briefing()).map_err(Error::cannot("brief the root"))?;
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
