@@ -51,6 +51,8 @@ mod system {
 
     impl Streams {
         pub fn listen() -> io::Result<Self> {
+            // A write past `ulimit -f` then fails like any other. The handler stays when its stream is dropped.
+            drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
             let hang_up = (!is_ignored(libc::SIGHUP)).then(|| signal(SignalKind::hangup())).transpose()?;
             Ok(Self {
                 terminate: signal(SignalKind::terminate())?,

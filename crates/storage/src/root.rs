@@ -84,8 +84,11 @@ impl Root {
         self.base.join(path_from_bytes(path))
     }
 
-    /// The same for an output. A `~` that no shell has expanded is a mistake, and mustn't become a folder.
+    /// The same for an output. An empty path, or a `~` that no shell has expanded, is a mistake.
     pub fn locate_for_writing(&self, given: &[u8]) -> Result<PathBuf> {
+        if given.is_empty() && self.incarnation == 1 {
+            return fail("can't write to an empty path. Write `.` to mean the working directory");
+        }
         let first = given.split(|byte| *byte == b'/').next().unwrap_or_default();
         let means_home =
             first.strip_prefix(b"~").is_some_and(|user| user.is_empty() || offshoot_os::is_user_name(user));

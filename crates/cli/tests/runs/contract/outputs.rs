@@ -143,6 +143,14 @@ fn a_tilde_that_no_shell_expanded_makes_no_folder() {
     assert_eq!([folder.text("~/a"), folder.text("~no such user/b")], ["a", "b"]);
 }
 
+#[test]
+fn a_folder_left_empty_by_an_unset_variable_is_not_the_working_directory() {
+    let folder = Folder::new();
+    let program = r#"treatment main(out: String) { "a" | bytes() | file("a") | write_files(out) }"#;
+    folder.start(program, "out=").ends("failed").assert_says("empty path");
+    assert!(!folder.has("a"));
+}
+
 /// Writes `out/NAME-0` and `out/NAME-1`, and holds before the second.
 fn two_files(sink: &str) -> String {
     let part = |index| sink.replace("FILE", &format!("{{name}}-{index}"));
@@ -181,7 +189,9 @@ fn a_run_notices_at_its_end_that_another_replaced_its_file() {
     slow.until("it saved a file", |events| events.is_complete("out/f-0"));
     assert_eq!(folder.start_body(r#""x" | bytes() | write("out/f-0")"#, "").exits().status, "succeeded");
     folder.release("slow");
-    slow.ends("failed").assert_says("another run has replaced").assert_says("out/f-0");
+    let ended = slow.ends("failed");
+    ended.assert_says("another run has replaced").assert_says("out/f-0");
+    assert!(!ended.stderr.contains("offshoot resume"), "{}", ended.stderr);
 }
 
 #[test]

@@ -50,3 +50,11 @@ fn process_one_reaps_orphans_and_gives_the_runs_status() {
     assert_eq!(ended.status.code(), Some(1), "{ended:?}");
     assert!(String::from_utf8_lossy(&ended.stderr).contains("status 7"), "{ended:?}");
 }
+
+#[test]
+fn a_limit_on_file_size_ends_the_run_by_name() {
+    let program = r#"treatment main() { random_bytes(8MiB) | write("out") }"#;
+    let ended = run_under(&Folder::new(), "ulimit -f 2000; exec", program);
+    assert!(matches!(ended.status.code(), Some(1 | 5)), "{ended:?}");
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("File too large"), "{ended:?}");
+}
