@@ -102,6 +102,7 @@ impl Ready {
             is_served: briefing.is_some(),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),
+            cache: offshoot_run::cache::results(&record.sources.main, &options, &record.working_directory),
             name: record.sources.main,
             program,
             arguments,

@@ -415,7 +415,10 @@ impl Engine {
         match &self.life {
             _ if self.stop_deadline().is_some() => {}
             Life::ShuttingDown(Some(outcome)) => {
-                self.actions.push_back(Action::Finish(outcome.clone()));
+                let outcome = outcome.clone();
+                self.coordinator().finish_commands();
+                self.collect_actions();
+                self.actions.push_back(Action::Finish(outcome));
                 self.life = Life::Over;
             }
             _ => {
@@ -436,6 +439,7 @@ fn serves_log(action: &Action) -> bool {
     match action {
         Action::Send { message, .. } => message.0.concerns_log(),
         Action::Command { order, .. } => matches!(order, CommandOrder::LogSaved),
+        Action::Event(event) => matches!(event, crate::Event::CommandFinished { .. }),
         Action::Advise(_) | Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
         _ => false,
     }

@@ -1,8 +1,9 @@
 //! Joins the core to the runner of commands.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, Wiring};
 use offshoot_commands::Runner;
 use offshoot_core::{CommandOrder, Input};
+use offshoot_graph::{CommandEvent, CommandOutcome};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,7 +22,20 @@ pub fn runner(runtime: &Handle, driver: &Driver, scratch: &Path, grace: Duration
     Ok(Runner::new(runtime.clone(), shared.unwrap_or(scratch).into(), guard, events).with_grace(grace))
 }
 
-pub fn carry_out(runner: &Runner, id: u64, order: CommandOrder) {
+/// Errands go to the root's cache. An error is the last event of one that couldn't begin.
+pub fn carry_out(wiring: &Wiring, id: u64, order: CommandOrder) -> Result<(), CommandEvent> {
+    let left = match &wiring.root {
+        Some(root) => root.cache.obey(id, order),
+        None => Ok(Some(order)),
+    };
+    let refused = |error| CommandOutcome::OverLimit(format!("no thread could be started for the cache: {error}"));
+    left.map_err(|error| CommandEvent::Finished(refused(error)))?
+        .into_iter()
+        .for_each(|it| run(&wiring.runner, id, it));
+    Ok(())
+}
+
+fn run(runner: &Runner, id: u64, order: CommandOrder) {
     match order {
         CommandOrder::Spawn(spec) => runner.spawn(id, spec),
         CommandOrder::Go => runner.go(id),

@@ -226,7 +226,11 @@ impl Driver {
                 wiring.network.forget(engine);
             }
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),
-            Action::Command { id, order } => commands::carry_out(&wiring.runner, id, order),
+            Action::Command { id, order } => {
+                if let Err(event) = commands::carry_out(wiring, id, order) {
+                    tasks.push(self.task(move |_| [Input::Command { id, event }]));
+                }
+            }
             Action::LeaseUntil(time) => wiring.runner.extend_lease(time),
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
             Action::ReadPage { page } => {

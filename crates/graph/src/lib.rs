@@ -19,7 +19,8 @@ mod types;
 mod value;
 
 pub use command::{
-    Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, OnFailure, OptionKind, OptionRow,
+    CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
+    OnFailure, OptionKind, OptionRow, platform, waits_for_miss,
 };
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
 pub use expr::{BinaryOp, Expr};

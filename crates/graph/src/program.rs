@@ -107,6 +107,8 @@ pub enum Place {
     Here,
     /// Never written by the compiler: the planner wraps sources and sinks in it.
     Root,
+    /// Nor is this: the place of the hand-off around it, which waits for a miss. See [`crate::waits_for_miss`].
+    Deferred,
     Engine(Box<NeedsExpr>),
     Pool {
         needs: Box<NeedsExpr>,

@@ -1,6 +1,6 @@
 //! The `--cache` folder, which runs share. Each kind of entry has a folder of its own there, named with its version.
 //!
-//! `durations-1` has a small file for each program, by its name and the scope. Whatever goes wrong with one costs only
+//! `results-1` is [`offshoot_cache`]'s. `durations-1` has a small file for each program, by its name and the scope. Whatever goes wrong with one costs only
 //! waiting or engine time, so it is passed over.
 
 use crate::Options;
@@ -45,11 +45,10 @@ impl PastFile {
     pub fn of(program: &str, options: &Options, working_directory: &Path) -> Option<Self> {
         let digest = |parts: &[&str]| blake3::hash(parts.join("\0").as_bytes()).to_hex()[..32].to_owned();
         let name = Path::new(program).file_name()?.to_string_lossy();
-        let cache = options.cache.clone().unwrap_or_else(|| working_directory.join(DEFAULT));
-        let mut path = cache.into_os_string();
+        let mut path = place(options, working_directory)?.into_os_string();
         path.push(format!("/{DURATIONS}/{}.json", digest(&[&options.cache_scope, &name])));
         let fleet = digest(&[&options.orchestrator, &format!("{:?}", options.local.delay)]);
-        (!options.no_cache).then(|| Self { path: path.into(), fleet })
+        Some(Self { path: path.into(), fleet })
     }
 
     pub fn load(&self) -> Past {
@@ -110,6 +109,24 @@ impl PastFile {
             dated.iter().rev().skip(FILES_MAX).for_each(|(_, path)| _ = fs::remove_file(path));
         }
         Ok(())
+    }
+}
+
+/// `None` with `--no-cache`.
+fn place(options: &Options, working_directory: &Path) -> Option<PathBuf> {
+    (!options.no_cache).then(|| options.cache.clone().unwrap_or_else(|| working_directory.join(DEFAULT)))
+}
+
+/// How a run of this program keeps the results of commands.
+pub fn results(program: &str, options: &Options, working_directory: &Path) -> offshoot_cache::Settings {
+    // An orchestrator may listen on another port each time that it starts.
+    let host = options.orchestrator.rsplit_once(':').map_or(&*options.orchestrator, |(host, _)| host);
+    offshoot_cache::Settings {
+        place: place(options, working_directory),
+        scope: options.cache_scope.clone(),
+        bytes_max: options.cache_limit,
+        program: Path::new(program).file_name().unwrap_or_default().to_string_lossy().into(),
+        fleet: (options.orchestrator != "local").then(|| host.into()),
     }
 }
 

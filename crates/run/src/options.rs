@@ -104,9 +104,12 @@ pub struct Options {
     #[arg(skip)]
     pub again: Vec<String>,
 
-    /// Where past durations are kept: a folder, or s3://BUCKET/PREFIX [default: .offshoot/cache]
+    /// Where results and past durations are kept: a folder, or s3://BUCKET/PREFIX [default: .offshoot/cache]
     #[arg(long, value_name = "DIR", value_parser = crate::cache::parse_place, help_heading = "Cache")]
     pub cache: Option<PathBuf>,
+    /// The most that the cache's results may take. The oldest are removed
+    #[arg(long, value_name = "SIZE", default_value = "10GiB", value_parser = parse_size, help_heading = "Cache")]
+    pub cache_limit: u64,
     /// Neither read the cache nor write to it
     #[arg(long, switch(), help_heading = "Cache", group = SUBMITTABLE)]
     pub no_cache: bool,

@@ -4,7 +4,9 @@ use crate::error::Result;
 use crate::object::Object;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStore;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use std::time::SystemTime;
 
 pub enum Listed {
     /// The marker of a folder looks like an empty object, with no `/` at its end.
@@ -32,6 +34,13 @@ impl Object {
     /// The objects and folders right in this folder whose names start with `start`.
     pub fn list_level(&self, start: &str) -> BoxStream<'static, Result<Listed>> {
         self.list(start, Some("/"))
+    }
+
+    /// When each object below this folder was written, its path from there, and its length.
+    pub async fn list_dated(&self) -> Result<Vec<(SystemTime, String, u64)>> {
+        let (objects, skipped) = (self.bucket.client.list(Some(&self.key)), self.prefix().len());
+        let dated = objects.map_ok(|it| (it.last_modified.into(), it.location.as_ref()[skipped..].into(), it.size));
+        dated.try_collect().await.map_err(|error| self.cant("list", error))
     }
 
     fn list(&self, start: &str, delimiter: Option<&'static str>) -> BoxStream<'static, Result<Listed>> {

@@ -92,9 +92,12 @@ pub struct ServeOptions {
     /// This machine's address, at which engines reach their roots
     #[arg(long, value_name = "IP", default_value = "127.0.0.1", help_heading = "Engines")]
     pub root_address: IpAddr,
-    /// Where past durations are kept, for each team apart: a folder, or s3://BUCKET/PREFIX [default: `cache` in --data]
+    /// Where results and past durations are kept, for each team apart: a folder, or s3://BUCKET/PREFIX [default: `cache` in --data]
     #[arg(long, value_name = "DIR", value_parser = offshoot_run::cache::parse_place, help_heading = "Cache")]
     pub cache: Option<PathBuf>,
+    /// The most that all teams' cached results may take. The oldest are removed
+    #[arg(long, value_name = "SIZE", default_value = "10GiB", value_parser = parse_size, help_heading = "Cache")]
+    pub cache_limit: u64,
     /// Runs neither read the cache nor write to it
     #[arg(long, help_heading = "Cache")]
     pub no_cache: bool,

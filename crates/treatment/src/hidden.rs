@@ -25,6 +25,7 @@ macro_rules! hidden {
 hidden! {
     Content "_content"
     Copy "_copy"
+    Digest "_digest"
     Enter "_enter"
     Evaluate "_evaluate"
     Fail "_fail"

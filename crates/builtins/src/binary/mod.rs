@@ -3,6 +3,7 @@
 mod blake3;
 mod compress;
 mod decompress;
+mod digest;
 mod sha256;
 mod trial;
 
@@ -12,6 +13,7 @@ pub(crate) const ALL: &[crate::Entry] = &[
     compress::ZSTD,
     decompress::GUNZIP,
     decompress::UNZSTD,
+    digest::DIGEST,
     sha256::SHA256,
     trial::RANDOM_BYTES,
     trial::XOR,

@@ -16,6 +16,7 @@ use own_process::in_own_process;
 
 /// What a run does when nothing goes wrong with its engines.
 mod contract {
+    mod cache;
     mod clean_up;
     mod commands;
     mod copies;

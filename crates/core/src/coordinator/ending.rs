@@ -180,6 +180,7 @@ impl Coordinator {
 
     pub(super) fn on_commands_stopped(&mut self, engine: EngineId) {
         if self.departing.remove(&engine).is_some() {
+            self.finish_commands_on(engine, crate::CommandEnding::Stopped);
             self.direct(Directive::Forget(engine));
         }
     }

@@ -3,6 +3,7 @@
 //! It knows every engine of the run, and ignores any that it has given up. That is the fence: whatever such an engine
 //! still does, it can't reach a sink, the journal or a `once` command.
 
+mod commands;
 mod ending;
 mod ledger;
 mod once;
@@ -69,6 +70,8 @@ pub(crate) struct Coordinator {
     attempts: BTreeMap<String, Attempts>,
     /// How often each command has started, by a digest of its name.
     log_attempts: BTreeMap<u64, u32>,
+    /// By their engine, and its number for them.
+    commands: BTreeMap<(EngineId, u64), commands::RunningCommand>,
     arguments: Vec<Value>,
     secrets: Secrets,
     stage: Stage,
@@ -109,6 +112,7 @@ impl Coordinator {
             wanters: BTreeMap::new(),
             attempts: BTreeMap::new(),
             log_attempts: BTreeMap::new(),
+            commands: BTreeMap::new(),
             arguments: run.arguments,
             secrets: run.secrets,
             departing: BTreeMap::new(),
@@ -202,7 +206,10 @@ impl Coordinator {
                 let values = places.iter().map(|place| self.secrets.get(place).cloned()).collect();
                 self.tell(from, FromRoot::Secrets { id, values });
             }
-            ToRoot::CommandStarted { name } => *self.log_attempt(&name) += 1,
+            ToRoot::CommandStarted { name, begun } => self.on_command_started(from.id, &name, begun),
+            ToRoot::CommandFinished { id, outcome, exit_code } => {
+                self.on_command_finished(from.id, id, outcome, exit_code)
+            }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
             ToRoot::CommandsStopped => self.on_commands_stopped(from.id),
             ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),

@@ -2,7 +2,7 @@
 
 use super::{Coordinator, Directive};
 use crate::wire::FromRoot;
-use crate::{Action, Event, Outcome, Peer, Status, Time};
+use crate::{Action, CommandEnding, Event, Outcome, Peer, Status, Time};
 use offshoot_fleet::{Decision, EngineId, Notice, Order, Past, Want};
 use std::collections::BTreeSet;
 
@@ -238,14 +238,17 @@ impl Coordinator {
         wants.into_iter().for_each(|want| self.on_unwant(engine, want));
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
+        if lost.is_none() && member.parent.is_some() {
+            self.expect_departure(engine);
+        }
+        if !self.departing.contains_key(&engine) {
+            self.finish_commands_on(engine, if lost.is_some() { CommandEnding::Lost } else { CommandEnding::Stopped });
+        }
         if member.subgraph.is_some() || (lost.is_some() && member.parent.is_some()) {
             self.outbox.act(Action::Event(match lost.clone() {
                 Some(reason) => Event::EngineLost { engine, reason },
                 None => Event::EngineFinished { engine },
             }));
-        }
-        if lost.is_none() && member.parent.is_some() {
-            self.expect_departure(engine);
         }
         if self.departing.contains_key(&engine) {
             return self.tell(member.peer, FromRoot::StopCommands);

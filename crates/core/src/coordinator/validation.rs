@@ -40,6 +40,7 @@ impl Coordinator {
             | ToRoot::Unfreeze { .. }
             | ToRoot::Secrets { .. }
             | ToRoot::CommandStarted { .. }
+            | ToRoot::CommandFinished { .. }
             | ToRoot::Log { .. }
             | ToRoot::CommandsStopped
             | ToRoot::Redone(_)

@@ -7,13 +7,13 @@ use crate::checkpoints::{Cut, End, Pos};
 use crate::execution::Execution;
 use crate::plan::Contents;
 use crate::streams::Next;
-use crate::wire::ToRoot;
-use crate::{Action, CommandOrder, Outcome, Status, Time};
+use crate::wire::{Begun, ToRoot};
+use crate::{Action, CommandEnding, CommandOrder, Outcome, Status, Time};
 use bytes::Bytes;
 use offshoot_fleet::Milestone;
 use offshoot_graph::{
-    Command, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure, Op, OptionKind, Piece,
-    Value, eval, item,
+    CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Failure, OnFailure,
+    Op, OptionKind, Piece, Value, eval, item,
 };
 use offshoot_treatment::Fault;
 
@@ -70,6 +70,10 @@ pub(crate) struct CommandRun {
     working_since: Option<Time>,
     /// How it ended, while an input is still draining.
     exit: Option<Exit>,
+    /// If it is an errand for the cache. Only a hit counts as a command that has started.
+    errand: Option<CacheTask>,
+    /// Whether the root has heard that it started, and not yet how it ended.
+    is_announced: bool,
 }
 
 impl CommandRun {
@@ -79,6 +83,10 @@ impl CommandRun {
 
     pub(super) fn has_exited(&self) -> bool {
         matches!(self.stage, Stage::Exited)
+    }
+
+    pub(super) fn is_mere_errand(&self) -> bool {
+        self.errand.is_some() && !self.has_started()
     }
 
     fn is_spawned(&self) -> bool {
@@ -118,12 +126,17 @@ impl Execution {
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
         spec.held = spec.once || spec.live || !self.has_turn(id);
         spec.reports_exit = self.is_in_lane(id);
+        if let Some(errand) = &mut spec.errand {
+            (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
+        }
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
         let waits = self.nodes[id].step().contents.has(Contents::CLAIMED_ON_INPUT);
         let piped = piped.filter(|_| waits).map(|(input, _)| input).collect();
         let run = CommandRun {
             piped,
+            errand: spec.errand.as_ref().map(|errand| errand.task),
+            is_announced: false,
             id: self.outbox.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
@@ -192,7 +205,7 @@ impl Execution {
         let Stage::AwaitingSecrets(spec) = std::mem::replace(&mut run.stage, Stage::LayingOut) else {
             unreachable!("it is spawned once")
         };
-        if !spec.held {
+        if !spec.held && spec.errand.is_none() {
             self.note_start(id);
         }
         self.report_milestone(id, Milestone::Began);
@@ -203,7 +216,31 @@ impl Execution {
     fn note_start(&mut self, id: NodeId) {
         self.command(id).stage = Stage::Started;
         (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
-        self.begin_log(id);
+        self.command(id).is_announced = true;
+        let is_kept = matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Cache));
+        let begun = Begun {
+            id: self.command(id).id,
+            name: self.node_name(id),
+            cached_on: is_kept.then(offshoot_graph::platform),
+        };
+        self.begin_log(id, Some(begun));
+    }
+
+    fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
+        let run = self.command(id);
+        let (outcome, exit_code) = match *outcome {
+            CommandOutcome::Accepted(code) if run.errand.is_some() => (CommandEnding::Cached, Some(code)),
+            CommandOutcome::Accepted(code) => (CommandEnding::Succeeded, Some(code)),
+            CommandOutcome::Rejected(code) | CommandOutcome::TimedOut(code) => (CommandEnding::Failed, Some(code)),
+            CommandOutcome::Lost => (CommandEnding::Lost, None),
+            CommandOutcome::Failed(_) | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_) => {
+                (CommandEnding::Failed, None)
+            }
+        };
+        if std::mem::take(&mut run.is_announced) {
+            let id = run.id;
+            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, exit_code });
+        }
     }
 
     /// The command's name, with that of the step that it has reached.
@@ -215,9 +252,9 @@ impl Execution {
         }
     }
 
-    fn begin_log(&mut self, id: NodeId) {
+    fn begin_log(&mut self, id: NodeId, begun: Option<Begun>) {
         let name = self.step_name(id);
-        self.outbox.tell_root(ToRoot::CommandStarted { name });
+        self.outbox.tell_root(ToRoot::CommandStarted { name, begun });
     }
 
     fn log(&mut self, id: NodeId, text: Bytes) {
@@ -270,6 +307,7 @@ impl Execution {
     /// It is remembered until it is gone, since `finally` waits for that. Without a name, what it prints is dropped.
     fn stop_command(&mut self, id: u64, name: Option<String>) {
         self.stopped_commands.insert(id, name);
+        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome: CommandEnding::Stopped, exit_code: None });
         self.outbox.act(Action::Command { id, order: CommandOrder::Stop });
     }
 
@@ -425,6 +463,10 @@ impl Execution {
         self.commands.get(&command).copied().into_iter().for_each(|id| self.follow_rollbacks(id));
         let Some(&id) = self.commands.get(&command) else { return };
         match event {
+            CommandEvent::Ready if self.command(id).errand.is_some() => {
+                self.note_start(id);
+                self.report_milestone(id, Milestone::Began);
+            }
             CommandEvent::Ready => self.command(id).stage = Stage::AwaitingInput,
             CommandEvent::Exited => {
                 self.command(id).stage = Stage::Exited;
@@ -441,7 +483,7 @@ impl Execution {
             }
             CommandEvent::Output { output, pieces } => {
                 let out = self.nodes[id].outs[output as usize];
-                let emits = || matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(offshoot_graph::CommandOption::Emit));
+                let emits = || matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Emit));
                 if output == CommandOutput::Files && self.streams.head(out).offset == 0 && !emits() {
                     self.report_milestone(id, Milestone::Delivered);
                 }
@@ -465,10 +507,11 @@ impl Execution {
             CommandEvent::NextStep(status) => {
                 self.command(id).statuses.push(Value::Int(status));
                 self.command(id).last_logged.clear();
-                self.begin_log(id);
+                self.begin_log(id, None);
             }
             CommandEvent::Finished(outcome) => {
                 self.commands.remove(&command);
+                self.note_end(id, &outcome);
                 use CommandOutcome::{Accepted, Failed, Rejected, TimedOut};
                 if !matches!(outcome, Accepted(_) | Rejected(_) | TimedOut(_) | Failed(_)) {
                     return self.on_exit(id, outcome);

@@ -229,7 +229,8 @@ impl Execution {
 
     /// Tells the root how far a command has got. Of an `each`, the first item speaks for all.
     pub(super) fn report_milestone(&mut self, id: NodeId, milestone: Milestone) {
-        if !self.single && self.item_numbers(id).iter().all(|&number| number == 0) {
+        let is_errand = matches!(&self.nodes[id].state, State::Command(run) if run.is_mere_errand());
+        if !self.single && !is_errand && self.item_numbers(id).iter().all(|&number| number == 0) {
             self.outbox.tell_root(ToRoot::Reached { name: self.node_name(id), milestone });
         }
     }
@@ -262,7 +263,9 @@ impl Execution {
         let suffix = format!("/{name}");
         let movable = self.nodes.iter().filter(|&(id, node)| {
             let step = &node.step().node;
-            let placeable = matches!(&step.op, Op::Scope { place, .. } if *place != Place::Root);
+            let placeable = matches!(&step.op, Op::Scope { place, .. } if *place != Place::Root)
+                // Only its commands leave, since only they take what it asks for with them.
+                && (matches!(step.op, Op::Scope { place: Place::Deferred, .. }) || self.deferring(id).is_none());
             let running = matches!(node.state, State::Scope(_)) && !node.done;
             placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
         });

@@ -11,6 +11,7 @@ mod agenda;
 mod builtin;
 mod command;
 mod copies;
+mod deferral;
 mod demand;
 mod each;
 mod evaluator;

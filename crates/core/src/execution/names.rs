@@ -84,7 +84,12 @@ impl Execution {
     }
 
     pub(super) fn body_place(&self, id: NodeId) -> Place {
-        Place { path: self.body_path(id), name: self.node_name(id), items: self.item_numbers(id) }
+        Place {
+            path: self.body_path(id),
+            name: self.node_name(id),
+            items: self.item_numbers(id),
+            needs: self.needs_around(id),
+        }
     }
 
     /// A connection is named after its producer.

@@ -4,7 +4,6 @@ use super::agenda::Task;
 use super::builtin::BuiltinRun;
 use super::command::CommandRun;
 use super::each::Each;
-use super::evaluator::Evaluator;
 use super::frame::frame_bytes;
 use super::scope::Scope;
 use super::values::{Decoded, own_bytes};
@@ -249,10 +248,7 @@ impl Execution {
         if !self.ask_to_begin(id)? {
             return Ok(());
         }
-        let node = &self.nodes[id];
-        let blocks = node.values.iter().map(|decoded| &decoded.value);
-        let variables = self.frames[node.frame].variables.iter().chain(blocks).cloned().collect();
-        let values = Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize };
+        let (node, values) = (&self.nodes[id], self.evaluator(id));
         let plan = node.plan.clone();
         let step = &plan.steps[node.index].node;
         let args = match plan.steps[node.index].duty {

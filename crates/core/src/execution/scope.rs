@@ -4,10 +4,10 @@ use super::evaluator::Evaluator;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::checkpoints::Checkpoint;
 use crate::placement::{HandOffId, Home};
-use crate::plan::{PlanId, is_remote_path};
+use crate::plan::{Contents, PlanId, is_remote_path};
 use crate::streams::StreamId;
 use crate::wire::Premises;
-use offshoot_graph::{Place, Value};
+use offshoot_graph::{Op, Place, Value};
 use offshoot_treatment::Fault;
 
 /// Where a scope runs now.
@@ -51,20 +51,33 @@ impl Execution {
         values: &Evaluator,
     ) -> Result<(), Fault> {
         let home = match place {
-            Place::Root if !self.outbox.is_root() && !is_remote_path(&args) => Home::Root,
-            Place::Engine(needs) if !self.single => Home::Engine(values.needs(needs)?),
-            Place::Pool { needs, size, slots } if !self.single => {
-                let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
-                Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize))
+            Place::Root => (!self.outbox.is_root() && !is_remote_path(&args)).then_some(Home::Root),
+            Place::Deferred => {
+                self.deferring(id).map_or(Ok(None), |outer| self.home_of(outer, &self.evaluator(outer)))?
             }
-            _ => {
-                self.run_here(id, Scope::new(body, args), None);
-                return Ok(());
-            }
+            _ => self.home_of(id, values)?.filter(|_| !self.nodes[id].step().contents.has(Contents::DEFERS)),
+        };
+        let Some(home) = home else {
+            self.run_here(id, Scope::new(body, args), None);
+            return Ok(());
         };
         self.nodes[id].state = State::Scope(Box::new(Scope::new(body, args)));
         self.hand_off(id, home);
         Ok(())
+    }
+
+    /// Where a scope's `on` puts it.
+    fn home_of(&mut self, id: NodeId, values: &Evaluator) -> Result<Option<Home>, Fault> {
+        let plan = self.nodes[id].plan.clone();
+        Ok(match &plan.steps[self.nodes[id].index].node.op {
+            _ if self.single => None,
+            Op::Scope { place: Place::Engine(needs), .. } => Some(Home::Engine(values.needs(needs)?)),
+            Op::Scope { place: Place::Pool { needs, size, slots }, .. } => {
+                let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
+                Some(Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize)))
+            }
+            _ => None,
+        })
     }
 
     pub(super) fn run_here(&mut self, id: NodeId, scope: Scope, branch: Option<u64>) {

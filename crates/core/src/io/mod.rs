@@ -8,7 +8,7 @@ mod settings;
 pub use archive::{Archive, Record};
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
-pub use report::{EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
+pub use report::{CommandEnding, EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
 pub use settings::{Limits, Settings};
 
 use crate::Message;

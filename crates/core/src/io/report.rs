@@ -4,14 +4,64 @@ use offshoot_fleet::EngineId;
 use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
 
-/// The events about engines. Those about outputs come from the sinks' storage.
+/// The events about engines and commands. Those about outputs come from the sinks' storage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
-    EngineRequested { subgraph: String, parent: EngineId, attempt: u32 },
-    EngineStarted { engine: EngineId, parent: EngineId, depth: u32, pid: u32, subgraph: String, attempt: u32 },
-    EngineLost { engine: EngineId, reason: String },
-    EngineFinished { engine: EngineId },
-    SubgraphMoved { subgraph: String, engine: EngineId, reason: MoveReason },
+    EngineRequested {
+        subgraph: String,
+        parent: EngineId,
+        attempt: u32,
+    },
+    EngineStarted {
+        engine: EngineId,
+        parent: EngineId,
+        depth: u32,
+        pid: u32,
+        subgraph: String,
+        attempt: u32,
+    },
+    EngineLost {
+        engine: EngineId,
+        reason: String,
+    },
+    EngineFinished {
+        engine: EngineId,
+    },
+    SubgraphMoved {
+        subgraph: String,
+        engine: EngineId,
+        reason: MoveReason,
+    },
+    /// `cached_on` is its engine's system and processor, if its result is to be kept in the cache.
+    CommandStarted {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+        cached_on: Option<String>,
+    },
+    CommandFinished {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+        outcome: CommandEnding,
+        exit_code: Option<i64>,
+        seconds: f64,
+    },
+}
+
+/// How an attempt at a command ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CommandEnding {
+    /// Its status was accepted.
+    Succeeded,
+    Failed,
+    /// The run had no more use for it.
+    Stopped,
+    /// With its engine, or with the cache's entry.
+    Lost,
+    /// Its result was taken from the cache.
+    Cached,
 }
 
 /// Why a running subgraph left an engine that is sound.

@@ -43,6 +43,10 @@ impl Contents {
     pub const SEARCH: Self = Self(1 << 21);
     /// A caught command with an input. It takes back what it has printed if that fails.
     pub const TAKES_BACK: Self = Self(1 << 22);
+    /// A `cache: true` command, or an errand for one.
+    pub const CACHED: Self = Self(1 << 28);
+    /// Only of a step itself: a hand-off that waits for a miss.
+    pub const DEFERS: Self = Self(1 << 29);
 
     /// Whether it holds any of `kinds`.
     pub fn has(self, kinds: Self) -> bool {
@@ -97,6 +101,12 @@ impl<'a> Inventory<'a> {
         self.graphs.push(self.of(op));
     }
 
+    /// Registers the next graph, whose own bodies are known.
+    pub fn add_graph(&mut self, graph: &Graph) {
+        let ops = graph.nodes.iter().map(|node| self.of(&node.op).with(self.risks(node), true));
+        self.graphs.push(ops.fold(Contents::default(), |all, one| all.with(one, true)));
+    }
+
     pub fn role(&self, op: &Op) -> Role {
         let Op::Builtin { name, .. } = op else { return Role::Pure };
         self.registry.get(name).map_or(Role::Pure, |builtin| builtin.role)
@@ -139,11 +149,13 @@ impl<'a> Inventory<'a> {
                 .with(Contents::UNREPEATABLE, !command.has(Repeatable) || command.has(Once))
                 // Its failure is then part of its output, and one attempt may fail where the next doesn't.
                 .with(Contents::UNREPEATABLE, command.on_failure == OnFailure::KeepGoing)
+                // A hit may be followed by a miss.
+                .with(Contents::UNREPEATABLE.with(Contents::CACHED, true), command.is_cached())
                 .with(Contents::ONCE, command.has(Once))
                 .with(Contents::CLAIMED_ON_INPUT, command.has(Once) && !self.is_interactive)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::RETRIES, command.has(Retries)),
-            Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => {
+            Op::Scope { place: Place::Engine(_) | Place::Pool { .. } | Place::Deferred, .. } => {
                 inside.with(Contents::HAND_OFF, !self.single)
             }
             Op::Each { .. } => inside.with(Contents::EACH, true),

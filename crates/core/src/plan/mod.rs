@@ -4,6 +4,7 @@
 //! of it by data or by control. Steps joined by nondeterministic connections form a *group*, which is acknowledged as
 //! one. A group that reaches outside its graph is *open*: there the whole graph counts as one member of a larger group.
 
+mod caching;
 mod contents;
 mod groups;
 mod opening;

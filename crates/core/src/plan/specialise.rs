@@ -2,10 +2,10 @@
 
 use super::contents::Inventory;
 use super::rewrite::Draft;
-use super::{Contents, Duty, Plan, PlanId, Step, Wire, groups, reads, risks, settling};
+use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, groups, reads, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a graph's surroundings mean for its plan.
@@ -24,6 +24,8 @@ struct Context {
     /// `None` for an output that nobody reads.
     outputs: Vec<Option<Use>>,
     is_copier: bool,
+    /// Whether the nearest hand-off around it waits for a miss.
+    is_deferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +56,8 @@ struct Planner<'a> {
     /// The program's graphs, and then wrappers.
     graphs: Vec<Graph>,
     first_wrapper: usize,
+    /// Those among the wrappers that stand for parts of a cached command. They are planned like the program's own.
+    cache_graphs: BTreeSet<GraphId>,
     file_form: offshoot_graph::FileForm,
     inventory: Inventory<'a>,
     ids: BTreeMap<(GraphId, Context), PlanId>,
@@ -66,8 +70,9 @@ struct Planner<'a> {
 pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
     let (first_wrapper, file_form) = (program.graphs.len(), program.file_form);
-    let (ids, wanted, copiers) = Default::default();
-    let mut planner = Planner { graphs: program.graphs, first_wrapper, file_form, inventory, ids, wanted, copiers };
+    let (ids, wanted, copiers, cache_graphs) = Default::default();
+    let mut planner =
+        Planner { graphs: program.graphs, first_wrapper, cache_graphs, file_form, inventory, ids, wanted, copiers };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
         planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
@@ -87,6 +92,18 @@ impl Planner<'_> {
             self.wanted.push(key.clone());
             self.wanted.len() as PlanId - 1
         })
+    }
+
+    fn is_wrapper(&self, id: GraphId) -> bool {
+        id as usize >= self.first_wrapper && !self.cache_graphs.contains(&id)
+    }
+
+    fn add_cache_graph(&mut self, graph: Graph) -> GraphId {
+        let id = self.graphs.len() as GraphId;
+        self.inventory.add_graph(&graph);
+        self.graphs.push(graph);
+        self.cache_graphs.insert(id);
+        id
     }
 
     fn specialise(&mut self, id: GraphId, context: &Context) -> Plan {
@@ -138,7 +155,7 @@ impl Planner<'_> {
             output_producers: vec![],
             digest: 0,
         };
-        if (id as usize) < self.first_wrapper {
+        if !self.is_wrapper(id) {
             self.add_settling(&mut plan, &demands, variables);
         }
         groups::find(&mut plan);
@@ -186,7 +203,7 @@ impl Planner<'_> {
         let variables = context.args + draft.graph.values.len() as u32;
         let mut uses = context.outputs.iter();
         draft.graph.outputs.retain(|_| uses.next().is_some_and(Option::is_some));
-        if id as usize >= self.first_wrapper {
+        if self.is_wrapper(id) {
             let is_sink = self.inventory.of(&draft.graph.nodes[0].op).has(Contents::SINK);
             if is_sink && !context.blanket && !context.nondeterministic_inputs.contains(&true) {
                 draft.gate_result(variables);
@@ -194,6 +211,10 @@ impl Planner<'_> {
             return draft;
         }
         draft.drop_unread_guards();
+        if !self.cache_graphs.contains(&id) {
+            let place = if context.is_deferred { Place::Deferred } else { Place::Here };
+            caching::expand(&mut draft, variables, &place, &mut |graph| self.add_cache_graph(graph));
+        }
         draft.separate_ports();
         let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
         for node in std::mem::take(&mut draft.graph.nodes) {
@@ -297,6 +318,12 @@ impl Planner<'_> {
     fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], outer: &Context) -> Step {
         let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
         let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires);
+        let defers = match node.op {
+            Op::Scope { body, place: Place::Engine(_) | Place::Pool { .. } } => {
+                Some(contents.has(Contents::CACHED) && offshoot_graph::waits_for_miss(&self.graphs, body))
+            }
+            _ => None,
+        };
         let composite = super::bodies(&node.op).next().is_some();
         let nondeterministic_blocks = node.blocks.iter().any(|&wire| wires[wire as usize].nondeterministic);
         let nondeterministic_in = blanket || reads(&node).any(|wire| wires[wire as usize].nondeterministic);
@@ -345,6 +372,7 @@ impl Planner<'_> {
                     || matches!(node.op, Op::Each { stop_early, .. } if stops(stop_early) && !node.outputs.is_empty()),
                 outputs: uses,
                 is_copier: false,
+                is_deferred: defers.unwrap_or(outer.is_deferred),
             };
             self.plan_bodies(&mut node, context, wires);
         }
@@ -354,7 +382,7 @@ impl Planner<'_> {
         Step {
             node,
             duty: Duty::Own,
-            contents,
+            contents: contents.with(Contents::DEFERS, defers == Some(true)),
             acknowledges,
             nondeterministic,
             nondeterministic_blocks,

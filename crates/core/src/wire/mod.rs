@@ -8,11 +8,11 @@ mod shallow;
 pub(crate) use lending::{ChunkName, Loan, Note};
 
 use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
-use crate::io::{MoveReason, Outcome, Part, Peer, Time};
+use crate::io::{CommandEnding, MoveReason, Outcome, Part, Peer, Time};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
 use offshoot_fleet::{EngineId, Milestone, Want};
-use offshoot_graph::{Piece, Value};
+use offshoot_graph::{Needs, Piece, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -60,7 +60,8 @@ impl Body {
     pub fn concerns_log(&self) -> bool {
         matches!(
             self,
-            Self::ToRoot(ToRoot::Log { .. } | ToRoot::CommandsStopped) | Self::FromRoot(FromRoot::Logged { .. })
+            Self::ToRoot(ToRoot::Log { .. } | ToRoot::CommandFinished { .. } | ToRoot::CommandsStopped)
+                | Self::FromRoot(FromRoot::Logged { .. })
         )
     }
 }
@@ -231,6 +232,17 @@ pub(crate) struct Place {
     pub name: String,
     /// The numbers of the enclosing items, outermost first.
     pub items: Vec<u64>,
+    /// What the nearest hand-off asks for, if the graph holds a cached command.
+    pub needs: Option<Needs>,
+}
+
+/// An attempt at a command that has just started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Begun {
+    pub id: u64,
+    pub name: String,
+    /// As in [`crate::Event::CommandStarted`].
+    pub cached_on: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -393,6 +405,13 @@ pub(crate) enum ToRoot {
     /// An attempt at a command, or at one of its steps, begins.
     CommandStarted {
         name: String,
+        /// Unless it is a later step.
+        begun: Option<Begun>,
+    },
+    CommandFinished {
+        id: u64,
+        outcome: CommandEnding,
+        exit_code: Option<i64>,
     },
     Log {
         id: u64,

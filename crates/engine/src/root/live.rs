@@ -1,7 +1,7 @@
 //! Puts a root together, and takes it apart in the order that leaves nothing behind.
 
 use super::control::Control;
-use super::events::EventFile;
+use super::events::{EventFile, Events, Line};
 use super::logs::{LogWriter, Printed};
 use super::records::Records;
 use super::tenure::{Loss, Watch};
@@ -9,6 +9,7 @@ use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
+use offshoot_cache::{Desk, Hooks};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run, Setup, Status};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
@@ -72,6 +73,7 @@ impl Live {
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let past = launch.past.filter(|_| forecast.can_learn());
         past.iter().for_each(|past| forecast.recall(past.load()));
+        let cache = open_cache(launch.cache, &folder, &driver, &root.events);
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup {
             me,
@@ -104,7 +106,7 @@ impl Live {
         let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
         let control = control.map_err(cannot("open the control endpoint"))?;
         offshoot_run::Ending::forget(&root.state);
-        let ports = Ports::new(client, root.events.clone(), journal, log);
+        let ports = Ports::new(cache, client, root.events.clone(), journal, log);
         Ok((
             Self { driver, local, control, writers, tenure, secrets, is_served: launch.is_served, has_finally, past },
             Wiring { core, network, runner, root: Some(ports) },
@@ -133,7 +135,7 @@ impl Live {
         if outcome.status != Status::Succeeded {
             offshoot_s3::limits::stop_waiting();
         }
-        let client = ports.expect("this is the root").into_client();
+        let (client, cache) = ports.expect("this is the root").into_parts();
         let engines = async {
             network.flush(FLUSH_WAIT_MAX).await;
             drop(network);
@@ -143,6 +145,7 @@ impl Live {
             .runtime()
             .block_on(async { tokio::join!(runner.shutdown(loss.is_none()), engines, control.close()) });
         drop(local);
+        cache.close();
         let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
         if let Some(Err(error)) = past.zip(core.experience(is_whole)).map(|(file, past)| file.save(past)) {
             crate::warn(format!("cannot keep this run's durations in the cache: {error}"));
@@ -226,6 +229,16 @@ fn conclude(driver: &Driver, store: &Arc<Store>, tenure: &Watch, id: u64, health
     if spawn("conclude", driver, work.clone()).is_err() {
         work(driver.clone());
     }
+}
+
+fn open_cache(settings: offshoot_cache::Settings, scratch: &Path, driver: &Driver, events: &Events) -> Desk {
+    let (driver, events) = (driver.clone(), events.clone());
+    let hooks = Hooks {
+        event: Box::new(move |id, event| driver.hand_in([Input::Command { id, event }])),
+        missed: Box::new(move |name, reason| events.add(Line::CacheMissed { name, reason })),
+        warn: crate::warn,
+    };
+    Desk::new(settings, scratch.into(), hooks)
 }
 
 /// Neither the client nor a local orchestrator does anything before the first order.

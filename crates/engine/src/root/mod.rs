@@ -67,6 +67,7 @@ pub struct Launch {
     pub echo: Box<dyn std::io::Write + Send>,
     /// Where the durations of its earlier runs are.
     pub past: Option<offshoot_run::cache::PastFile>,
+    pub cache: offshoot_cache::Settings,
     /// A service started this root, and acts on how it ends.
     pub is_served: bool,
     /// The run is to end like this, and only its `finally` is to run.

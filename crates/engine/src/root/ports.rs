@@ -3,6 +3,7 @@
 use super::events::Events;
 use super::logs::Printed;
 use bytes::Bytes;
+use offshoot_cache::Desk;
 use offshoot_core::{Event, JournalOrder, Reply};
 use offshoot_fleet::Order;
 use offshoot_orchestrator::Client;
@@ -12,6 +13,7 @@ use tokio::sync::oneshot;
 
 /// A queue whose thread has stopped has already reported why, so sending to it can fail unheard.
 pub struct Ports {
+    pub cache: Desk,
     client: Client,
     events: Events,
     journal: Sender<JournalOrder>,
@@ -21,8 +23,14 @@ pub struct Ports {
 }
 
 impl Ports {
-    pub fn new(client: Client, events: Events, journal: Sender<JournalOrder>, log: Sender<Printed>) -> Self {
-        Self { client, events, journal, log, askers: HashMap::new(), requests: 0 }
+    pub fn new(
+        cache: Desk,
+        client: Client,
+        events: Events,
+        journal: Sender<JournalOrder>,
+        log: Sender<Printed>,
+    ) -> Self {
+        Self { cache, client, events, journal, log, askers: HashMap::new(), requests: 0 }
     }
 
     pub fn order(&self, order: Order) {
@@ -34,10 +42,12 @@ impl Ports {
     }
 
     pub fn event(&self, event: Event) {
+        self.cache.see_event(&event);
         self.events.add(event.into());
     }
 
     pub fn log(&self, id: u64, name: String, attempt: u32, text: Bytes) {
+        self.cache.see_log(&name, &text);
         _ = self.log.send(Printed { id, name, attempt, text });
     }
 
@@ -53,7 +63,7 @@ impl Ports {
     }
 
     /// Closes the queues, so that their threads finish.
-    pub fn into_client(self) -> Client {
-        self.client
+    pub fn into_parts(self) -> (Client, Desk) {
+        (self.client, self.cache)
     }
 }

@@ -130,7 +130,12 @@ impl<'a> Walk<'a> {
                 let items = Items { width: count(variables, width)?, are_files: is_of_files };
                 self.each(*body, context, items, args, &inputs, demand)
             }
-            Op::Scope { body, place: Place::Here | Place::Root } => self.graph(*body, context, args, inputs, demand),
+            Op::Scope { body, place: Place::Here | Place::Root | Place::Deferred } => {
+                self.graph(*body, context, args, inputs, demand)
+            }
+            Op::Scope { body, .. } if offshoot_graph::waits_for_miss(&self.program.graphs, *body) => {
+                self.graph(*body, context, args, inputs, demand)
+            }
             Op::Scope { body, place: Place::Engine(needs) } => {
                 let (site, inner, outputs) = self.hand_off(*body, context, variables.needs(needs)?, args, inputs);
                 demand.add_engine(site, inner);

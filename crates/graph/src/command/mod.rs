@@ -1,9 +1,11 @@
 //! A command: as it is compiled, as one attempt at it is specified, and what its runner reports.
 
+mod errand;
 mod events;
 mod kinds;
 mod options;
 
+pub use errand::{CacheErrand, CacheTask, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::OptionKind;
 pub use options::{CommandOption, CommandSpec, OptionRow};
@@ -29,6 +31,8 @@ pub struct Command {
     pub on_failure: OnFailure,
     /// Of the files that it keeps.
     pub kept_form: FileForm,
+    /// Never written by the compiler: it only asks the cache about the command that the rest describes.
+    pub errand: Option<CacheErrand>,
 }
 
 /// What becomes of a command that fails, after its retries.
@@ -47,9 +51,15 @@ impl Command {
         self.options.contains_key(&option)
     }
 
-    /// Whether it may accept every status.
+    /// Whether it may accept every status, and so be stopped with its readers. The cache reads to the end.
     pub fn may_be_unchecked(&self) -> bool {
-        self.options.get(&CommandOption::Check).is_some_and(|check| !matches!(check, Expr::List(_)))
+        !self.is_cached()
+            && self.options.get(&CommandOption::Check).is_some_and(|check| !matches!(check, Expr::List(_)))
+    }
+
+    /// Whether it has `cache: true`, or is an errand for one that has.
+    pub fn is_cached(&self) -> bool {
+        self.has(CommandOption::Cache) || self.errand.is_some()
     }
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
@@ -80,6 +90,7 @@ impl Command {
             later_steps,
             scripts: self.scripts.clone(),
             kept_form: self.kept_form,
+            errand: self.errand.clone(),
             ..CommandSpec::default()
         };
         for &option in CommandOption::ALL {
@@ -133,6 +144,7 @@ mod tests {
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,
             kept_form: FileForm::default(),
+            errand: None,
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))
     }
@@ -157,7 +169,7 @@ mod tests {
     #[test]
     fn the_key_has_only_what_can_change_the_result() {
         let key = |options: &[_]| specified(options).unwrap().keyed();
-        assert_eq!(key(&[(Retries, Value::Int(2)), (Log, Value::Bool(true))]), key(&[]));
+        assert_eq!(key(&[(Retries, Value::Int(2)), (Repeatable, Value::Bool(true))]), key(&[]));
         assert_ne!(key(&[(Keep, texts(&["out"]))]), key(&[]));
     }
 }

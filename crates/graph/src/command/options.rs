@@ -12,7 +12,7 @@ pub struct OptionRow {
     pub name: &'static str,
     /// Its type, its default, and whether it must be a literal.
     pub kind: OptionKind,
-    /// Whether it can change what the command gives. If so, it is part of the cache's key.
+    /// Whether it can change what the command gives or logs. If so, it is part of the cache's key.
     pub keyed: bool,
     /// The options that it can't be used with, and why. One row of the two says so.
     pub conflicts: &'static [(CommandOption, &'static str)],
@@ -63,6 +63,8 @@ macro_rules! options {
             pub reports_exit: bool,
             /// Of the files that it keeps.
             pub kept_form: crate::FileForm,
+            /// If so, nothing is run: it is for the root's cache.
+            pub errand: Option<crate::CacheErrand>,
             $(#[doc = $doc] pub $field: held::$kind,)*
         }
 
@@ -119,7 +121,7 @@ options! {
         "`true` for an outside effect, which must never happen twice."
     After after: Blocks, keyed: false,
         "It starts once these have arrived. Another command stands for its `status`."
-    Log log: Switch, keyed: false,
+    Log log: Switch, keyed: true,
         "`true` logs `stdout` even if it is read. `stderr` is always logged."
     KeepOptional keep_optional: Globs, keyed: true,
         "Like `keep`, but these may match nothing."
@@ -129,4 +131,6 @@ options! {
         "Numbered files that come out as `files` while it still runs, before those of `keep`."
     Expect expect: Duration, keyed: false,
         "About how long it takes. It affects only when engines are asked for."
+    Cache cache: Flag, keyed: false, not_with(Once, "may be skipped"), not_with(Live, "may be skipped"),
+        "`true` takes its result from an earlier run that gave it the same things. It starts once its inputs have ended."
 }

@@ -40,6 +40,7 @@ impl Checker<'_> {
             secrets,
             on_failure: OnFailure::EndRun,
             kept_form: Default::default(),
+            errand: None,
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());

@@ -25,7 +25,7 @@ pub fn rename(expr: &mut Expr, new_name: &mut impl FnMut(u32) -> u32) {
 pub fn expressions(node: &mut Node) -> Vec<&mut Expr> {
     let mut found: Vec<_> = node.args.iter_mut().collect();
     match &mut node.op {
-        Op::Value | Op::Builtin { .. } | Op::Scope { place: Place::Here | Place::Root, .. } => {}
+        Op::Value | Op::Builtin { .. } | Op::Scope { place: Place::Here | Place::Root | Place::Deferred, .. } => {}
         Op::Scope { place: Place::Engine(needs), .. } => found.extend(needed(needs)),
         Op::Scope { place: Place::Pool { needs, size, slots }, .. } => found.extend(needed(needs).chain([size, slots])),
         Op::If { condition: expr, .. } | Op::Each { width: expr, .. } => found.push(expr),

@@ -207,7 +207,7 @@ fn title(node: &Node) -> String {
 
 fn place_text(place: &Place) -> String {
     let (kind, needs, own) = match place {
-        Place::Here | Place::Root => return String::new(),
+        Place::Here | Place::Root | Place::Deferred => return String::new(),
         Place::Engine(needs) => ("engine", needs, Vec::new()),
         Place::Pool { needs, size, slots } => ("pool", needs, vec![("size", Some(size)), ("slots", Some(slots))]),
     };

@@ -21,6 +21,7 @@ pub fn render(report: &Report) -> String {
     let engines = if let Phase::Running(engines) = &report.phase { &engines[..] } else { &[] };
     run["status"] = report.phase.name().into();
     run["engines"] = engines.iter().map(engine).collect();
+    run["cache"] = report.cache.to_json();
     let whole = Whole { run, outputs: report.outputs.iter().map(Output::from).collect() };
     serde_json::to_string(&whole).expect("a status is plain data") + "\n"
 }

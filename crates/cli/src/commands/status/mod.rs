@@ -1,5 +1,6 @@
 //! `offshoot status`: what a run has saved, and what it is doing.
 
+mod cache;
 mod json;
 mod text;
 
@@ -23,6 +24,7 @@ pub struct Args {
 struct Report {
     phase: Phase,
     outputs: Vec<OutputStatus>,
+    cache: cache::Lookups,
 }
 
 enum Phase {
@@ -56,6 +58,7 @@ pub fn run(args: Args) -> Result {
         _ if is_live => Phase::Silent("it is ending".into()),
         _ => Phase::Interrupted,
     };
-    let report = Report { phase, outputs: offshoot_storage::outputs(state).map_err(Error::invalid)? };
+    let cache = cache::Lookups::read(&offshoot_engine::Root::events_path(state));
+    let report = Report { phase, cache, outputs: offshoot_storage::outputs(state).map_err(Error::invalid)? };
     crate::print(if args.json { json::render(&report) } else { text::render(&report, state) })
 }

@@ -20,6 +20,7 @@ pub fn render(report: &Report, state: &Path) -> String {
     };
     lines.push(if report.outputs.is_empty() { "\nOutputs: none" } else { "\nOutputs:" }.into());
     lines.extend(report.outputs.iter().map(output));
+    lines.extend(report.cache.lines());
     if let Phase::Running(engines) = &report.phase {
         lines.push("\nEngines:".into());
         tree(engines, &mut lines);

@@ -31,6 +31,8 @@ fn every_event_has_its_fields() {
         ("engine_started", "attempt depth engine event parent pid subgraph time"),
         ("engine_lost", "engine event reason time"),
         ("engine_finished", "engine event time"),
+        ("command_started", "attempt engine event name time"),
+        ("command_finished", "attempt engine event name outcome seconds time"),
         ("output_progress", "bytes event path time"),
         ("output_acknowledged", "bytes complete event path time"),
         ("run_finished", "bytes_redone engine_seconds event message status time"),
@@ -59,12 +61,50 @@ fn an_engine_is_requested_then_started_by_its_parent_then_ended_once() {
                 && it["parent"] == engine.parent
         });
         assert!(request.is_some() && request < start, "{engine:?}");
-        let ends = |it: &Value| it["engine"] == engine.engine && it["event"] != "engine_started";
+        let ends = |it: &Value| {
+            it["engine"] == engine.engine && (it["event"] == "engine_lost" || it["event"] == "engine_finished")
+        };
         assert!(start < position(&ends) && events.all.iter().filter(|it| ends(it)).count() == 1, "{engine:?}");
         let parent = events.started().into_iter().find(|parent| parent.engine == engine.parent);
         assert_eq!(engine.depth, parent.map_or(0, |parent| parent.depth) + 1);
     }
     assert_eq!(events.of("run_finished"), [events.all.last().unwrap()]);
+}
+
+#[test]
+fn each_attempt_at_a_command_starts_and_finishes_once() {
+    let endings = |events: &Events| {
+        let attempts = |kind| {
+            let mut all = Vec::from_iter(
+                events.of(kind).iter().map(|it| ["name", "attempt", "engine"].map(|field| it[field].to_string())),
+            );
+            all.sort();
+            all
+        };
+        assert_eq!(attempts("command_started"), attempts("command_finished"));
+        let ending = |it: &Value| {
+            format!("{} {} {} {}", it["name"], it["attempt"], it["outcome"], it["exit_code"]).replace('"', "")
+        };
+        let mut all = Vec::from_iter(events.of("command_finished").into_iter().map(ending));
+        all.sort();
+        all
+    };
+    let expected = ["[0]/encode/sh 1 succeeded 0", "[1]/encode/sh 1 lost null", "[1]/encode/sh 2 succeeded 0"];
+    assert_eq!(endings(&run_with_a_loss()), expected.map(|ending| format!("movie{ending}")));
+
+    for place in ["", "on engine()"] {
+        let body = format!(
+            "let a = sh(\"hold never\") {place}\nlet b = steps((x: \"hold go\", y: \"exit 7\"), retries: 1) {place}"
+        );
+        let folder = Folder::new();
+        let mut run = folder.start_body(&body, "");
+        run.until_held("never", 1);
+        folder.release("go");
+        assert_eq!(
+            endings(&run.ends("failed").events),
+            ["a/sh 1 stopped null", "b/steps 1 failed 7", "b/steps 2 failed 7"]
+        );
+    }
 }
 
 #[test]

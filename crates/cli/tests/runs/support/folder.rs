@@ -143,6 +143,11 @@ impl Folder {
         Run::start(self, state, &format!("run {program} --state {state} {words}"))
     }
 
+    pub fn start_file(&self, program: &str, words: &str) -> Run<'_> {
+        let state = self.fresh_name("state");
+        Run::start(self, &state, &format!("run {program} --state {state} {words}"))
+    }
+
     /// Starts a `main` with this body.
     pub fn start_body(&self, body: &str, options: &str) -> Run<'_> {
         self.start(&format!("treatment main() {{\n{body}\n}}\n"), options)

@@ -1,6 +1,6 @@
 //! The events' format.
 
-use offshoot_core::{EngineId, Event, MoveReason, Outcome, Status};
+use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Outcome, Status};
 use serde::Serialize;
 use std::time::SystemTime;
 
@@ -33,6 +33,23 @@ pub enum Line {
         engine: EngineId,
         reason: MoveReason,
     },
+    CommandStarted {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+    },
+    CommandFinished {
+        name: String,
+        attempt: u32,
+        engine: EngineId,
+        outcome: CommandEnding,
+        exit_code: Option<i64>,
+        seconds: f64,
+    },
+    CacheMissed {
+        name: String,
+        reason: String,
+    },
     OutputProgress {
         path: String,
         bytes: u64,
@@ -64,6 +81,10 @@ impl From<Event> for Line {
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
+            Event::CommandStarted { name, attempt, engine, .. } => Self::CommandStarted { name, attempt, engine },
+            Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds } => {
+                Self::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }
+            }
         }
     }
 }

@@ -1,0 +1,176 @@
+//! What an entry is filed under: a digest of each thing that the program gives the command, by its name.
+
+use offshoot_graph::{CacheErrand, CommandSpec};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub type Digest = [u8; 32];
+
+/// It is saved beside the entries, to say what has changed at the next miss.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Key(BTreeMap<String, Digest>);
+
+/// What a key has besides the command itself.
+pub struct Circumstances<'a> {
+    pub scope: &'a str,
+    pub platform: &'a str,
+    /// The digest of each input.
+    pub inputs: &'a [String],
+    /// Random and the cache's own, if the command has secrets. Without it, no guess at one can be tried on a key.
+    pub salt: Digest,
+}
+
+fn fields(spec: &CommandSpec) -> Map<String, Value> {
+    match json!(spec) {
+        Value::Object(fields) => fields,
+        _ => unreachable!("it is a struct"),
+    }
+}
+
+impl Key {
+    pub fn new(spec: &CommandSpec, errand: &CacheErrand, around: &Circumstances<'_>) -> Self {
+        // What has its default is left out, so that a new option changes no key.
+        let (mut parts, defaults) = (fields(&spec.keyed()), fields(&CommandSpec::default()));
+        parts.retain(|name, value| defaults.get(name) != Some(value));
+        for (option, digest) in spec.inputs().iter().zip(around.inputs) {
+            let part = parts.entry(option.row().name).or_insert(Value::Null);
+            *part = json!([part.take(), digest]);
+        }
+        // The log hides secrets, and has `stdout` if that is unread.
+        let others = [
+            ("secrets", json!(spec.secrets)),
+            ("read", json!(errand.outputs)),
+            ("engine", json!(errand.needs)),
+            ("platform", json!(around.platform)),
+            ("scope", json!(around.scope)),
+        ];
+        let mut hashers: BTreeMap<String, blake3::Hasher> = BTreeMap::new();
+        for (name, value) in
+            parts.iter().map(|(name, value)| (&**name, value)).chain(others.iter().map(|(name, value)| (*name, value)))
+        {
+            let hasher = hashers.entry(known_as(name)).or_insert_with(|| blake3::Hasher::new_keyed(&around.salt));
+            serde_json::to_writer(hasher, &(name, value)).expect("it is plain data");
+        }
+        Self(hashers.into_iter().map(|(name, hasher)| (name, hasher.finalize().into())).collect())
+    }
+
+    pub fn digest(&self) -> Digest {
+        blake3::derive_key("offshoot cache results 1", json!(self).to_string().as_bytes())
+    }
+
+    pub fn name(&self) -> String {
+        blake3::Hash::from_bytes(self.digest()).to_hex().to_string()
+    }
+
+    /// The parts in which the two differ, as a user knows them.
+    pub fn changes_from<'a>(&'a self, earlier: &'a Self) -> Vec<&'a str> {
+        let names: BTreeSet<&String> = self.0.keys().chain(earlier.0.keys()).collect();
+        names.into_iter().filter(|&name| self.0.get(name) != earlier.0.get(name)).map(String::as_str).collect()
+    }
+}
+
+fn known_as(field: &str) -> String {
+    match field {
+        "argv" | "later_steps" | "scripts" => "the command".into(),
+        "env" | "secrets" => "`env`".into(),
+        "read" | "kept_form" => "what is read of it".into(),
+        "engine" => "what it asks of its engine".into(),
+        "platform" => "the system or processor".into(),
+        option => format!("`{option}`"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use offshoot_graph::{CacheTask, FileForm, Needs};
+
+    #[derive(Clone)]
+    struct Case {
+        spec: CommandSpec,
+        errand: CacheErrand,
+        scope: &'static str,
+        platform: &'static str,
+        inputs: Vec<String>,
+        salt: Digest,
+    }
+
+    fn key_after(change: fn(&mut Case)) -> Key {
+        let spec = CommandSpec {
+            argv: vec!["ab".into(), "c".into()],
+            stdin: true,
+            pipes: vec!["p".into(), "q".into()],
+            env: vec![("A".into(), "b".into())],
+            check: Some(vec![0]),
+            ..CommandSpec::default()
+        };
+        let errand = CacheErrand {
+            task: CacheTask::Fetch,
+            outputs: [true, false, false],
+            steps: vec![],
+            name: "a".into(),
+            needs: None,
+        };
+        let inputs = ["1", "2", "3"].map(String::from).into();
+        let mut case = Case { spec, errand, scope: "", platform: "linux-x86_64", inputs, salt: [0; 32] };
+        change(&mut case);
+        let Case { spec, errand, scope, platform, inputs, salt } = &case;
+        Key::new(spec, errand, &Circumstances { scope, platform, inputs, salt: *salt })
+    }
+
+    #[test]
+    fn all_that_can_change_a_result_gives_a_key_of_its_own() {
+        let changes: &[fn(&mut Case)] = &[
+            |_| {},
+            |it| it.spec.argv = vec!["a".into(), "bc".into()],
+            |it| it.spec.argv = vec!["abc".into()],
+            |it| it.spec.argv.push("".into()),
+            |it| it.spec.argv[1] = b"\xff"[..].into(),
+            |it| it.spec.argv[1] = b"\xfe"[..].into(),
+            |it| it.spec.later_steps = vec![it.spec.argv.split_off(1)],
+            |it| it.spec.scripts = vec![0],
+            |it| it.spec.env[0].1 = "c".into(),
+            |it| it.spec.env[0] = ("Ab".into(), "".into()),
+            |it| it.spec.env.clear(),
+            |it| it.spec.secrets = vec!["b".into()],
+            |it| it.spec.pipes.reverse(),
+            |it| (it.spec.stdin, it.spec.files) = (false, true),
+            |it| it.spec.keep = vec!["x".into()],
+            |it| it.spec.keep_optional = vec!["x".into()],
+            |it| it.spec.emit = vec!["x".into()],
+            |it| it.spec.check = None,
+            |it| it.spec.log = true,
+            |it| it.spec.kept_form = FileForm::Tree,
+            |it| it.inputs[0] = "4".into(),
+            |it| it.inputs[2] = "4".into(),
+            |it| it.inputs.swap(0, 1),
+            |it| it.inputs.swap(1, 2),
+            |it| it.errand.outputs[1] = true,
+            |it| it.errand.needs = Some(Needs::default()),
+            |it| it.errand.needs = Some(Needs { image: Some("a".into()), ..Needs::default() }),
+            |it| it.errand.needs = Some(Needs { tags: vec!["a".into()], ..Needs::default() }),
+            |it| it.errand.needs = Some(Needs { gpus: Some(1), ..Needs::default() }),
+            |it| it.platform = "linux-aarch64",
+            |it| it.scope = "other",
+            |it| it.salt[0] = 1,
+        ];
+        let names: BTreeSet<String> = changes.iter().map(|&change| key_after(change).name()).collect();
+        assert_eq!(names.len(), changes.len());
+    }
+
+    #[test]
+    fn a_commands_place_and_patience_are_no_part_of_it() {
+        let moved = key_after(|it| {
+            (it.errand.name, it.errand.task) = ("b[3]/sh".into(), CacheTask::Keep);
+            (it.spec.retries, it.spec.timeout) = (2, Some(std::time::Duration::MAX));
+        });
+        assert_eq!(moved, key_after(|_| {}));
+    }
+
+    #[test]
+    fn a_miss_can_name_what_changed() {
+        let later = key_after(|it| (it.inputs[0], it.spec.keep) = ("4".into(), vec!["x".into()]));
+        assert_eq!(later.changes_from(&key_after(|_| {})), ["`keep`", "`stdin`"]);
+    }
+}

@@ -1,0 +1,48 @@
+//! The events about commands. Each attempt that starts finishes once, whatever becomes of its engine.
+
+use super::Coordinator;
+use crate::wire::Begun;
+use crate::{Action, CommandEnding, EngineId, Event, Time};
+
+pub(super) struct RunningCommand {
+    name: String,
+    attempt: u32,
+    since: Time,
+}
+
+impl Coordinator {
+    /// `log` is the name of the command, or of the step that it has reached.
+    pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
+        *self.log_attempt(log) += 1;
+        let Some(Begun { id, name, cached_on }) = begun else { return };
+        let attempt = *self.log_attempt(log);
+        self.on_command_finished(engine, id, CommandEnding::Stopped, None);
+        self.outbox.act(Action::Event(Event::CommandStarted { name: name.clone(), attempt, engine, cached_on }));
+        self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now });
+    }
+
+    pub(super) fn on_command_finished(
+        &mut self,
+        engine: EngineId,
+        id: u64,
+        outcome: CommandEnding,
+        exit_code: Option<i64>,
+    ) {
+        let Some(RunningCommand { name, attempt, since }) = self.commands.remove(&(engine, id)) else { return };
+        let seconds = (self.now - since).as_micros() as f64 / 1e6;
+        self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));
+    }
+
+    /// Nothing more will be heard from this engine.
+    pub(super) fn finish_commands_on(&mut self, engine: EngineId, outcome: CommandEnding) {
+        let ids = Vec::from_iter(self.commands.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, id), _)| id));
+        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None));
+    }
+
+    /// The run is over.
+    pub fn finish_commands(&mut self) {
+        while let Some((&(engine, _), _)) = self.commands.first_key_value() {
+            self.finish_commands_on(engine, CommandEnding::Stopped);
+        }
+    }
+}

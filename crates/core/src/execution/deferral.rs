@@ -1,0 +1,48 @@
+//! A hand-off whose commands are all cached runs where it stands, and lends its place to each command that misses.
+
+use super::evaluator::Evaluator;
+use super::{Execution, NodeId, Parent};
+use crate::plan::Contents;
+use offshoot_graph::{Needs, Op, Place};
+
+impl Execution {
+    /// The node and the scopes around it on this engine, innermost first.
+    fn enclosing(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+        let outer = self.ancestry(self.nodes[id].frame).filter_map(|frame| match self.frames[frame].parent {
+            Parent::Scope { node, .. } | Parent::Item { node, .. } => Some(node),
+            Parent::Run(_) | Parent::Guest(_) => None,
+        });
+        std::iter::once(id).chain(outer)
+    }
+
+    /// The deferred hand-off that the node is, or is in.
+    pub(super) fn deferring(&self, id: NodeId) -> Option<NodeId> {
+        self.enclosing(id).find(|&node| self.nodes[node].step().contents.has(Contents::DEFERS))
+    }
+
+    /// What the expressions of a node that has begun are over.
+    pub(super) fn evaluator(&self, id: NodeId) -> Evaluator {
+        let node = &self.nodes[id];
+        let blocks = node.values.iter().map(|decoded| &decoded.value);
+        let variables = self.frames[node.frame].variables.iter().chain(blocks).cloned().collect();
+        Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize }
+    }
+
+    /// What the nearest hand-off asks for, if the node holds a cached command, whose key covers that.
+    pub(super) fn needs_around(&self, id: NodeId) -> Option<Needs> {
+        if self.single || !self.nodes[id].step().contents.has(Contents::CACHED) {
+            return None;
+        }
+        for node in self.enclosing(id) {
+            if let Op::Scope { place: Place::Engine(needs) | Place::Pool { needs, .. }, .. } =
+                &self.nodes[node].step().node.op
+            {
+                return Some(self.evaluator(node).needs(needs).expect("they were evaluated when it began"));
+            }
+        }
+        match &self.frames[self.frames[self.nodes[id].frame].top].parent {
+            Parent::Guest(guest) => guest.place.needs.clone(),
+            _ => None,
+        }
+    }
+}

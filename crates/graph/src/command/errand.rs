@@ -1,0 +1,57 @@
+//! What a `cache: true` command asks of the cache. The planner makes each errand a command of its own, which the root
+//! carries out, so a hit is recovered like any other attempt.
+
+use crate::{CommandOption, Graph, GraphId, Needs, Op};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CacheTask {
+    /// Its inputs are the digests of the command's. On a hit it sends `Ready`, and then all that the command did. On a
+    /// miss it gives nothing, and is accepted with [`CacheErrand::MISS`]. It is `Lost` if the entry fails it halfway.
+    Fetch,
+    /// Its inputs are those digests, then each output that is read, and last the status. It never fails.
+    Keep,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CacheErrand {
+    pub task: CacheTask,
+    /// Whether the program reads `stdout`, `stderr` and `files`.
+    pub outputs: [bool; 3],
+    /// The names of the command's steps, if it has any.
+    pub steps: Vec<String>,
+    /// The command's name. This and the next are known only when it starts.
+    pub name: String,
+    /// What the nearest hand-off around it asks for.
+    pub needs: Option<Needs>,
+}
+
+impl CacheErrand {
+    pub const MISS: i64 = 1;
+}
+
+/// The system and processor of this engine.
+pub fn platform() -> String {
+    format!("{}-{}", std::env::consts::OS, std::env::consts::ARCH)
+}
+
+/// Whether a hand-off of this body needs an engine only for a miss: it has commands, all of them are cached, and it has
+/// no `each`. It then runs where it stands, and each command that misses is handed off in its stead.
+pub fn waits_for_miss(graphs: &[Graph], body: GraphId) -> bool {
+    let (mut seen, mut pending, mut has_command) = (BTreeSet::from([body]), vec![body], false);
+    while let Some(id) = pending.pop() {
+        for node in &graphs[id as usize].nodes {
+            match &node.op {
+                Op::Command(command) if command.has(CommandOption::Cache) => has_command = true,
+                Op::Command(_) | Op::Each { .. } => return false,
+                &Op::Scope { body, .. } => pending.extend(seen.insert(body).then_some(body)),
+                &Op::If { then, otherwise, .. } => {
+                    pending.extend([then, otherwise].into_iter().filter(|&id| seen.insert(id)))
+                }
+                Op::Value | Op::Builtin { .. } => {}
+            }
+        }
+    }
+    has_command
+}
