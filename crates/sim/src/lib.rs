@@ -35,7 +35,7 @@ use mangle::Survey;
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use world::{Meddling, World};
+use world::{Cache, Meddling, World};
 
 /// How often each kind of thing happened, which shows that the faults hit something.
 pub type Tally = BTreeMap<String, u64>;
@@ -52,7 +52,11 @@ pub type Tracer<'a> = Option<&'a dyn Fn(std::fmt::Arguments<'_>)>;
 pub fn simulate(seed: u64, options: &Options, tracer: Tracer<'_>) -> Verdict {
     let mut tally = Tally::new();
     let failure = Scenario::new(seed, options, tracer).and_then(|scenario| {
-        let steps = World::new(&scenario, Weather::calm(), tracer, &mut tally).run()?;
+        let cache = Cache::default();
+        let steps = World::new(&scenario, Weather::calm(), tracer, &mut tally).sharing(&cache).run()?;
+        if options.recipe.cached_percent > 0 {
+            World::new(&scenario, Weather::calm(), tracer, &mut tally).sharing(&cache).run()?;
+        }
         let storm = Weather::stormy(&scenario, &options.hazards, steps);
         if options.mangled_runs > 0 {
             let mut survey = Survey::default();
@@ -64,7 +68,7 @@ pub fn simulate(seed: u64, options: &Options, tracer: Tracer<'_>) -> Verdict {
                     .run()?;
             }
         } else if !storm.is_calm() {
-            World::new(&scenario, storm, tracer, &mut tally).run()?;
+            World::new(&scenario, storm, tracer, &mut tally).sharing(&cache).run()?;
         }
         Ok(())
     });

@@ -42,6 +42,9 @@ struct Arguments {
     /// Roughly the most steps in a program
     #[arg(long, default_value_t = Options::default().recipe.steps_max, value_parser = clap::value_parser!(u64).range(1..))]
     size: u64,
+    /// Give this share of the commands `cache: true`, and let each seed's runs share a cache
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    cached: u64,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -76,6 +79,7 @@ impl Arguments {
         let mut options =
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
+        options.recipe.cached_percent = self.cached;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));
         options

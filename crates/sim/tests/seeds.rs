@@ -35,6 +35,18 @@ fn every_promise_holds_while_faults_hit() {
 }
 
 #[test]
+fn they_hold_with_a_cache_that_hits_and_loses_entries() {
+    let (mut options, mut tally) = (Options::default(), Tally::new());
+    options.recipe.cached_percent = 70;
+    for seed in 0..SEEDS / 2 {
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "replay with --seed {seed} --cached 70");
+        tally.extend(verdict.tally);
+    }
+    assert!(tally.contains_key("cache hits") && tally.contains_key("cache entries lost while read"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
         let lines = RefCell::new(Vec::new());

@@ -5,7 +5,7 @@ use crate::Entry;
 use crate::support::Limit;
 use blake3::Hasher;
 use offshoot_graph::{FileHeader, FileTime, Piece, file};
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Takes, Treatment, Want};
 use std::collections::BTreeMap;
 
 pub const DIGEST: Entry = Entry {
@@ -14,6 +14,7 @@ pub const DIGEST: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::Never,
     takes: Takes::Declared,
+    reads: Reads::All,
     start: |start| {
         let (files, body, origins, times) = Default::default();
         Ok(Box::new(Digest { files, body, origins, times, limit: Limit::of(start), has_ended: false }))

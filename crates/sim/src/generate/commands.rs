@@ -98,6 +98,7 @@ impl Generator {
         let options = [
             script.differs_from.is_none().then(|| "repeatable: true".into()),
             script.once.then(|| "once: true".into()),
+            (self.caching.0.percent(self.caching.1) && !script.once).then(|| "cache: true".into()),
             script.unchecked.then(|| "check: false".into()),
             (script.failures > 0 && !script.unchecked).then(|| format!("retries: {}", script.failures)),
             after.map(|block| format!("after: [{block}]")),

@@ -79,12 +79,14 @@ pub struct Recipe {
     pub input_bytes_max: u64,
     /// Roughly the most steps that a run starts, counting those of every item and call.
     pub steps_max: u64,
+    /// How many of the commands have `cache: true`. A seed's program is otherwise the same.
+    pub cached_percent: u64,
 }
 
 impl Default for Recipe {
     fn default() -> Self {
         let features = Feature::value_variants().iter().copied().collect();
-        Self { features, real_commands: false, input_bytes_max: 4096, steps_max: 40 }
+        Self { features, real_commands: false, input_bytes_max: 4096, steps_max: 40, cached_percent: 0 }
     }
 }
 
@@ -125,6 +127,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         input_bytes_max: recipe.input_bytes_max.max(8),
         steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
         cut_percent: dice.one_of([15, 35, 70]),
+        caching: (Dice::new(seed, "caching"), recipe.cached_percent),
         names: 0,
         generated: Generated { text: String::new(), inputs: Vec::new(), lets: Vec::new(), keep_going: false },
         dice,
@@ -140,6 +143,7 @@ struct Generator {
     input_bytes_max: u64,
     steps_left: u64,
     cut_percent: u64,
+    caching: (Dice, u64),
     names: u32,
     generated: Generated,
 }

@@ -151,7 +151,8 @@ impl Interpreter<'_> {
             Op::Command(command) => self.command(command, variables, &inputs, certain),
             Op::Scope { body, place } => {
                 let leaves = matches!(place, Place::Engine(_) | Place::Pool { .. }) && !self.scenario.settings.single;
-                self.reference.hand_offs += u64::from(leaves && certain);
+                let may_hit = offshoot_graph::waits_for_miss(&self.scenario.program.graphs, *body);
+                self.reference.hand_offs += u64::from(leaves && certain && !may_hit);
                 self.graph(*body, args, inputs, certain)
             }
             Op::If { condition, then, otherwise } => {

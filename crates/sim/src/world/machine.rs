@@ -45,6 +45,7 @@ pub struct Machine {
     /// When its guard kills its commands, on the world's clock.
     pub guarded_until: Option<Time>,
     pub commands: BTreeMap<u64, Command>,
+    pub errands: BTreeMap<u64, super::cache::Errand>,
     pub spool: Spool,
 }
 
@@ -100,6 +101,7 @@ impl World<'_> {
             greeted: false,
             guarded_until: None,
             commands: BTreeMap::new(),
+            errands: BTreeMap::new(),
             spool: Spool::new(self.settings().limits.spool_bytes),
         };
         self.machines.insert(id, machine);
@@ -228,6 +230,9 @@ impl World<'_> {
             Action::Advise(_) => {}
             Action::Forget(other) => self.may_lose_letters(id, other),
             Action::Run(job) => self.later(self.scenario.timing.job, id, Task::Run(job)),
+            Action::Command { id: errand, order } if self.is_errand(id, errand, &order) => {
+                self.order_errand(id, errand, order)?
+            }
             Action::Command { id: command, order } => self.order_command(id, command, order)?,
             Action::LeaseUntil(until) => {
                 let machine = self.machine(id);

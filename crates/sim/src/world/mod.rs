@@ -1,5 +1,6 @@
 //! Drives the cores of one run, as the real driver would, on a virtual clock.
 
+mod cache;
 mod command;
 mod commands;
 mod ending;
@@ -17,6 +18,7 @@ use crate::oracle::History;
 use crate::scenario::{Plant, Scenario, Weather};
 use crate::storage::Storage;
 use crate::{Tally, Tracer};
+pub use cache::Cache;
 use ending::Phase;
 use journal::Journal;
 use machine::{Machine, Task};
@@ -69,6 +71,7 @@ pub struct World<'a> {
     orchestrator: Orchestrator,
     storage: Storage,
     journal: Journal,
+    cache: Cache,
     /// The newest root, alive or not.
     root: EngineId,
     incarnation: u64,
@@ -109,6 +112,7 @@ impl<'a> World<'a> {
             orchestrator: Orchestrator::default(),
             storage: Storage::new(scenario.inputs.clone(), scenario.plant == Some(Plant::SwappedPayloads)),
             journal: Journal::default(),
+            cache: Cache::default(),
             root: 0,
             incarnation: 0,
             phase: Phase::Down,

@@ -1,0 +1,161 @@
+//! The cache, which outlasts a run, and the root's errands to it. Entries are evicted at random, and in a storm also
+//! while they are read.
+
+use super::machine::Task;
+use super::{Checked, Due, World};
+use crate::check::{Check, Failure};
+use crate::oracle::History;
+use crate::script::Script;
+use bytes::Bytes;
+use offshoot_core::{CommandOrder, EngineId, Input, Time};
+use offshoot_graph::{
+    CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, Value, item,
+};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
+const EVICTED_PERCENT: u64 = 25;
+/// For each piece.
+const VANISHING_PERCENT: u64 = 3;
+
+/// A command's name, and the digests of its inputs.
+type Key = (String, Vec<Bytes>);
+type Pieces = VecDeque<(usize, Piece)>;
+
+/// What runs of one program share.
+#[derive(Clone, Default)]
+pub struct Cache(Rc<RefCell<Content>>);
+
+#[derive(Default)]
+struct Content {
+    entries: BTreeMap<Key, Pieces>,
+    /// The attempts at the commands that have had an entry, so that the oracle knows what a hit may be.
+    history: History,
+}
+
+pub struct Errand {
+    about: CacheErrand,
+    key: Key,
+    open_inputs: usize,
+    has_succeeded: bool,
+    /// What it has yet to give, or is to keep.
+    pieces: Pieces,
+    is_hit: bool,
+    requests: [Option<usize>; 3],
+    events_at: Time,
+}
+
+impl Errand {
+    fn new(spec: &CommandSpec, about: CacheErrand) -> Self {
+        let key = (Script::parse(&spec.argv).name, vec![Bytes::new(); spec.inputs().len()]);
+        let kept =
+            if about.task == CacheTask::Keep { about.outputs.iter().filter(|read| **read).count() + 1 } else { 0 };
+        let (open_inputs, (has_succeeded, pieces, is_hit, requests, events_at)) =
+            (key.1.len() + kept, Default::default());
+        Self { about, key, open_inputs, has_succeeded, pieces, is_hit, requests, events_at }
+    }
+
+    fn take(&mut self, input: usize, pieces: Vec<Piece>) {
+        let output = |at| (0..3).filter(|&output| self.about.outputs[output]).nth(at);
+        match input.checked_sub(self.key.1.len()).map(output) {
+            None => self.key.1[input] = pieces[0].parts().1.clone(),
+            Some(Some(output)) => self.pieces.extend(pieces.into_iter().map(|piece| (output, piece))),
+            Some(None) => self.has_succeeded = pieces == [Piece::Data(item::to_bytes(&Value::Int(0)))],
+        }
+    }
+
+    /// The next piece, if it has been asked for.
+    fn give(&mut self) -> Option<CommandEvent> {
+        let (output, piece) = self.pieces.front_mut()?;
+        let (most, output) = (self.requests[*output].take()?, OUTPUTS[*output]);
+        let piece = match piece {
+            Piece::Data(data) if data.len() > most => Piece::Data(data.split_to(most)),
+            _ => self.pieces.pop_front()?.1,
+        };
+        Some(CommandEvent::Output { output, pieces: vec![piece] })
+    }
+}
+
+impl World<'_> {
+    /// It starts with what earlier runs have left there.
+    pub fn sharing(self, cache: &Cache) -> Self {
+        let history = cache.0.borrow().history.clone();
+        Self { cache: cache.clone(), history, ..self }
+    }
+
+    pub(super) fn is_errand(&mut self, engine: EngineId, id: u64, order: &CommandOrder) -> bool {
+        matches!(order, CommandOrder::Spawn(spec) if spec.errand.is_some())
+            || self.machine(engine).errands.contains_key(&id)
+    }
+
+    pub(super) fn order_errand(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
+        Failure::unless(engine == self.root, Check::Interface, "an errand away from the root", engine)?;
+        let mut errand = match &order {
+            CommandOrder::Spawn(spec) => Errand::new(spec, spec.errand.clone().expect("it is an errand")),
+            _ => self.machine(engine).errands.remove(&id).expect("it is under way"),
+        };
+        let mut events = Vec::new();
+        match order {
+            CommandOrder::Feed { input, pieces } => {
+                errand.take(input, pieces);
+                events.push(CommandEvent::Fed { input });
+            }
+            CommandOrder::EndInput { .. } => errand.open_inputs -= 1,
+            CommandOrder::Read { output, bytes_max } => errand.requests[output as usize] = Some(bytes_max),
+            CommandOrder::Kill | CommandOrder::Stop => events.push(CommandEvent::Finished(CommandOutcome::Lost)),
+            _ => {}
+        }
+        if errand.open_inputs == 0 && events.is_empty() {
+            let outcome = match errand.about.task {
+                CacheTask::Fetch => self.fetch(&mut errand, &mut events),
+                CacheTask::Keep => Some(self.keep(&mut errand)),
+            };
+            events.extend(outcome.map(CommandEvent::Finished));
+        }
+        let has_finished = matches!(events.last(), Some(CommandEvent::Finished(_)));
+        for event in events {
+            errand.events_at = errand.events_at.max(self.soon(self.scenario.timing.disk));
+            self.at(errand.events_at, Due::On(engine, Task::Input(Input::Command { id, event })));
+        }
+        self.progress();
+        self.machine(engine).errands.extend((!has_finished).then_some((id, errand)));
+        Ok(())
+    }
+
+    fn fetch(&mut self, errand: &mut Errand, events: &mut Vec<CommandEvent>) -> Option<CommandOutcome> {
+        let cache = self.cache.clone();
+        let entries = &mut cache.0.borrow_mut().entries;
+        if !errand.is_hit {
+            if self.dice.percent(EVICTED_PERCENT) {
+                entries.remove(&errand.key);
+            }
+            let Some(pieces) = entries.get(&errand.key) else {
+                return Some(CommandOutcome::Accepted(CacheErrand::MISS));
+            };
+            (errand.pieces, errand.is_hit) = (pieces.clone(), true);
+            events.push(CommandEvent::Ready);
+            self.count("cache hits");
+        }
+        while let Some(event) = errand.give() {
+            if !self.weather.is_calm() && self.dice.percent(VANISHING_PERCENT) {
+                entries.remove(&errand.key);
+                self.effort.disturbed = true;
+                self.count("cache entries lost while read");
+                return Some(CommandOutcome::Lost);
+            }
+            events.push(event);
+        }
+        errand.pieces.is_empty().then_some(CommandOutcome::Accepted(0))
+    }
+
+    fn keep(&mut self, errand: &mut Errand) -> CommandOutcome {
+        if errand.has_succeeded {
+            let (mut content, name) = (self.cache.0.borrow_mut(), &errand.key.0);
+            content.history.insert(name.clone(), self.history[name].clone());
+            content.entries.insert(errand.key.clone(), std::mem::take(&mut errand.pieces));
+        }
+        CommandOutcome::Accepted(0)
+    }
+}
