@@ -13,6 +13,8 @@ FIELDS = {
     "engine_started": {"engine", "parent", "depth", "pid", "subgraph", "attempt"},
     "engine_lost": {"engine", "reason"},
     "engine_finished": {"engine"},
+    "command_started": {"name", "attempt", "engine"},
+    "command_finished": {"name", "attempt", "engine", "outcome", "exit_code", "seconds"},
     "subgraph_moved": {"subgraph", "engine", "reason"},
     "output_progress": {"path", "bytes"},
     "output_acknowledged": {"path", "bytes", "complete"},
