@@ -5,7 +5,7 @@ use crate::Entry;
 use crate::support::Limit;
 use blake3::Hasher;
 use offshoot_graph::{FileHeader, FileTime, Piece, file};
-use offshoot_treatment::{Cost, Fails, Fault, Input, Output, Reads, Takes, Treatment, Want};
+use offshoot_treatment::{Cost, Fails, Fault, Input, Memory, Output, Reads, Takes, Treatment, Want};
 use std::collections::BTreeMap;
 
 pub const DIGEST: Entry = Entry {
@@ -45,6 +45,10 @@ impl Digest {
 impl Treatment for Digest {
     fn wants(&self) -> Want {
         if self.has_ended { Want::Nothing } else { Want::Input(0) }
+    }
+
+    fn memory(&self, _input_bytes: usize) -> Memory {
+        Memory::held(size_of::<Self>() + self.times.capacity() * size_of::<Dated>())
     }
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {

@@ -1,6 +1,5 @@
 //! A hand-off whose commands are all cached runs where it stands, and lends its place to each command that misses.
 
-use super::evaluator::Evaluator;
 use super::{Execution, NodeId, Parent};
 use crate::plan::Contents;
 use offshoot_graph::{Needs, Op, Place};
@@ -18,14 +17,6 @@ impl Execution {
     /// The deferred hand-off that the node is, or is in.
     pub(super) fn deferring(&self, id: NodeId) -> Option<NodeId> {
         self.enclosing(id).find(|&node| self.nodes[node].step().contents.has(Contents::DEFERS))
-    }
-
-    /// What the expressions of a node that has begun are over.
-    pub(super) fn evaluator(&self, id: NodeId) -> Evaluator {
-        let node = &self.nodes[id];
-        let blocks = node.values.iter().map(|decoded| &decoded.value);
-        let variables = self.frames[node.frame].variables.iter().chain(blocks).cloned().collect();
-        Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize }
     }
 
     /// What the nearest hand-off asks for, if the node holds a cached command, whose key covers that.

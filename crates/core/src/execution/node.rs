@@ -4,6 +4,7 @@ use super::agenda::Task;
 use super::builtin::BuiltinRun;
 use super::command::CommandRun;
 use super::each::Each;
+use super::evaluator::Evaluator;
 use super::frame::frame_bytes;
 use super::scope::Scope;
 use super::values::{Decoded, own_bytes};
@@ -286,6 +287,14 @@ impl Execution {
             Some(bytes) => self.ask_to_expand(id, bytes),
             None => self.ask_to_keep(id, 0),
         }
+    }
+
+    /// What the expressions of a node that has begun are over.
+    pub(super) fn evaluator(&self, id: NodeId) -> Evaluator {
+        let node = &self.nodes[id];
+        let blocks = node.values.iter().map(|decoded| &decoded.value);
+        let variables = self.frames[node.frame].variables.iter().chain(blocks).cloned().collect();
+        Evaluator { variables, value_bytes_max: self.limits.value_bytes_max as usize }
     }
 
     /// Whether all of the node's blocks have arrived.

@@ -10,7 +10,11 @@ impl Execution {
     pub(super) fn item_with_all_commands_in(&self, mut id: NodeId) -> Option<(NodeId, u64)> {
         let Op::Scope { body, .. } = self.nodes[id].step().node.op else { return None };
         let holds = |plan: &Plan, kind| plan.steps.iter().filter(|step| step.contents.has(kind)).count();
-        if holds(&self.plans[&body], Contents::HAND_OFF) > 0 || holds(&self.plans[&body], Contents::COMMAND) == 0 {
+        let defers = self.nodes[id].step().contents.has(Contents::DEFERS);
+        if defers
+            || holds(&self.plans[&body], Contents::HAND_OFF) > 0
+            || holds(&self.plans[&body], Contents::COMMAND) == 0
+        {
             return None;
         }
         loop {
