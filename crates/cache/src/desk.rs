@@ -65,7 +65,7 @@ impl Desk {
         let mut errands = self.0.errands.lock();
         match (order, errands.get(&id)) {
             (CommandOrder::Spawn(mut spec), _) if spec.errand.is_some() => {
-                let ((sender, orders), about) = (mpsc::channel(), spec.errand.take().expect("it has one"));
+                let ((sender, orders), about) = (mpsc::channel(), *spec.errand.take().expect("it has one"));
                 let errand = Errand { id, spec, about, shared: self.0.clone(), orders, early: VecDeque::new() };
                 std::thread::Builder::new().name("cache".into()).spawn(|| errand.run())?;
                 errands.insert(id, sender);

@@ -17,7 +17,7 @@ const TIME_STEP_NS: i64 = 100;
 const UNREADABLE: &str = "its entry is damaged, or went away while it was read";
 
 enum Found {
-    Hit { name: String, reader: Reader },
+    Hit { name: String, reader: Box<Reader> },
     Miss(String),
 }
 
@@ -31,7 +31,7 @@ fn look_up(store: &Store, spec: &CommandSpec, errand: &CacheErrand, inputs: &[St
         return Ok(Found::Miss(UNREADABLE.into()));
     }
     if let Some(opened) = store.shelf()?.open(&name)? {
-        let reader = Reader::new(opened, key.digest());
+        let reader = Reader::new(opened, key.digest()).map(Box::new);
         return Ok(reader.map_or_else(|_| Found::Miss(UNREADABLE.into()), |reader| Found::Hit { name, reader }));
     }
     Ok(Found::Miss(match store.last_key(errand)? {
@@ -71,7 +71,7 @@ impl Errand {
         };
         let why = match found {
             Ok(Found::Hit { name, reader }) => {
-                if self.play(reader)?.is_ok() {
+                if self.play(*reader)?.is_ok() {
                     return Ok(CommandOutcome::Accepted(0));
                 }
                 // The core takes back what was given, and the next attempt misses.

@@ -90,7 +90,7 @@ impl Command {
             later_steps,
             scripts: self.scripts.clone(),
             kept_form: self.kept_form,
-            errand: self.errand.clone(),
+            errand: self.errand.clone().map(Box::new),
             ..CommandSpec::default()
         };
         for &option in CommandOption::ALL {

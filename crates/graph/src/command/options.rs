@@ -64,7 +64,7 @@ macro_rules! options {
             /// Of the files that it keeps.
             pub kept_form: crate::FileForm,
             /// If so, nothing is run: it is for the root's cache.
-            pub errand: Option<crate::CacheErrand>,
+            pub errand: Option<Box<crate::CacheErrand>>,
             $(#[doc = $doc] pub $field: held::$kind,)*
         }
 

@@ -93,7 +93,7 @@ impl World<'_> {
     pub(super) fn order_errand(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
         Failure::unless(engine == self.root, Check::Interface, "an errand away from the root", engine)?;
         let mut errand = match &order {
-            CommandOrder::Spawn(spec) => Errand::new(spec, spec.errand.clone().expect("it is an errand")),
+            CommandOrder::Spawn(spec) => Errand::new(spec, *spec.errand.clone().expect("it is an errand")),
             _ => self.machine(engine).errands.remove(&id).expect("it is under way"),
         };
         let mut events = Vec::new();
