@@ -18,9 +18,11 @@ pub const PRELUDE: &str = concat!(
     "; trap '{ [[ ! -s $_sh_note ]] || { read _sh_status <\"$_sh_note\"; exit $_sh_status; }; } 2>&-' URG; "
 );
 
-/// Follows the body of a stage's wrapper. A lost reader and a `kill $!` are no failures. The `false` finds out whether
-/// `-e` holds here, which it doesn't in a condition. An exported function has no note to write.
+/// Follows the body of a stage's wrapper. A lost reader, a `kill $!` and the guard's SIGKILL after the shell's exit are
+/// no failures. The `false` finds out whether `-e` holds here, which it doesn't in a condition. An exported function has
+/// no note to write.
 pub const END: &str = ") <&0 & { trap 'kill $!' TERM; wait $! && exit; _sh_status=$?; \
+    ((_sh_status != 137)) || kill -0 $$ || exit; \
     case $_sh_status:${_sh_note:+noted}$(trap - ERR; false; echo lax) in 14[13]:*) ;; *:noted) \
     echo $_sh_status >> \"$_sh_note\"; kill -URG $$;; esac; \
     exit $_sh_status; } 2>&-; } ";

@@ -79,6 +79,7 @@ fn a_failed_process_substitution_stops_the_script_wherever_a_failed_command_woul
         ("x=$(cat <(exit 5) | cat); echo on", 5, ""),
         ("echo a | tee >(cat; exit 6) | cat; echo on", 6, "a a"),
         ("trap 'echo bye' EXIT; cat <(exit 7); echo on", 7, "bye"),
+        ("cat <(kill -KILL $BASHPID); echo on", 137, ""),
         ("head -1 <(yes); sleep 0.1; echo on", 0, "y on"),
         ("cat <(false || true); echo on", 0, "on"),
         ("if cat <(false); then echo yes; fi; cat <(false) || echo no; echo on", 0, "yes on"),
