@@ -174,10 +174,10 @@ impl<'a, F: Facts> Search<'a, F> {
         chosen.is_none_or(|checkpoint| self.facts.has_read_settled(reader, checkpoint))
     }
 
+    /// Only a graph's own commit settles its connections, so a cut that goes into a larger one can't count on a copy.
     fn is_kept(&self, connection: &Connection) -> bool {
-        let Some(producer) = connection.producer.filter(|_| !self.unkept.contains(&connection.wire)) else {
-            return false;
-        };
+        let may_settle = self.purpose == Use::Commit && !self.unkept.contains(&connection.wire);
+        let Some(producer) = connection.producer.filter(|_| may_settle) else { return false };
         let last = |step| self.chosen(step).filter(|checkpoint| checkpoint.done);
         match (self.facts.keeping(connection.wire), last(producer.step)) {
             (Keeping::Inline, Some(last)) => last.saved[producer.port as usize].is_some(),

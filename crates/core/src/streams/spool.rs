@@ -111,10 +111,15 @@ impl Streams {
         self.unload_pages(id, false);
     }
 
+    /// How far ahead of a reader a page is read, and kept in memory.
+    fn reach(&self) -> u64 {
+        self.limits.page_bytes * 2
+    }
+
     /// Frees the memory of saved pages: all of them, or those that no reader is in or just before.
     fn unload_pages(&mut self, id: StreamId, all: bool) {
+        let reach = self.reach();
         let stream = &mut self.streams[id];
-        let reach = self.limits.page_bytes * 2;
         stream.loaded.retain(|&start| {
             let pages = &stream.buffer.pages;
             let Ok(at) = pages.binary_search_by_key(&start, |page| page.start.offset) else { return false };
@@ -307,7 +312,8 @@ impl Streams {
     pub(super) fn prefetch(&mut self, id: StreamId, offset: u64) {
         let pages = &self.streams[id].buffer.pages;
         let next = pages.partition_point(|page| page.start.offset <= offset);
-        if self.has_room_for_page() && pages.get(next).is_some_and(|page| page.cells.is_none()) {
+        let is_due = pages.get(next).is_some_and(|page| page.cells.is_none() && page.start.offset <= offset + self.reach());
+        if is_due && self.has_room_for_page() {
             self.load_page(id, next);
         }
     }

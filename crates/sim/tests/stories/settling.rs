@@ -80,3 +80,29 @@ fn a_result_waits_for_the_command_that_its_output_is_made_from() {
         assert_eq!((run.acknowledged("start"), run.starts("next")), (0, 0));
     });
 }
+
+/// The block's output has ended, but the block has not, so nothing of it can be settled yet.
+#[test]
+fn a_copy_inside_a_block_does_not_stand_for_the_command_before_that_block() {
+    story(
+        r#"
+        let made = {
+            let part = exec(["build", "prelude=300", "differs_from=0"]) on engine()
+            exec(["slow", "prelude=1"], repeatable: true) | write("other")
+            concat(part.stdout, "end" | bytes())
+        }
+        let sizes = made | chunks(100) | each(piece => {
+            let size = piece.data | write("{OUT}{piece.path}")
+            "{size}" | bytes()
+        })
+        sizes | write("sizes")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("slow");
+        run.until(|run| run.successes("build") == 1);
+        run.wait_ms(3000);
+        run.strike(Hazard::PowerLoss, run.root());
+        run.finish();
+    });
+}
