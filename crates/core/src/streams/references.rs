@@ -126,7 +126,7 @@ impl Streams {
     }
 
     pub fn recall(&mut self) {
-        self.shelf.recall();
+        self.shelf.recall(true);
     }
 
     pub fn on_gone(&mut self, engine: EngineId) {

@@ -312,7 +312,8 @@ impl Streams {
     pub(super) fn prefetch(&mut self, id: StreamId, offset: u64) {
         let pages = &self.streams[id].buffer.pages;
         let next = pages.partition_point(|page| page.start.offset <= offset);
-        let is_due = pages.get(next).is_some_and(|page| page.cells.is_none() && page.start.offset <= offset + self.reach());
+        let is_due =
+            pages.get(next).is_some_and(|page| page.cells.is_none() && page.start.offset <= offset + self.reach());
         if is_due && self.has_room_for_page() {
             self.load_page(id, next);
         }

@@ -44,8 +44,10 @@ pub(crate) enum Note {
     },
     /// To a borrower: it is not to be had.
     Void(ChunkName),
-    /// To a borrower: take a copy of all that you have borrowed from me, and release it.
-    Recall,
+    /// To a borrower: take a copy of all that you have borrowed from me, and release it. If I insist, release it anyway.
+    Recall {
+        insists: bool,
+    },
     /// To a holder. If `may_redirect`, it may name another engine that has asked for the chunk.
     Fetch {
         name: ChunkName,

@@ -92,7 +92,7 @@ fn a_copy_inside_a_block_does_not_stand_for_the_command_before_that_block() {
             concat(part.stdout, "end" | bytes())
         }
         let sizes = made | chunks(100) | each(piece => {
-            let size = piece.data | write("{OUT}{piece.path}")
+            let size = piece.data | write("piece-{piece.path}")
             "{size}" | bytes()
         })
         sizes | write("sizes")

@@ -56,6 +56,8 @@ pub(super) struct Fetches {
     review_at: Option<Time>,
     /// Whether the spool has room for chunks that no reader waits for.
     pub has_room: bool,
+    /// Whether recalled chunks wait for room that nothing is about to make.
+    pub is_stuck: bool,
 }
 
 impl Fetches {
@@ -140,6 +142,7 @@ impl Shelf {
                 self.ask(name, None, true);
             }
         }
+        self.fetches.is_stuck = !self.fetches.recalled.is_empty() && self.fetches.bytes == 0 && !is_spilling;
         if !self.fetches.recalled.is_empty() {
             self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
         }

@@ -1,5 +1,6 @@
 //! Who has lent a chunk to whom, and what becomes of it when one of them is gone.
 
+use super::fetching::Fetch;
 use super::{News, Party, Reference, Shelf};
 use crate::checkpoints::Span;
 use crate::wire::{ChunkName, Loan, Note};
@@ -137,16 +138,29 @@ impl Shelf {
         (self.is_closing && self.lent > 0).then(|| self.active_at + self.patience)
     }
 
-    /// Asks every borrower to take its own copy, so that this engine can go.
-    pub fn recall(&mut self) {
+    /// Asks every borrower to take its own copy, so that this engine can go. It `insists` if its place is wanted.
+    pub fn recall(&mut self, insists: bool) {
         self.active_at = self.now;
         let mut borrowers: Vec<Peer> = self.entries.values().flat_map(|it| &it.borrowers).map(|it| it.peer).collect();
         borrowers.sort_unstable();
         borrowers.dedup();
-        borrowers.into_iter().for_each(|borrower| self.tell(borrower, Note::Recall));
+        borrowers.into_iter().for_each(|borrower| self.tell(borrower, Note::Recall { insists }));
     }
 
-    pub(super) fn on_recall(&mut self, from: Peer) {
+    /// There is no room for these chunks until their readers move, which may take the holder's place. They are made again.
+    fn give_up_recalled(&mut self, from: Peer) {
+        let waiting = self.entries.iter().filter(|(_, entry)| entry.recalled && entry.fetch == Fetch::Queued);
+        let lent = waiting.filter_map(|(&name, entry)| Some((name, entry.lender.filter(|it| it.peer.id == from.id)?)));
+        for (name, lender) in lent.collect::<Vec<_>>() {
+            self.tell(from, Note::Release { name, loans: lender.loans });
+            self.lose_lender(name);
+        }
+    }
+
+    pub(super) fn on_recall(&mut self, from: Peer, insists: bool) {
+        if insists && self.fetches.is_stuck {
+            self.give_up_recalled(from);
+        }
         let lent = self.entries.iter_mut().filter(|(_, entry)| entry.lender.is_some_and(|it| it.peer.id == from.id));
         let recalled =
             lent.filter_map(|(&name, entry)| (!std::mem::replace(&mut entry.recalled, true)).then_some(name));

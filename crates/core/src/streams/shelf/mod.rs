@@ -227,7 +227,7 @@ impl Shelf {
         self.reassure_askers();
         self.review_lines();
         if self.recall_due().is_some_and(|due| due <= self.now) {
-            self.recall();
+            self.recall(false);
         }
     }
 
@@ -256,7 +256,7 @@ impl Shelf {
             Note::Lost(name) => self.on_lost(from, name),
             Note::Moved { name, holder } => self.on_moved(from, name, holder),
             Note::Void(name) => self.on_void(from.id, name),
-            Note::Recall => self.on_recall(from),
+            Note::Recall { insists } => self.on_recall(from, insists),
             Note::Fetch { name, may_redirect } => self.on_fetch(from, name, may_redirect),
             Note::Received(bytes) => self.on_received(from, bytes),
             Note::Withdrawn => self.leave_lines(from.id),
