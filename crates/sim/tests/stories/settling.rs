@@ -86,9 +86,12 @@ fn a_result_waits_for_the_command_that_its_output_is_made_from() {
 fn a_copy_inside_a_block_does_not_stand_for_the_command_before_that_block() {
     story(
         r#"
+        let first = exec(["first", "prelude=50", "differs_from=0"])
+        let saved = first | write("first")
+        "{saved}" | bytes() | write("saved")
         let made = {
-            let part = exec(["build", "prelude=300", "differs_from=0"]) on engine()
-            exec(["slow", "prelude=1"], repeatable: true) | write("other")
+            let part = first | exec(["build", "prelude=300", "differs_from=0"]) on engine()
+            first | exec(["slow", "prelude=1", "differs_from=0"]) | write("other")
             concat(part.stdout, "end" | bytes())
         }
         let sizes = made | chunks(100) | each(piece => {
