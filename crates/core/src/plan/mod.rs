@@ -10,6 +10,7 @@ mod groups;
 mod opening;
 mod rewrite;
 mod risks;
+mod setbacks;
 mod settling;
 mod specialise;
 

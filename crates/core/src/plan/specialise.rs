@@ -2,6 +2,7 @@
 
 use super::contents::Inventory;
 use super::rewrite::Draft;
+use super::setbacks::{self, Setback};
 use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, groups, reads, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
@@ -17,7 +18,7 @@ struct Context {
     blanket: bool,
     nondeterministic_inputs: Vec<bool>,
     itemised_inputs: Vec<bool>,
-    retried_inputs: Vec<bool>,
+    input_setbacks: Vec<Setback>,
     input_risks: Vec<Contents>,
     /// See [`Plan::is_optional`].
     is_optional: bool,
@@ -45,8 +46,7 @@ struct Demand {
     at_risk: bool,
     /// Whether it must outlive the engine that makes it.
     stays: bool,
-    /// Whether a retry may roll it back.
-    retried: bool,
+    setback: Setback,
     nondeterministic_outside: bool,
     /// Whether a command or a sink depends on it, and not only a `try` that watches it for a failure.
     heeded: bool,
@@ -256,8 +256,11 @@ impl Planner<'_> {
                 (used.feeds_once, used.at_risk, used.nondeterministic);
             demand.heeded = used.heeded;
         }
-        self.find_retried(draft, context, &mut demands);
-        self.find_taken_back(draft, &mut demands);
+        for (demand, setback) in
+            demands.iter_mut().zip(setbacks::find(&draft.graph, &self.inventory, &context.input_setbacks))
+        {
+            demand.setback = setback;
+        }
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
@@ -280,38 +283,6 @@ impl Planner<'_> {
             }
         }
         demands
-    }
-
-    /// Output that is taken back takes its readers back too. It is never made again, so only what else they read is kept.
-    fn find_taken_back(&self, draft: &Draft, demands: &mut [Demand]) {
-        let mut taken_back = vec![false; demands.len()];
-        for node in &draft.graph.nodes {
-            let count = reads(node).filter(|&wire| taken_back[wire as usize]).count();
-            for &wire in node.inputs.iter().filter(|&&wire| count > usize::from(taken_back[wire as usize])) {
-                (demands[wire as usize].at_risk, demands[wire as usize].stays) = (true, true);
-            }
-            let own = self.inventory.of(&node.op).with(self.inventory.risks(node), true);
-            node.outputs
-                .iter()
-                .for_each(|&wire| taken_back[wire as usize] = count > 0 || own.has(Contents::TAKES_BACK));
-        }
-    }
-
-    /// A retry takes its readers back with no fault at all, so what else they have read must still be there.
-    fn find_retried(&self, draft: &Draft, context: &Context, demands: &mut [Demand]) {
-        demands.iter_mut().zip(&context.retried_inputs).for_each(|(demand, &retried)| demand.retried = retried);
-        for node in &draft.graph.nodes {
-            let contents = self.inventory.of(&node.op);
-            let goes_back = reads(node).any(|wire| demands[wire as usize].retried);
-            // A built-in with one input goes back only as far as that does. A command goes back to its start.
-            if goes_back && (reads(node).count() > 1 || contents.has(Contents::COMMAND)) {
-                for &wire in &node.inputs {
-                    (demands[wire as usize].at_risk, demands[wire as usize].stays) = (true, true);
-                }
-            }
-            let retried = goes_back || contents.has(Contents::RETRIES);
-            node.outputs.iter().for_each(|&wire| demands[wire as usize].retried = retried);
-        }
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
@@ -341,9 +312,10 @@ impl Planner<'_> {
             (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);
             // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
-            (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile);
+            let is_kept = demand.setback.is_kept();
+            (wire.costly, wire.retained) = (costly, (costly && demand.at_risk) || fragile || is_kept);
             // A build's output stays with the parent, so that losing a test doesn't redo the build.
-            wire.direct &= !(costly && demand.stays);
+            wire.direct &= !((costly && demand.stays) || is_kept);
             let at_risk = demand.at_risk && wire.direct && demand.readers == 1 && !matches!(node.op, Op::Each { .. });
             uses.push(wire.read.then_some(Use {
                 nondeterministic: wire.nondeterministic,
@@ -366,7 +338,7 @@ impl Planner<'_> {
                 blanket: blanket || nondeterministic_blocks,
                 nondeterministic_inputs,
                 itemised_inputs,
-                retried_inputs: node.inputs.iter().map(|&wire| demands[wire as usize].retried).collect(),
+                input_setbacks: node.inputs.iter().map(|&wire| demands[wire as usize].setback.inside()).collect(),
                 input_risks: node.inputs.iter().map(|&wire| wires[wire as usize].risks).collect(),
                 is_optional: outer.is_optional
                     || matches!(node.op, Op::Each { stop_early, .. } if stops(stop_early) && !node.outputs.is_empty()),
@@ -404,7 +376,7 @@ impl Planner<'_> {
                 if *wires[node.inputs[0] as usize].shape != Shape::Stream(Type::File) {
                     context.nondeterministic_inputs.remove(0);
                     context.itemised_inputs.remove(0);
-                    context.retried_inputs.remove(0);
+                    context.input_setbacks.remove(0);
                     context.input_risks.remove(0);
                 }
                 *body = self.id(*body, context);

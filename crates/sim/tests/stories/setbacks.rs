@@ -1,0 +1,41 @@
+//! A command that takes its output back, or reads its input again, costs no other command a second start.
+
+use crate::story;
+
+#[test]
+fn a_retry_does_not_cost_a_command_whose_output_came_through_other_engines() {
+    story(
+        r#"
+        let built = exec(["build", "prelude=400"], repeatable: true) on engine()
+        let packed = built | xor(1) on engine()
+        packed | exec(["test", "failures=2"], repeatable: true, retries: 2) on engine() | write("report")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("test");
+        run.until(|run| run.successes("build") == 1);
+        run.wait_ms(500);
+        run.finish();
+
+        assert_eq!((run.starts("build"), run.starts("test")), (1, 3));
+    });
+}
+
+#[test]
+fn output_that_is_taken_back_does_not_cost_what_its_reader_had_from_other_commands() {
+    story(
+        r#"
+        let build = exec(["build", "prelude=400", "differs_from=0"]) on engine()
+        let caught = try { exec(["source", "prelude=100", "failures=1000"]) | exec(["filter", "prelude=50", "differs_from=0"]) }
+        concat(build, caught.stdout) | exec(["pack", "differs_from=0"]) | write("package")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("source");
+        run.until(|run| run.staged("package") > 450);
+        run.wait_ms(500);
+        run.finish();
+
+        assert_eq!(["build", "source", "filter", "pack"].map(|command| run.starts(command)), [1, 1, 1, 2]);
+    });
+}
