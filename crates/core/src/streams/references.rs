@@ -137,6 +137,7 @@ impl Streams {
     pub fn on_notes(&mut self, from: Peer, notes: Vec<Note>) {
         notes.into_iter().for_each(|note| self.shelf.on_note(from, note));
         self.follow_shelf();
+        self.serve_shelf();
     }
 
     pub fn on_chunk(&mut self, from: Peer, name: ChunkName, mut pieces: Vec<Piece>) {
