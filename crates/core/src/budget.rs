@@ -43,6 +43,10 @@ impl Charge {
         self.bytes
     }
 
+    pub fn add(&mut self, bytes: u64) {
+        self.set(self.bytes + bytes);
+    }
+
     pub fn set(&mut self, bytes: u64) {
         if bytes != self.bytes {
             self.account.0.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);

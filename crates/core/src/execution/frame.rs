@@ -158,7 +158,7 @@ impl Execution {
             let value = eval(expr, &frame.variables, self.limits.value_bytes_max as usize)?;
             frame.variables.push(value);
         }
-        frame.charge.set(frame.charge.bytes() + own_bytes(&frame.variables));
+        frame.charge.add(own_bytes(&frame.variables));
         Ok(())
     }
 

@@ -1,10 +1,11 @@
 //! Runs a scope for another engine.
 
 use super::frame::Guest;
+use super::values::own_bytes;
 use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::{Checkpoint, Update};
 use crate::streams::StreamId;
-use crate::wire::{Start, ToDelegate, ToOwner};
+use crate::wire::{Argument, Start, ToDelegate, ToOwner};
 use crate::{EngineId, Peer};
 use std::sync::Arc;
 
@@ -63,7 +64,12 @@ impl Execution {
             suspects: start.suspects,
             senders: senders.clone(),
         };
-        let id = self.start_frame(start.plan, Parent::Guest(Box::new(guest)), start.args, &inputs, &outputs);
+        let to_keep =
+            start.args.iter().filter_map(|arg| if let Argument::ToKeep(value) = arg { Some(value) } else { None });
+        let kept_bytes: u64 = to_keep.map(|value| own_bytes(std::slice::from_ref(value))).sum();
+        let args = self.arguments.take(owner.id, start.plan, start.args);
+        let id = self.start_frame(start.plan, Parent::Guest(Box::new(guest)), args, &inputs, &outputs);
+        self.frames[id].charge.add(kept_bytes);
         self.guests.insert(guest_id, id);
         for ((port, stream), source) in (0..).zip(inputs).zip(start.inputs) {
             self.producers[stream] = Producer::Port(id, port);

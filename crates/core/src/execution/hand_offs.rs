@@ -89,6 +89,7 @@ impl Execution {
         let Some(attempt) = self.placement.begin_shipping(hand_off) else { return };
         let id = self.hand_offs[hand_off];
         let (plan, args) = (self.scope(id).body, self.scope(id).args.clone());
+        let args = self.arguments_to_send(hand_off, plan, args);
         let senders = self.nodes[id].inputs().to_vec();
         let inputs = senders.iter().map(|&sender| self.new_offer(sender).unwrap_or_default()).collect();
         let suspects = senders.iter().map(|&sender| self.suspect(self.streams.stream_of(sender))).collect();

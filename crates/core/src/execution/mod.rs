@@ -8,6 +8,7 @@
 //! of leases or the journal.
 
 mod agenda;
+mod arguments;
 mod builtin;
 mod command;
 mod copies;
@@ -115,6 +116,7 @@ pub(crate) struct Execution {
     budget: Budget,
     waiters: memory::Waiters,
     values: values::Values,
+    arguments: arguments::Arguments,
     producers: SecondaryMap<StreamId, Producer>,
     /// A reader that only keeps data has none.
     consumers: SecondaryMap<ReaderId, Consumer>,
@@ -169,6 +171,7 @@ impl Execution {
             waiters: memory::Waiters::default(),
             values: values::Values::new(budget.held.clone()),
             budget,
+            arguments: arguments::Arguments::default(),
             producers: SecondaryMap::new(),
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),

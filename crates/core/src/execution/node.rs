@@ -47,8 +47,8 @@ pub(super) struct Node {
     /// The values of its blocks so far, and how many of those have ended.
     values: Vec<Arc<Decoded>>,
     pub blocks_ended: usize,
-    /// For the arguments that it has worked out from those.
-    charge: Charge,
+    /// For the arguments that it has worked out from those, and an `each`'s sinks that wait to be acknowledged.
+    pub charge: Charge,
     pub state: State,
     /// In order. It starts from the last.
     pub checkpoints: Vec<Arc<Checkpoint>>,

@@ -50,6 +50,7 @@ impl Execution {
         let sent: BTreeSet<PlanId> = start.plans.iter().map(|(id, _)| *id).collect();
         let mut needed = start.plans.iter().flat_map(|(_, plan)| plan.bodies()).chain([start.plan]);
         require(needed.all(|id| sent.contains(&id) || self.plans.contains_key(&id)), "a subgraph that lacks a part")?;
+        require(self.arguments.has_all(from.id, start.plan, &start.args), "a subgraph that lacks an argument")?;
         self.plans.extend(start.plans.iter().cloned());
         let plan = &self.plans[&start.plan];
         require([start.inputs.len(), start.suspects.len()] == [plan.inputs as usize; 2], NO_SUCH_PORT)?;

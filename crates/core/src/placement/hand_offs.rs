@@ -234,6 +234,12 @@ impl Placement {
         child.is_some_and(|child| child.plans.insert(plan))
     }
 
+    /// Whether the delegate keeps the value of this number for a parameter. From now on it does.
+    pub fn delegate_keeps(&mut self, id: HandOffId, parameter: (PlanId, usize), number: u64) -> bool {
+        let child = self.delegate_of(id).and_then(|delegate| self.children.get_mut(&delegate));
+        child.is_some_and(|child| child.arguments.insert(parameter, number) == Some(number))
+    }
+
     pub fn tell_delegate(&mut self, id: HandOffId, order: ToDelegate) {
         if let Site::On { delegate, attempt, stage: Stage::Running } = self.hand_offs[id].site {
             self.outbox.send(delegate, Body::ToDelegate { attempt, order });

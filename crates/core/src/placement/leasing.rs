@@ -67,6 +67,7 @@ impl Placement {
                 purpose,
                 lease,
                 plans: BTreeSet::new(),
+                arguments: Default::default(),
                 working: false,
                 worked_at: self.now,
                 may_hold: false,

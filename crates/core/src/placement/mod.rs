@@ -76,6 +76,8 @@ struct Child {
     lease: Granted,
     /// The plans that it has been sent.
     plans: BTreeSet<PlanId>,
+    /// The number of the value that it keeps for each plan and parameter.
+    arguments: BTreeMap<(PlanId, usize), u64>,
     /// Whether it has made progress since the root was last told.
     working: bool,
     worked_at: Time,

@@ -36,7 +36,10 @@ impl Message {
     pub fn encode(&self) -> Vec<Bytes> {
         let parts = self.pieces().iter().map(Piece::parts);
         let table: Vec<(u8, usize)> = parts.clone().map(|(kind, payload)| (kind, payload.len())).collect();
-        let head = postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
+        let mut head =
+            postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
+        // It is kept until the other end has it.
+        head.shrink_to(head.len().max(BULK_BYTES_MIN));
         std::iter::once(head.into())
             .chain(parts.map(|(_, payload)| payload.clone()).filter(|payload| !payload.is_empty()))
             .collect()

@@ -194,7 +194,7 @@ pub(crate) struct Start {
     pub plans: Vec<(PlanId, Arc<Plan>)>,
     pub plan: PlanId,
     pub place: Place,
-    pub args: Vec<Value>,
+    pub args: Vec<Argument>,
     /// Of the attempt, its lane and the three above. A plan doesn't know the types of its arguments, so they can be checked only
     /// by this.
     pub digest: u64,
@@ -215,6 +215,15 @@ impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
         digest_of(&(attempt, self.plan, &self.place, &self.args, self.lane))
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Argument {
+    Given(Value),
+    /// Later items of this owner and plan may have it too.
+    ToKeep(Value),
+    /// The last that the delegate was told to keep in this place.
+    Kept,
 }
 
 /// One slot of a pool's engine.

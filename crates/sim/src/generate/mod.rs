@@ -6,6 +6,7 @@
 
 mod commands;
 mod failures;
+mod hoarding;
 mod nesting;
 mod results;
 mod scope;
@@ -67,6 +68,8 @@ pub enum Feature {
     /// What timing mustn't decide: failures that no reader needs, `stop_early`, `after` on sinks, and commands whose
     /// input fails
     Races,
+    /// What takes memory: built-ins that gather their input, recursion that branches, and tables that items share
+    Hoarding,
 }
 
 #[derive(Clone, Debug)]
@@ -113,9 +116,14 @@ impl Generated {
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut dice = Dice::new(seed, "program");
     // It is drawn apart, so that a recipe without it gives the programs that seeds were recorded with.
-    let mut features = dice.subset(&recipe.features.iter().copied().filter(|&it| it != Feature::Races).collect());
+    let mut features = dice.subset(
+        &recipe.features.iter().copied().filter(|it| ![Feature::Races, Feature::Hoarding].contains(it)).collect(),
+    );
     if recipe.features.contains(&Feature::Races) && Dice::new(seed, "races").percent(40) {
         features.insert(Feature::Races);
+    }
+    if recipe.features.contains(&Feature::Hoarding) && Dice::new(seed, "hoarding").percent(25) {
+        features.insert(Feature::Hoarding);
     }
     // Without cuts, most faults have nothing to hit.
     if recipe.features.contains(&Feature::Engines) && dice.percent(85) {

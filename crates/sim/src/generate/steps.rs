@@ -14,7 +14,7 @@ impl Generator {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
         let settles = self.has(Feature::Settling) && !self.real_commands && !scope.is_search;
-        let steps: [(bool, usize, Step); 23] = [
+        let steps: [(bool, usize, Step); 26] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
@@ -38,6 +38,9 @@ impl Generator {
             (self.has(Feature::Try) && self.has(Feature::Commands), 2, Self::salvage),
             (self.has(Feature::Try), 2, Self::rejection),
             (io && scope.allows_sinks() && self.has(Feature::Try) && !self.has(Feature::KeepGoing), 1, Self::refusal),
+            (self.has(Feature::Hoarding), 4, Self::gather),
+            (nest && self.has(Feature::Hoarding), 2, Self::tree),
+            (nest && self.has(Feature::Hoarding), 2, Self::lookup),
         ];
         let allowed = steps.into_iter().filter(|(allowed, ..)| *allowed);
         let weighted: Vec<Step> = allowed.flat_map(|(_, weight, step)| std::iter::repeat_n(step, weight)).collect();

@@ -9,6 +9,8 @@ use crate::streams::{Next, Part, ReaderId, Reading};
 
 /// An item that is taken back further than this many of its own barriers starts its output again.
 const INNER_BARRIERS_MAX: usize = 64;
+/// What a finished sink takes, here and in the root's store of outputs, until it is acknowledged.
+const WAITING_SINK_BYTES: u64 = 1536;
 
 impl Execution {
     fn head_join(&mut self, id: NodeId, port: usize) -> &mut Join {
@@ -130,7 +132,10 @@ impl Execution {
         (each.head, each.rereads, each.head_is_needed) = (each.head + 1, 0, false);
         self.keep_or_drop(id, Joined { item, starts });
         let each = self.each(id);
+        let waiting_bytes = checkpoint.inner.len() as u64 * WAITING_SINK_BYTES;
         each.sinks.extend(checkpoint.inner);
+        self.nodes[id].charge.add(waiting_bytes);
+        let each = self.each(id);
         if !each.stopping {
             (0..self.nodes[id].outs.len()).for_each(|port| self.streams.checkpoint_barrier(self.nodes[id].outs[port]));
         }

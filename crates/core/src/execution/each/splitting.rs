@@ -132,8 +132,7 @@ impl Execution {
         let joins = outputs.iter().map(join).collect();
         let read = self.streams.pos(self.items_reader(id));
         let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key, read }, args, &inputs, &outputs);
-        let charge = &mut self.frames[frame].charge;
-        charge.set(charge.bytes() + piece.size() as u64);
+        self.frames[frame].charge.add(piece.size() as u64);
         let each = self.each(id);
         each.items.push_back(Item { start, frame, body, joins, done: None });
         each.running += 1;
