@@ -26,8 +26,9 @@ impl Account {
     }
 
     pub fn charge(&self, bytes: u64) -> Charge {
-        self.0.fetch_add(bytes, Relaxed);
-        Charge { account: self.clone(), bytes }
+        let mut charge = Charge { account: self.clone(), bytes: 0 };
+        charge.set(bytes);
+        charge
     }
 }
 

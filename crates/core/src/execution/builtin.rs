@@ -228,7 +228,10 @@ impl Execution {
     }
 
     fn reserve(&self, growth: u64, working: u64) -> Reserved {
-        [self.budget.held.charge(growth), self.budget.working.charge(working)]
+        [
+            (growth > 0).then(|| self.budget.held.charge(growth)),
+            (working > 0).then(|| self.budget.working.charge(working)),
+        ]
     }
 
     /// About how much the next step will be given, if there can be one now.

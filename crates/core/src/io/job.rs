@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// What a step may add to what its treatment holds, and what it may take besides.
-pub(crate) type Reserved = [Charge; 2];
+pub(crate) type Reserved = [Option<Charge>; 2];
 
 pub struct Job {
     pub(crate) node: NodeId,
