@@ -31,7 +31,9 @@ STAGES: dict[str, Callable[[str], str]] = {
     "text": pipe("text()", "bytes()"),
     "collect": pipe("lines()", "collect()", "items()", "unlines()"),
     "map": pipe("lines()", "filter(line => len(line) > 2)", 'map(line => "{len(line)} {line}")', "unlines()"),
-    "large item": pipe("text()", "one()", "map(all => all + all)", "map(all => slice(all, 9, len(all) / 2))", "unlines()"),
+    "large item": pipe(
+        "text()", "one()", "map(all => all + all)", "map(all => slice(all, 9, len(all) / 2))", "unlines()"
+    ),
     "long line": pipe("lines()", "collect()", "joined()", "lines()", "unlines()"),
     "flatten": pipe("lines()", 'map(line => split(line, "a"))', "flatten()", "skip(1)", "take(99999)", "unlines()"),
     "sort_by": pipe("lines()", "sort_by(line => line)", "unlines()"),
@@ -115,7 +117,9 @@ def generate(seed: int, total_mib: int) -> Program:
         each = f"each(i => {data}, width: {max(count // inner, 1)})"
     items = f"range({max(count // inner, 1)}) | {each}"
     if shape == "recursive":
-        items = f'concat(bytes("{{leaves({dice.randint(8, 13)})}}"), bytes("a") | halves({dice.randint(3, 7)}), {items})'
+        items = (
+            f'concat(bytes("{{leaves({dice.randint(8, 13)})}}"), bytes("a") | halves({dice.randint(3, 7)}), {items})'
+        )
     if shape != "saving" and dice.random() < 0.25:
         items = f"{{ {items} }} on engine()"
     text = f"""{LIBRARY}
