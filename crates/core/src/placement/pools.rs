@@ -47,6 +47,8 @@ pub(super) struct Request {
     want: u64,
     optional: bool,
     needs: Needs,
+    /// The item that it was made for, by which the root ranks it.
+    items: Vec<u64>,
 }
 
 /// A pool, as a hand-off that is about to wait in it sees it.
@@ -85,6 +87,12 @@ pub(super) struct Pool {
     is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
+}
+
+impl Request {
+    fn serves(&self, items: &[u64]) -> bool {
+        !self.optional && *self.items <= *items
+    }
 }
 
 impl Pool {
@@ -348,13 +356,15 @@ impl Placement {
         let waiting = pool.waiting.first().map(|&(_, hand_off)| hand_off);
         let Some(hand_off) = waiting.or(stranded.first().copied()).or_else(|| pool.queued().next()) else { return };
         let staying = pool.staying().count();
-        let mut essential =
-            staying == 0 && !pool.waiting.is_empty() && pool.wants.iter().all(|request| request.optional);
+        // A required request that was made for a later item would wait behind steps that need this one.
+        let items = &self.hand_offs[hand_off].subgraph.items;
+        let mut essential = staying == 0 && !pool.waiting.is_empty() && !pool.wants.iter().any(|it| it.serves(items));
         let unstarted = (pool.waiting.len() + pool.queued().count()).min(pool.spare_width());
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.min(pool.usage.width).saturating_sub(staying);
         let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
-        let replaced = pool.wants.pop_if(|_| essential);
+        let outranked = pool.wants.iter().position(|request| !request.optional).or(pool.wants.len().checked_sub(1));
+        let replaced = outranked.filter(|_| essential).map(|at| pool.wants.remove(at));
         while self.pools[id].wants.len() < goal || essential {
             let request = self.request(id, hand_off, !std::mem::take(&mut essential));
             self.pools[id].wants.push(request);
@@ -364,7 +374,8 @@ impl Placement {
 
     fn request(&mut self, id: PoolId, hand_off: HandOffId, optional: bool) -> Request {
         let needs = self.hand_offs[hand_off].pool_needs.clone();
-        Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs }
+        let items = self.hand_offs[hand_off].subgraph.items.clone();
+        Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs, items }
     }
 
     /// Each of the first items gets a slot of its kind, now or on an engine that is asked for. At the pool's size, an idle
@@ -386,8 +397,8 @@ impl Placement {
             if room.is_some_and(|room| *claims <= room) {
                 continue;
             }
-            let optional = room.is_some();
-            let request = match unclaimed.iter().position(|it| it.needs == needs && (optional || !it.optional)) {
+            let (optional, items) = (room.is_some(), &self.hand_offs[hand_off].subgraph.items);
+            let request = match unclaimed.iter().position(|it| it.needs == needs && (optional || it.serves(items))) {
                 Some(at) => unclaimed.swap_remove(at),
                 None if pool.staying().count() + pool.wants.len() + unclaimed.len() < size => {
                     self.request(id, hand_off, optional)
