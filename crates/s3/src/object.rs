@@ -60,6 +60,14 @@ impl Object {
         }
     }
 
+    pub fn endpoint(&self) -> &str {
+        &self.bucket.settings.endpoint
+    }
+
+    pub fn bucket(&self) -> &str {
+        &self.bucket.name
+    }
+
     pub fn key(&self) -> &str {
         self.key.as_ref()
     }

@@ -13,6 +13,7 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Attribute, Attributes, ObjectStoreExt};
 use serde::Deserialize;
 use std::io;
+use std::ops::Range;
 
 /// A server may be silent while it copies, so a larger object goes in parts. Ten thousand of them make 5 TiB.
 const COPY_BYTES_MAX: u64 = 526 << 20;
@@ -77,24 +78,16 @@ impl Object {
             return self.bucket.client.copy(&self.key, &copy.key).await.map_err(|error| self.cant("copy", error));
         }
         let upload = copy.begin_upload(&head.metadata).await?;
-        let part = async |index: u64| {
-            let (first, end) = (index * COPY_BYTES_MAX, head.len.min((index + 1) * COPY_BYTES_MAX));
-            let range = (format!("{COPY_SOURCE}-range"), format!("bytes={first}-{}", end - 1));
-            let source = [(COPY_SOURCE.into(), self.bucket.path_of(self.key())), range];
-            let same = head.etag.clone().map(|etag| (format!("{COPY_SOURCE}-if-match"), etag));
-            let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", &upload.id)];
-            let headers = source.into_iter().chain(same).collect();
-            let answer = self.bucket.send(Request { method: Method::PUT, key: copy.key(), query, headers }).await?;
-            let text = String::from_utf8_lossy(answer.body());
-            let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
-            etag.map(String::from).ok_or_else(no_etag)
+        let part = |index: u64| {
+            let range = index * COPY_BYTES_MAX..head.len.min((index + 1) * COPY_BYTES_MAX);
+            upload.copy_part(index as usize, self, range, head.etag.clone())
         };
         let parts = stream::iter(0..head.len.div_ceil(COPY_BYTES_MAX)).map(part).buffered(REQUESTS_MAX);
         match parts.try_collect::<Vec<_>>().await {
             Ok(etags) => upload.complete(&etags).await.map(drop),
             Err(error) => {
                 upload.clone().abort().await;
-                Err(self.cant("copy", error))
+                Err(error)
             }
         }
     }
@@ -118,6 +111,27 @@ impl Upload {
         let answer = self.object.bucket.send_with(request, len, body).await;
         let etag = answer.and_then(|it| Ok(it.headers().get(ETAG).ok_or_else(no_etag)?.to_str().unwrap_or("").into()));
         etag.map_err(|error| self.object.cant("write", error))
+    }
+
+    /// The same for a range of an object in this bucket, which the store copies. With an `etag`, it must have that one.
+    pub async fn copy_part(
+        &self,
+        index: usize,
+        from: &Object,
+        range: Range<u64>,
+        etag: Option<String>,
+    ) -> Result<String> {
+        let range = (format!("{COPY_SOURCE}-range"), format!("bytes={}-{}", range.start, range.end - 1));
+        let source = [(COPY_SOURCE.into(), from.bucket.path_of(from.key())), range];
+        let headers = source.into_iter().chain(etag.map(|etag| (format!("{COPY_SOURCE}-if-match"), etag))).collect();
+        let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", &self.id)];
+        let answer = from.bucket.send(Request { method: Method::PUT, key: self.object.key(), query, headers }).await;
+        let etag = answer.and_then(|answer| {
+            let text = String::from_utf8_lossy(answer.body());
+            let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
+            etag.map(String::from).ok_or_else(no_etag)
+        });
+        etag.map_err(|error| from.cant("copy", error))
     }
 
     /// Whether the store says that it no longer has it, as after a completion too. In doubt it doesn't, since an

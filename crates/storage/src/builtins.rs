@@ -1,10 +1,9 @@
 //! The built-ins of this crate, as the compiler and the reference page see them.
 
 use crate::error::{Result, fail};
-use crate::remote;
 use crate::sinks::{self, Kind};
-use crate::sources;
 use crate::store::Store;
+use crate::{locators, remote, sources};
 use offshoot_graph::Location;
 use offshoot_treatment::{Builtin, Cost, Fails, Fault, Hidden, Reads, Registry, Role, Start, Takes, Treatment};
 use std::sync::Arc;
@@ -49,6 +48,18 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         sources::stored::follow,
         Fails::Never,
         "Gives what `_store` keeps under `key`, as it is acknowledged.",
+    ),
+    (
+        "_fetch<T>(locators: Stream<T>, place: String, looks_ahead: Bool) -> Stream<T>",
+        locators::fetch::start,
+        Fails::Never,
+        "Puts bodies in the place of their locators. It runs where a source that reads `place` would.",
+    ),
+    (
+        "_stage<T>(bodies: Stream<T>, folder: String, least: Int, is_away: Bool) -> Stream<T>",
+        remote::upload::stage::start,
+        Fails::Never,
+        "Puts locators in the place of bodies. In a hand-off, it stages those of `least` bytes or more in `folder`.",
     ),
     (
         "_missing_read<T>(path: String) -> Stream<T>",
@@ -104,6 +115,16 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
             start,
         });
     }
+    registry.add(Builtin {
+        signature: "_ranges(locators: Stream<Byte>, size: Int) -> Stream<File>",
+        doc: "Stands in for `chunks` where its input and its output are locators.",
+        role: Role::Pure,
+        cost: Cost::Light,
+        fails: Fails::OnArguments,
+        takes: Takes::Declared,
+        reads: Reads::All,
+        start: Arc::new(locators::ranges::start),
+    });
     for &(signature, kind, doc) in SINKS {
         let store = store.clone();
         let role = Role::Sink { live: matches!(kind, Kind::Append | Kind::Stdout) };

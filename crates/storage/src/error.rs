@@ -28,6 +28,7 @@ fn message(fault: &Fault) -> &str {
             message
         }
         Fault::StaleState => "staged data is missing",
+        Fault::OnlyOnRoot => "only the root can do this",
     }
 }
 

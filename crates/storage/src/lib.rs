@@ -14,6 +14,7 @@ mod folder;
 mod footprint;
 mod journal;
 mod leftovers;
+mod locators;
 mod prefix;
 mod quota;
 mod remote;

@@ -23,6 +23,12 @@ impl Prefix {
         digest.update(data);
         Self { len: self.len + data.len() as u64, crc: digest.finalize() }
     }
+
+    /// The same for data that is known only by its own prefix.
+    pub fn joined(self, next: Self) -> Self {
+        let crc = crc_fast::checksum_combine(CrcAlgorithm::Crc64Nvme, self.crc, next.crc, next.len);
+        Self { len: self.len + next.len, crc }
+    }
 }
 
 pub fn checksum(data: &[u8]) -> u64 {
@@ -101,6 +107,8 @@ mod tests {
     #[test]
     fn a_prefix_is_the_standard_crc_however_it_is_cut() {
         assert_eq!(Prefix::default().then(b"1234").then(b"").then(b"56789").crc, 0xAE8B_1486_0A79_9888);
+        let of = |data: &[u8]| Prefix::default().then(data);
+        assert_eq!(of(b"").joined(of(b"1234")).joined(of(b"56789")), of(b"123456789"));
     }
 
     #[test]

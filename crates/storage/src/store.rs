@@ -5,6 +5,7 @@ use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::footprint;
 use crate::journal::{self, Entry, Header, Journal};
+use crate::remote::reach::Reach;
 use crate::remote::registrar::Line;
 use crate::remote::{self, Mirror, Tenure};
 use crate::root::Root;
@@ -45,12 +46,13 @@ pub struct Recovered {
 pub struct Store {
     root: Option<Root>,
     pub(crate) line: OnceLock<Line>,
+    pub(crate) reach: Reach,
 }
 
 impl Store {
     /// A store with no folder, for checking programs and for engines other than the root.
     pub fn detached() -> Arc<Self> {
-        Arc::new(Self { root: None, line: OnceLock::new() })
+        Arc::new(Self { root: None, line: OnceLock::new(), reach: Reach::default() })
     }
 
     /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
@@ -78,7 +80,7 @@ impl Store {
         // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
         let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
         let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
-        Ok(Arc::new(Self { root: Some(root), line: OnceLock::new() }))
+        Ok(Arc::new(Self { root: Some(root), line: OnceLock::new(), reach: Reach::default() }))
     }
 
     /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
@@ -121,7 +123,7 @@ impl Store {
         })?;
         let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (*root.identities.lock(), *root.sinks.lock()) = (identities, sinks);
-        let store = Arc::new(Self { root: Some(root), line: OnceLock::new() });
+        let store = Arc::new(Self { root: Some(root), line: OnceLock::new(), reach: Reach::default() });
         let root = store.root()?;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;

@@ -183,6 +183,8 @@ pub enum Fault {
     /// From a start: what the state describes is no longer there, so an earlier state should be tried. From a sink's
     /// step: what it has staged is gone, so it should start again from its last state. It must not say that for ever.
     StaleState,
+    /// From a source or a sink on another engine: it can't work there, and should carry on from its state on the root.
+    OnlyOnRoot,
 }
 
 impl From<EvalError> for Fault {

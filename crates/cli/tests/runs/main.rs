@@ -27,6 +27,7 @@ mod contract {
     mod isolation;
     mod items;
     mod libraries;
+    mod locators;
     mod logs;
     mod objects;
     mod outputs;

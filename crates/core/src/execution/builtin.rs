@@ -373,6 +373,9 @@ impl Execution {
         }
         let Some(State::Builtin(run)) = self.nodes.get_mut(id).map(|node| &mut node.state) else { return };
         if run.job.take_if(|&mut job| job == done.id).is_some() {
+            if matches!(done.result, Err(Fault::OnlyOnRoot)) && self.send_to_root(id) {
+                return;
+            }
             let result = self.take_result(id, done.result);
             self.check(id, result);
             self.wake(id);

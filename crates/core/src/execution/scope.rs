@@ -80,6 +80,13 @@ impl Execution {
         })
     }
 
+    /// Hands the root the scope in which the planner has wrapped this source or sink. Says whether there is one.
+    pub(super) fn send_to_root(&mut self, id: NodeId) -> bool {
+        let Parent::Scope { node, .. } = self.frames[self.nodes[id].frame].parent else { return false };
+        let is_wrapper = matches!(self.nodes[node].step().node.op, Op::Scope { place: Place::Root, .. });
+        (is_wrapper && !self.outbox.is_root()).then(|| self.hand_off(node, Home::Root)).is_some()
+    }
+
     pub(super) fn run_here(&mut self, id: NodeId, scope: Scope, branch: Option<u64>) {
         let (readers, outs) = (self.nodes[id].inputs().to_vec(), self.nodes[id].outs.clone());
         let inputs: Vec<StreamId> = readers.iter().map(|&reader| self.streams.stream_of(reader)).collect();

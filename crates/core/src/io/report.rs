@@ -145,6 +145,7 @@ impl From<Fault> for Outcome {
             Fault::Failed(message) | Fault::Trouble(message) => Self::new(Status::Failed, message),
             Fault::OverLimit(message) => Self::new(Status::OverLimit, message),
             Fault::Diverged(message) => Self::new(Status::Diverged, message),
+            Fault::OnlyOnRoot => Self::new(Status::Failed, "it can run only on the root"),
             Fault::StaleState => Self::new(Status::Failed, "acknowledged output is missing or was changed"),
         }
     }

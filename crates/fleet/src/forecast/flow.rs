@@ -82,14 +82,14 @@ impl Flow {
             "random_bytes" => Self::of_count(amount),
             "bytes" => Self::of_count(text.map(|text| text.len() as u64)),
             "read" => Self::of_count(text.and_then(|path| size_of(&path))),
-            _ if Hidden::named(name) == Some(Hidden::Copy) => first,
+            _ if matches!(Hidden::named(name), Some(Hidden::Copy | Hidden::Fetch | Hidden::Stage)) => first,
             _ if Hidden::named(name) == Some(Hidden::Content) => first.item(0).1,
             "xor" | "map" | "filter" | "enumerate" | "skip" | "sort_by" | "lines" => Self::of_count(first.count),
             "take" => Self { count: first.count.into_iter().chain(amount).min(), ..first },
             "zip" => Self::of_count(inputs.iter().filter_map(|input| input.count).min()),
             "concat" => Self::of_count(inputs.iter().try_fold(0u64, |sum, input| sum.checked_add(input.count?))),
             "file" => first.as_file(),
-            "chunks" | "chunks_at" => first.chunks(amount.filter(|size| *size > 0), None),
+            "chunks" | "chunks_at" | "_ranges" => first.chunks(amount.filter(|size| *size > 0), None),
             _ => Self::default(),
         };
         let ends_after = union(inputs.iter().map(|input| &input.ends_after));

@@ -68,19 +68,25 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], of_run: FileFo
 }
 
 /// Lets a run's files carry less, where its arguments show that they are saved on a disk and not in an object store,
-/// which has no hard links. The same arguments must be given whenever the run is resumed.
+/// which has no hard links. It also lets bodies travel as [`super::locators`]. The same
+/// arguments must be given whenever the run is resumed.
 pub fn fit_to_arguments(program: &mut Program, arguments: &[Value]) {
     if program.file_form != FileForm::First {
         let entries =
             [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1)));
-        settle(&mut program.graphs, &entries.collect::<Vec<_>>(), arguments);
+        let entries: Vec<_> = entries.collect();
+        settle(&mut program.graphs, &entries, arguments);
+        super::locators::introduce(program, &known_arguments(&entries, arguments));
     }
+}
+
+fn known_arguments(entries: &[(GraphId, usize)], arguments: &[Value]) -> Vec<(GraphId, Vec<Option<Value>>)> {
+    entries.iter().map(|&(id, count)| (id, (0..count).map(|at| arguments.get(at).cloned()).collect())).collect()
 }
 
 /// Tells each maker its form.
 fn settle(graphs: &mut [Graph], entries: &[(GraphId, usize)], arguments: &[Value]) -> Needs {
-    let known = |&(id, count): &(GraphId, usize)| (id, (0..count).map(|at| arguments.get(at).cloned()).collect());
-    let paths = LocalPaths::find(graphs, entries.iter().map(known));
+    let paths = LocalPaths::find(graphs, known_arguments(entries, arguments));
     let mut needs: Needs = graphs.iter().map(|graph| vec![Need::of(FileForm::Tree); graph.wires.len()]).collect();
     while (0..graphs.len()).fold(false, |has_grown, id| spread(graphs, id, &paths, &mut needs) | has_grown) {}
     for (graph, needs) in graphs.iter_mut().zip(&needs) {

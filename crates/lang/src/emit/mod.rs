@@ -9,6 +9,7 @@ mod file_forms;
 mod finish;
 mod guards;
 mod local_paths;
+mod locators;
 mod plain_bodies;
 mod survey;
 mod verify;

@@ -7,7 +7,7 @@ use offshoot_storage::Store;
 use offshoot_treatment::Registry;
 use std::time::Duration;
 
-fn real_registry() -> Registry {
+pub fn real_registry() -> Registry {
     let mut registry = Registry::default();
     offshoot_builtins::register(&mut registry);
     offshoot_storage::register(&mut registry, Store::detached());

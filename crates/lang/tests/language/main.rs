@@ -14,6 +14,7 @@
 mod examples;
 mod hostile;
 mod listing;
+mod locators;
 mod rules;
 
 use offshoot_graph::{Program, View};

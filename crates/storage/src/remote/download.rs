@@ -1,9 +1,10 @@
 //! `read` on object storage. Every request names the ETag that the first one saw.
 
 use super::registrar::{Question, ask};
-use super::wait;
+use super::{reach, wait};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
+use crate::locators::{Locator, extra_argument};
 use crate::sources::{READ_BYTES_MAX, changed};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
@@ -18,7 +19,7 @@ use std::sync::Arc;
 const RANGE_BYTES_MAX: usize = 4 << 20;
 const RANGES_AHEAD: usize = 4;
 
-pub(super) struct Download {
+pub struct Download {
     pub object: Object,
     etag: Option<String>,
     pub len: u64,
@@ -39,6 +40,22 @@ impl Download {
 
     pub fn identity(&self) -> u64 {
         identity(self.etag.as_deref(), self.len)
+    }
+
+    /// The record that stands in for all of it.
+    pub fn to_record(&self) -> Bytes {
+        Locator::Object { url: self.object.to_string(), etag: self.etag.clone(), range: 0..self.len }.to_record()
+    }
+
+    /// Its metadata, without any of its bytes.
+    pub fn look(&self) -> impl Future<Output = Result<Metadata>> + use<> {
+        let (object, etag, len) = (self.object.clone(), self.etag.clone(), self.len);
+        async move {
+            match object.head_or_reason().await? {
+                Some(head) if head.len == len && head.has_etag(etag.as_deref()) => Ok(head.metadata),
+                _ => changed(object),
+            }
+        }
     }
 
     /// What it holds, or has asked for.
@@ -69,10 +86,14 @@ impl Download {
         Ok(metadata)
     }
 
-    pub fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
+    pub fn go_to(&mut self, offset: u64) {
         if offset != self.asked.start {
             (self.asked, self.held, self.ahead) = (offset..offset, Bytes::new(), VecDeque::new());
         }
+    }
+
+    pub fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
+        self.go_to(offset);
         if self.held.is_empty() {
             self.fill()?;
         }
@@ -108,7 +129,24 @@ pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn
     if identity != download.identity() {
         return changed(download.object);
     }
+    if extra_argument(start.args, 1).is_some() {
+        reach::trust(store, &download.object);
+        return Ok(Box::new(Locating(Some(download.to_record()))));
+    }
     Ok(Box::new(Reader { download, offset }))
+}
+
+struct Locating(Option<Bytes>);
+
+impl Treatment for Locating {
+    fn wants(&self) -> Want {
+        if self.0.is_some() { Want::Room } else { Want::Nothing }
+    }
+
+    fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
+        out.data(self.0.take().unwrap_or_default());
+        Ok(())
+    }
 }
 
 struct Reader {

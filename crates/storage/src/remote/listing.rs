@@ -9,15 +9,16 @@ use super::metadata::{header_of, stamp_of};
 use super::mirror::RecordFinder;
 use super::registrar::{Question, ask};
 use super::search::search;
-use super::wait;
+use super::{reach, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
+use crate::locators::{extra_argument, record_of_bytes};
 use crate::sources::files::{self, Listing, Match, Position};
 use crate::sources::pattern::{Pattern, escaped, is_optional};
 use crate::store::Store;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
+use futures::{StreamExt, TryFutureExt};
 use offshoot_filetree::Glob;
 use offshoot_graph::{FileForm, FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
@@ -30,6 +31,8 @@ use std::sync::Arc;
 const WINDOW_KEYS_MAX: usize = 8192;
 /// How many matches the root is told of at once.
 const REGISTERED_KEYS_MAX: usize = 512;
+/// An object up to this size takes no longer to fetch than to look at.
+const TINY_BYTES_MAX: u64 = 16 << 10;
 
 pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn Treatment>> {
     files::start(&start, |position| list(store, url, start, position))
@@ -77,7 +80,10 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     let base = Object::parse(format!("{bucket}{base}"))?;
     let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
     wait(ask(store.clone(), Question::Globs(claimed)))?;
+    reach::trust(store, &base);
     Ok(ObjectListing {
+        located_above: extra_argument(start.args, 3).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
+        record: Bytes::new(),
         store: store.clone(),
         listed: search(&base, text).fuse(),
         base,
@@ -119,6 +125,10 @@ struct ObjectListing {
     /// Those whose first request is under way.
     upcoming: VecDeque<Upcoming>,
     current: Option<Download>,
+    /// If it gives records in place of bodies: the size up to which one holds the bytes themselves.
+    located_above: Option<u64>,
+    /// That of the current file.
+    record: Bytes,
 }
 
 /// What is really there, if anything.
@@ -127,7 +137,7 @@ type Look = Option<(FileKind, Metadata)>;
 struct Upcoming {
     path: String,
     download: Download,
-    /// For what is listed as empty.
+    /// For what is listed as empty, or isn't fetched.
     look: Option<Task<Result<Look>>>,
 }
 
@@ -191,9 +201,13 @@ impl ObjectListing {
                 wait(self.register_more())?;
             }
             let Some((path, mut download)) = self.registered.pop_front() else { break };
-            download.fetch_ahead(1)?;
-            let look =
-                (download.len == 0).then(|| Task::spawn(self.look_at_empty(download.object.clone()))).transpose()?;
+            let look = if download.len == 0 {
+                Some(Task::spawn(self.look_at_empty(download.object.clone()))?)
+            } else if self.located_above.is_some_and(|most| download.len > most) {
+                Some(Task::spawn(download.look().map_ok(|metadata| Some((FileKind::File, metadata))))?)
+            } else {
+                download.fetch_ahead(1).map(|()| None)?
+            };
             self.upcoming.push_back(Upcoming { path, download, look });
         }
         Ok(())
@@ -239,12 +253,21 @@ impl Listing for ObjectListing {
             if let Some((kind, metadata)) = found {
                 let mut header = header_of(path, kind, &metadata);
                 (header.notes.body_bytes, header.notes.origin) = (Some(download.len), self.origin);
-                return Ok(Some(Match { header, identity: download.identity(), len: download.len }));
+                self.record = match self.located_above {
+                    Some(most) if (1..=most).contains(&download.len) => record_of_bytes(&download.read(0, usize::MAX)?),
+                    Some(_) => download.to_record(),
+                    None => Bytes::new(),
+                };
+                let len = if self.located_above.is_some() { self.record.len() as u64 } else { download.len };
+                return Ok(Some(Match { header, identity: download.identity(), len }));
             }
         }
     }
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
+        if self.located_above.is_some() {
+            return Ok(self.record.slice(offset as usize..));
+        }
         self.current.as_mut().map_or(Ok(Bytes::new()), |download| download.read(offset, room))
     }
 }

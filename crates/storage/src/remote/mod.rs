@@ -14,6 +14,7 @@ mod lookout;
 mod metadata;
 mod mirror;
 mod part;
+pub mod reach;
 pub mod registrar;
 mod search;
 pub mod upload;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 /// S3's own limits. It allows parts of 5 GiB.
 pub const PARTS_MAX: usize = 10_000;
-const PART_BYTES_MIN: u64 = 5 << 20;
+pub const PART_BYTES_MIN: u64 = 5 << 20;
 const PART_BYTES_MAX: u64 = 4 << 30;
 /// Parts start at this size, and double after each thousand as far as memory allows.
 const FIRST_PART_BYTES: u64 = 8 << 20;
@@ -41,6 +41,11 @@ enum Content {
 fn capacity(index: usize, memory_bytes_max: u64) -> u64 {
     let late = index.checked_sub(FIRST_LATE_PART).map_or(0, |late| (2 * FIRST_PART_BYTES) << (late / 500));
     (FIRST_PART_BYTES << (index / 1000)).min(memory_bytes_max).max(late).clamp(PART_BYTES_MIN, PART_BYTES_MAX)
+}
+
+/// The shortest that a part may be, if it isn't the last.
+pub fn least_bytes(index: usize) -> u64 {
+    capacity(index, 0)
 }
 
 impl Part {

@@ -3,7 +3,7 @@
 //! A question may be asked twice, so each is safe to repeat.
 
 use super::footprint::{Fact, ObjectGlob};
-use super::keeping;
+use super::{keeping, reach};
 use crate::encoding::{decode, encode, key_of};
 use crate::error::{Result, fail};
 use crate::footprint::Paths;
@@ -12,6 +12,7 @@ use crate::sinks::{SinkState, Sinks};
 use crate::sources::changed;
 use crate::store::Store;
 use futures::channel::oneshot;
+use offshoot_s3::Object;
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,10 @@ pub(super) enum Question {
     Uploads { object: String },
     /// Gives how many of the sink's files are acknowledged.
     Acknowledged(Box<SinkState>),
+    /// Gives a hash of the endpoint at which the root would look for this object.
+    Endpoint { object: String },
+    /// Gives 1 if bodies that are bound for `folder` are to be staged there as hidden objects.
+    MayStage { folder: String, is_away: bool },
 }
 
 /// A refusal says whether it is a matter of a limit.
@@ -106,6 +111,8 @@ fn register(root: &Root, question: Question) -> Result<u64> {
         Question::FirstSeen { key, value } => return root.identities.lock().first_seen(&root.journal, key, value),
         Question::Stages { folder } => return Fact::Folder(folder).note_once(root).map(|()| root.run_id),
         Question::Uploads { object } => super::leftovers::note_upload(root, &object)?,
+        Question::Endpoint { object } => return Ok(Object::parse(object).map_or(0, |it| reach::endpoint_of(&it))),
+        Question::MayStage { folder, is_away } => return super::upload::stage::is_allowed(root, &folder, is_away),
         Question::Acknowledged(state) => {
             let sink = Sinks::find(root, &state.first())?;
             return Ok(sink.map_or(u64::MAX, |sink| sink.lock().acknowledged().files()));

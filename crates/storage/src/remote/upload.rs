@@ -4,6 +4,9 @@
 //! state in the middle of a file. Nor is there one while a request is under way, since a state must be all that a new
 //! attempt needs.
 
+mod copying;
+pub mod stage;
+
 use super::batch::{Batch, Staged};
 use super::metadata::{describe, new_stamp};
 use super::part::{PARTS_MAX, Part};
@@ -11,6 +14,7 @@ use super::registrar::{Question, ask};
 use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
+use crate::locators::{Parser, extra_argument};
 use crate::sinks::{Kind, SinkState};
 use crate::store::Store;
 use bytes::Bytes;
@@ -21,6 +25,7 @@ use offshoot_s3::{ErrorKind, Metadata, Object, Task, Upload};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -47,29 +52,11 @@ pub fn start(store: &Arc<Store>, place: &ObjectUrl, kind: Kind, start: Start) ->
     if state.first() != first {
         return Err(Fault::StaleState);
     }
-    let folder = if is_tree { target.clone() } else { target.parent() };
-    let run_id = wait(ask(store.clone(), Question::Stages { folder: folder.to_string() }))?;
-    check_staged(store, &target, &state)?;
-    Ok(Box::new(Uploader {
-        store: store.clone(),
-        run_id,
-        target,
-        folder,
-        is_tree,
-        form: FileForm::of_arguments(start.args),
-        buffer_bytes_max: start.value_bytes_max as u64,
-        scratch: start.scratch.into(),
-        state,
-        unsaved: Vec::new(),
-        open: None,
-        layout: FileLayout::default(),
-        parts: 0,
-        filling: None,
-        requests: VecDeque::new(),
-        started_at: Instant::now(),
-        saved_at: None,
-        is_done: false,
-    }))
+    let mut uploader = Uploader::new(store, target, is_tree, state, start.value_bytes_max, start.scratch)?;
+    check_staged(store, &uploader.target, &uploader.state)?;
+    uploader.form = FileForm::of_arguments(start.args);
+    uploader.records = extra_argument(start.args, 1).map(|_| Parser::default());
+    Ok(Box::new(uploader))
 }
 
 /// A state is stale if the store has lost an upload that it names, so that an earlier one makes that again.
@@ -107,6 +94,10 @@ struct Uploader {
     /// An object has no holes, so those of the open file are sent as zeros.
     layout: FileLayout,
     filling: Option<Part>,
+    /// If bodies come as locators.
+    records: Option<Parser>,
+    /// Staged bytes that can be a part only if nothing follows them.
+    short_end: Option<(Object, Range<u64>)>,
     requests: VecDeque<Request>,
     started_at: Instant,
     saved_at: Option<Instant>,
@@ -123,6 +114,39 @@ struct Request {
 }
 
 impl Uploader {
+    fn new(
+        store: &Arc<Store>,
+        target: Object,
+        is_tree: bool,
+        state: SinkState,
+        buffer_bytes_max: usize,
+        scratch: &Path,
+    ) -> Result<Self> {
+        let folder = if is_tree { target.clone() } else { target.parent() };
+        Ok(Self {
+            store: store.clone(),
+            run_id: wait(ask(store.clone(), Question::Stages { folder: folder.to_string() }))?,
+            target,
+            folder,
+            is_tree,
+            form: FileForm::default(),
+            buffer_bytes_max: buffer_bytes_max as u64,
+            scratch: scratch.into(),
+            state,
+            unsaved: Vec::new(),
+            open: None,
+            layout: FileLayout::default(),
+            parts: 0,
+            filling: None,
+            records: None,
+            short_end: None,
+            requests: VecDeque::new(),
+            started_at: Instant::now(),
+            saved_at: None,
+            is_done: false,
+        })
+    }
+
     fn open(&mut self, object: &Object, header: Option<&FileHeader>) {
         let (index, stamp) = (self.state.boundaries / 2, new_stamp(self.run_id));
         let metadata = describe(&stamp, header);
@@ -156,9 +180,33 @@ impl Uploader {
     fn take_part(&mut self) -> Result<Part> {
         match self.filling.take() {
             Some(part) => Ok(part),
-            None if self.parts < PARTS_MAX => Part::new(self.parts, self.buffer_bytes_max, &self.scratch),
-            None => Err(Fault::OverLimit(format!("an object in `{}` is over 5 TiB", self.target))),
+            None => Part::new(self.next_part()?, self.buffer_bytes_max, &self.scratch),
         }
+    }
+
+    fn next_part(&self) -> Result<usize> {
+        let over = || Fault::OverLimit(format!("an object in `{}` is over 5 TiB", self.target));
+        if self.parts < PARTS_MAX { Ok(self.parts) } else { Err(over()) }
+    }
+
+    fn open_upload(&mut self) -> Result<&mut Staged> {
+        self.unsaved.last_mut().filter(|_| self.open.is_some()).map_or_else(|| fail("a folder can't have a body"), Ok)
+    }
+
+    /// The open upload, once the store has it.
+    fn begun(&mut self) -> Result<Upload> {
+        let index = self.unsaved.len() - 1;
+        if let Some(upload) = self.unsaved[index].upload(&self.target)? {
+            return Ok(upload);
+        }
+        let upload = wait(self.begin()?)?;
+        self.unsaved[index].id.clone_from(&upload.id);
+        Ok(upload)
+    }
+
+    fn begin(&self) -> Result<impl Future<Output = Result<Upload>> + use<>> {
+        let object = self.target.with_key(&self.unsaved[self.unsaved.len() - 1].key)?;
+        Ok(begin(self.store.clone(), object, self.open.clone().unwrap_or_default()))
     }
 
     /// Adds the next of the body, with the holes before, within and right after it.
@@ -174,11 +222,14 @@ impl Uploader {
         }
     }
 
-    fn add(&mut self, mut data: Bytes) -> Result<()> {
-        let Some(upload) = self.unsaved.last_mut().filter(|_| self.open.is_some()) else {
-            return fail("a folder can't have a body");
-        };
+    fn add(&mut self, data: Bytes) -> Result<()> {
+        self.download_short_end()?;
+        let upload = self.open_upload()?;
         upload.content = upload.content.then(&data);
+        self.fill(data)
+    }
+
+    fn fill(&mut self, mut data: Bytes) -> Result<()> {
         while !data.is_empty() {
             let mut part = self.take_part()?;
             part.fill(&mut data, &self.scratch)?;
@@ -194,24 +245,24 @@ impl Uploader {
     /// Sends a part, and waits until there is room to fill another.
     fn send(&mut self, part: Part) -> Result<()> {
         let index = self.unsaved.len() - 1;
-        let object = self.target.with_key(&self.unsaved[index].key)?;
-        let begin = begin(self.store.clone(), object, self.open.clone().unwrap_or_default());
         let (bytes, memory_bytes, capacity) = (part.len, part.memory_bytes(), part.capacity);
         let send = async move |upload: Upload| match part.send(&upload).await {
             Err(error) if error.kind == ErrorKind::UploadLost => Err(Fault::StaleState),
             etag => Ok((upload.id, etag?)),
         };
-        let task = match self.unsaved[index].upload(&self.target)? {
-            Some(upload) => Task::spawn(send(upload))?,
-            // Only later parts need the id, so a file of one part doesn't wait for it.
-            None if bytes < capacity => Task::spawn(async { send(begin.await?).await })?,
-            None => {
-                let upload = wait(begin)?;
-                self.unsaved[index].id.clone_from(&upload.id);
-                Task::spawn(send(upload))?
-            }
+        // Only later parts need the id, so a file of one part doesn't wait for it.
+        let task = if self.unsaved[index].id.is_empty() && bytes < capacity {
+            let begin = self.begin()?;
+            Task::spawn(async { send(begin.await?).await })?
+        } else {
+            Task::spawn(send(self.begun()?))?
         };
-        self.requests.push_back(Request { upload: index, bytes, memory_bytes, task });
+        self.note_sent(Request { upload: index, bytes, memory_bytes, task }, capacity)
+    }
+
+    /// `capacity` is that of the part to be filled next.
+    fn note_sent(&mut self, request: Request, capacity: u64) -> Result<()> {
+        self.requests.push_back(request);
         self.parts += 1;
         let room = self.buffer_bytes_max.saturating_sub(capacity);
         while self.requests.len() > REQUESTS_MAX
@@ -232,7 +283,17 @@ impl Uploader {
         Ok(())
     }
 
+    fn await_requests(&mut self) -> Result<()> {
+        while !self.requests.is_empty() {
+            self.await_request()?;
+        }
+        Ok(())
+    }
+
     fn close(&mut self) -> Result<()> {
+        if let Some((object, range)) = self.short_end.take() {
+            self.copy(object, range)?;
+        }
         if self.open.is_some() && (self.parts == 0 || self.filling.is_some()) {
             self.take_part().and_then(|part| self.send(part))?;
         }
@@ -242,9 +303,7 @@ impl Uploader {
 
     /// Moves all uploads to the state.
     fn settle(&mut self) -> Result<()> {
-        while !self.requests.is_empty() {
-            self.await_request()?;
-        }
+        self.await_requests()?;
         self.state.uploads.staged.append(&mut self.unsaved);
         self.state.uploads.shrink(&self.folder, self.run_id)?;
         self.saved_at = Some(Instant::now());
@@ -274,7 +333,16 @@ impl Uploader {
     fn take(&mut self, piece: Piece) -> Result<()> {
         match &piece {
             Piece::FileStart(header) => self.open_in_tree(FileHeader::decode(header))?,
-            Piece::Data(data) => self.add_body(data.clone())?,
+            Piece::Data(data) => {
+                let data = data.clone();
+                if self.records.is_some() {
+                    self.add_records(data)?
+                } else {
+                    self.take_data(data)?
+                }
+                self.store.root().iter().for_each(|root| root.report_progress(&self.state));
+                return Ok(());
+            }
             Piece::FileEnd => {
                 self.add_body(Bytes::new())?;
                 self.close()?;
@@ -285,10 +353,12 @@ impl Uploader {
             }
         }
         self.state.count(&piece, self.form);
-        if let (Ok(root), Piece::Data(_)) = (self.store.root(), piece) {
-            root.report_progress(&self.state);
-        }
         Ok(())
+    }
+
+    fn take_data(&mut self, data: Bytes) -> Result<()> {
+        self.state.received = self.state.received.then(&data);
+        self.add_body(data)
     }
 }
 
@@ -324,10 +394,7 @@ impl Treatment for Uploader {
 
     fn shed(&mut self, scratch: &Path) -> Result<()> {
         self.filling.iter_mut().try_for_each(|part| part.shed(scratch))?;
-        while !self.requests.is_empty() {
-            self.await_request().or_else(|fault| self.try_again(fault))?;
-        }
-        Ok(())
+        self.await_requests().or_else(|fault| self.try_again(fault))
     }
 
     fn save(&self) -> Option<Vec<u8>> {

@@ -7,6 +7,9 @@ use crate::error::{Context, Result, fail};
 use crate::footprint::Paths;
 use crate::staging::Label;
 use crate::store::Store;
+use bytes::Bytes;
+use offshoot_filetree::locate;
+use offshoot_graph::FileLayout;
 use offshoot_os::{file_identity, path_bytes, read_at};
 use offshoot_treatment::{Input, Output, Start, Treatment, Want};
 use std::fs::{self, File, Metadata};
@@ -78,6 +81,12 @@ impl OpenFile {
     fn check(&self) -> Result<u64> {
         let metadata = self.file.metadata().cant("read", &self.path)?;
         if identity(&metadata) == self.identity { Ok(metadata.len()) } else { changed(self.path.display()) }
+    }
+
+    /// `offset` is in the body, which leaves the holes out.
+    pub fn read_body(&self, layout: &FileLayout, offset: u64, room: usize) -> Result<Bytes> {
+        let (place, run) = locate(layout, offset);
+        self.read(place, run.min(room as u64) as usize).map(Bytes::from)
     }
 
     pub fn read(&self, offset: u64, room: usize) -> Result<Vec<u8>> {

@@ -8,10 +8,11 @@ use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
 use crate::footprint::{self, Paths};
 use crate::journal::Entry;
+use crate::locators::{Locator, extra_argument, record_of_bytes};
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk, locate};
+use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
 use offshoot_graph::{FileForm, FileLayout, Value};
 use offshoot_os::path_bytes;
@@ -75,6 +76,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             key,
             name,
             form,
+            is_located: extra_argument(start.args, 3).is_some(),
             reader,
             body,
             first,
@@ -89,6 +91,8 @@ struct LocalListing {
     key: u64,
     name: String,
     form: FileForm,
+    /// Whether it gives records in place of bodies.
+    is_located: bool,
     /// `None` if there is no such folder.
     reader: Option<TreeReader>,
     body: Body,
@@ -106,6 +110,13 @@ enum Body {
 }
 
 impl LocalListing {
+    /// Gives its length.
+    fn hold(&mut self, body: Bytes) -> u64 {
+        let len = body.len() as u64;
+        self.body = Body::Held(body);
+        len
+    }
+
     fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
         let (identity, len) = match body {
             filetree::Body::OnDisk(path, metadata) => {
@@ -113,13 +124,17 @@ impl LocalListing {
                 let file = OpenFile::open(&path, identity(&metadata))?;
                 self.opened.push(&path, Some(identity(&metadata) as u32));
                 let len = file.len - header.layout.hole_bytes();
-                self.body =
-                    Body::File(file, FileLayout { holes: header.layout.holes.clone(), ..FileLayout::default() });
-                (identity(&metadata), len)
+                let (identity, holes) = (identity(&metadata), header.layout.holes.clone());
+                if self.is_located {
+                    let path = Bytes::copy_from_slice(path_bytes(&path));
+                    (identity, self.hold(Locator::File { path, identity, holes, range: 0..len }.to_record()))
+                } else {
+                    self.body = Body::File(file, FileLayout { holes, ..FileLayout::default() });
+                    (identity, len)
+                }
             }
             filetree::Body::Held(body) => {
-                self.body = Body::Held(body.clone());
-                (key_of(&(&body, header.mode)), body.len() as u64)
+                (key_of(&(&body, header.mode)), self.hold(if self.is_located { record_of_bytes(&body) } else { body }))
             }
         };
         let with_header = || key_of(&(identity, digested_part(header.to_piece().parts().1)));
@@ -149,10 +164,7 @@ impl Listing for LocalListing {
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {
         match &self.body {
-            Body::File(file, layout) => {
-                let (place, run) = locate(layout, offset);
-                file.read(place, run.min(room as u64) as usize).map(Bytes::from)
-            }
+            Body::File(file, layout) => file.read_body(layout, offset, room),
             Body::Held(body) => Ok(body.slice(offset as usize..)),
         }
     }

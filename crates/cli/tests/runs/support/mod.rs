@@ -11,6 +11,7 @@ pub mod namespace;
 pub mod processes;
 mod run;
 mod story;
+pub mod tap;
 
 pub use data::{MIB, NESTED_MASK, assert_same, noise, sha256, xor};
 pub use events::{Engine, Events};

@@ -1,0 +1,213 @@
+//! Bodies go straight between their store and the engine that works on them, and those that nobody wants stay put.
+
+use crate::seaweed::{get, keys, put, with_bucket};
+use crate::support::tap::Tap;
+use crate::support::*;
+use std::fs::File;
+use std::process::Stdio;
+use std::sync::atomic::Ordering::SeqCst;
+
+const FOR_EACH_OBJECT: &str = r#"
+    treatment chosen(folder: String) -> Stream<File> { read_files("{folder}/*") | filter(f => f.path != "unwanted") }
+    treatment work(data: Stream<Byte>) -> Stream<Byte> { data | sh("COMMAND") }
+    treatment save(files: Stream<File>, folder: String) -> Block<Int> { files | under("new") | write_files(folder) }
+    treatment main(source: String, out: String) {
+        let saved = chosen(source) | each(f => f.data | work() on pool(size: 2) | file(f.path), width: 2) | save(out)
+        "{saved}" | bytes() | write("count")
+    }"#;
+const IN_PIECES: &str = r#"treatment main(source: String, out: String) {
+    read("{source}/large") | chunks(6MiB) | each(piece => piece.data | sh("COMMAND") on pool(size: 2), width: 2)
+        | write("{out}/new/large")
+}"#;
+
+/// Puts objects below `in`, and gives all but the one called `unwanted`.
+fn put_inputs(prefix: &str) -> Vec<(&'static str, Vec<u8>)> {
+    let sizes = [("empty", 0), ("large", 20 * MIB + 3), ("medium", 2 * MIB), ("small é", 70_000), ("tiny", 5)];
+    let inputs: Vec<_> = sizes.map(|(name, size)| (name, noise(size, size as u64))).into();
+    inputs.iter().for_each(|(name, content)| put(&format!("{prefix}/in/{name}"), content));
+    put(&format!("{prefix}/in/unwanted"), &noise(8 * MIB, 1));
+    inputs
+}
+
+fn words(prefix: &str, out: &str) -> String {
+    format!("source=s3://test/{prefix}/in out=s3://test/{prefix}/{out}")
+}
+
+/// It also finds that nothing hidden is left.
+#[track_caller]
+fn assert_copied(folder: &str, inputs: &[(&str, Vec<u8>)]) {
+    assert_eq!(keys(folder).len(), inputs.len(), "{:?}", keys(folder));
+    inputs.iter().for_each(|(name, content)| assert_same(&get(&format!("{folder}/new/{name}")).unwrap(), content));
+}
+
+#[track_caller]
+fn run_through(tap: &Tap, folder: &Folder, program: &str, words: &str) {
+    folder.write("tapped.flow", program.replace("COMMAND", "cat"));
+    let mut command = folder.command(&crate::places::binary());
+    command.args(["run", "tapped.flow", "--timeout", "2m"]).args(words.split_whitespace());
+    let output = command.env("AWS_ENDPOINT_URL", &tap.endpoint).output().unwrap();
+    assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn the_root_carries_no_large_body() {
+    with_bucket(|| {
+        let (folder, inputs) = (Folder::new(), put_inputs("short"));
+        for (program, out, inputs) in [(FOR_EACH_OBJECT, "a", &inputs[..]), (IN_PIECES, "b", &inputs[1..2])] {
+            let (tap, size) = (Tap::start(usize::MAX), inputs.iter().map(|(_, content)| content.len()).sum::<usize>());
+            run_through(&tap, &folder, program, &words("short", out));
+            assert_copied(&format!("short/{out}"), inputs);
+            // The last piece is too short to be staged.
+            let sent_along = if program == IN_PIECES { 2 * MIB } else { 70_000 };
+            assert!(tap.root.total() < sent_along + MIB / 4, "{} bytes for {out}", tap.root.total());
+            assert!((size..size + MIB).contains(&tap.others.down.load(SeqCst)));
+            assert!(program == IN_PIECES || folder.text("count") == size.to_string());
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn results_of_any_sizes_are_joined_into_one_object() {
+    let sizes = [3, 5 * MIB, 0, 6 * MIB, 9, 4 * MIB, 7 * MIB, 19 * MIB, 2 * MIB, 6 * MIB];
+    let program = format!(
+        r#"treatment main() {{
+            let parts = items({sizes:?}) | each(size => random_bytes(size, size) on pool(size: 2), width: 3)
+            concat("head" | bytes(), parts) | write("PLACE")
+        }}"#
+    );
+    with_bucket(|| {
+        let folder = Folder::new();
+        folder.run(&program.replace("PLACE", "expected"), "");
+        for options in ["", "--single", "--memory 64MiB"] {
+            folder.run(&program.replace("PLACE", "s3://test/joined/it"), options);
+            assert_same(&get("joined/it").unwrap(), &folder.read("expected"));
+            assert_eq!(keys("joined"), ["joined/it"]);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn names_cost_no_bodies() {
+    with_bucket(|| {
+        let (folder, tap, inputs) = (Folder::new(), Tap::start(usize::MAX), put_inputs("names"));
+        let program = r#"treatment main() {
+            read_files("s3://test/names/in/*") | map(f => f.path) | unlines() | write("names")
+            read_files("s3://test/names/in/*") | skip(3) | take(2) | write_files("two")
+            read_files("s3://test/names/in/t*") | each(f => f.data | chunks(2) | each(c => c.data | xor(1) on engine()))
+                | write("tiny")
+        }"#;
+        run_through(&tap, &folder, program, "");
+        assert_eq!(folder.text("names"), "empty\nlarge\nmedium\nsmall é\ntiny\nunwanted\n");
+        assert_eq!((folder.files("two").len(), folder.read("two/small é")), (2, inputs[3].1.clone()));
+        assert_eq!(folder.read("tiny"), xor(inputs[4].1.clone(), 1));
+        assert!(tap.root.total() + tap.others.total() < MIB / 4);
+    });
+}
+
+#[test]
+fn a_local_file_that_is_filtered_out_is_not_read() {
+    let folder = Folder::new();
+    let kept = folder.input("in/kept", 3 * MIB);
+    folder.input("in/dropped", 64 * MIB);
+    let sparse = File::create(folder.path("in/sparse")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&sparse, b"x", 4 * MIB as u64).unwrap();
+    let body = r#"let wanted = read_files("in/*") | filter(f => f.path != "dropped")
+        let saved = wanted | each(f => f.data | sh("cat") on engine() | file(f.path)) | write_files("out")
+        let counted = read_files("in/*") | count()
+        exec(["hold", "end", "{saved} {counted}"], log: true)"#;
+    let mut run = folder.start_body(body, "");
+    run.until_held("end", 1);
+    let counts = std::fs::read_to_string(format!("/proc/{}/io", run.pid())).unwrap();
+    let read: usize = counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap();
+    folder.release("end");
+    run.succeeds();
+    assert!(read < 32 * MIB, "the root read {read} bytes");
+    assert_same(&folder.read("out/kept"), &kept);
+    assert_same(&folder.read("out/sparse"), &folder.read("in/sparse"));
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn engines_that_the_store_refuses_go_through_the_root_from_then_on() {
+    with_bucket(|| {
+        let (folder, inputs) = (Folder::new(), put_inputs("refused"));
+        for allowed_mib in [0, 3, 14, 30] {
+            for (program, name, inputs) in [(FOR_EACH_OBJECT, "a", &inputs[..]), (IN_PIECES, "b", &inputs[1..2])] {
+                let (tap, out) = (Tap::start(allowed_mib * MIB), format!("{name}{allowed_mib}"));
+                run_through(&tap, &folder, program, &words("refused", &out));
+                assert_copied(&format!("refused/{out}"), inputs);
+                assert!(tap.root.total() > 4 * MIB && tap.others.total() >= allowed_mib * MIB);
+            }
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn engines_without_keys_or_with_another_endpoint_send_the_store_nothing() {
+    with_bucket(|| {
+        let (folder, inputs, tap) = (Folder::new(), put_inputs("keyless"), Tap::start(usize::MAX));
+        for (out, variable, value) in [("a", "AWS_ACCESS_KEY_ID", ""), ("b", "AWS_ENDPOINT_URL", &tap.endpoint)] {
+            let site = Folder::new();
+            let mut command = site.command(&crate::places::binary());
+            command.args(["orchestrator", "--backend", "local", "--listen", "127.0.0.1:0", "--scratch", "scratch"]);
+            command.env_remove("AWS_PROFILE").env(variable, value).stderr(Stdio::null());
+            let mut orchestrator = command.stdout(File::create(site.path("url")).unwrap()).spawn().unwrap();
+            wait_until("it printed its URL", || site.text("url").ends_with('\n'));
+            let words = format!("{} --orchestrator {}", words("keyless", out), site.text("url"));
+            let ended = folder.start(&FOR_EACH_OBJECT.replace("COMMAND", "cat"), &words).exits();
+            orchestrator.kill().and_then(|()| orchestrator.wait()).unwrap();
+            assert_eq!(ended.status, "succeeded", "{}", ended.stderr);
+            assert_copied(&format!("keyless/{out}"), &inputs);
+        }
+        assert_eq!(tap.others.total(), 0);
+    });
+}
+
+/// Each command waits with 5.5 MiB given, if it has that much, so that its output is half staged.
+const HELD: &str = "dd bs=512K count=11 iflag=fullblock status=none; hold half; cat";
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn lost_engines_and_roots_leave_the_right_objects_and_nothing_else() {
+    with_bucket(|| {
+        let inputs = put_inputs("lost");
+        let repeatable = IN_PIECES.replace("\"COMMAND\"", "\"COMMAND\", repeatable: true");
+        let cases = [(FOR_EACH_OBJECT, &inputs[..]), (IN_PIECES, &inputs[1..2]), (&repeatable, &inputs[1..2])];
+        for (out, (program, inputs)) in ["a", "b", "c"].into_iter().zip(cases) {
+            // The first items end, so that attempts after the crash meet what was staged before it.
+            let command =
+                format!("tally began; if [ $(wc -l < $LC_TEST_FOLDER/began.tally) -le 2 ]; then cat; else {HELD}; fi");
+            let folder = Folder::new();
+            let mut run = folder.start(&program.replace("COMMAND", &command), &words("lost", out));
+            run.until_held("half", 2);
+            let engine = run.engine_at(1);
+            run.lose(&engine);
+            run.until_held("half", 3);
+            let (state, _) = run.crash();
+            folder.release("half");
+            folder.resume(&state, "").succeeds();
+            assert_copied(&format!("lost/{out}"), inputs);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_object_that_changes_before_its_last_piece_is_fetched_fails_the_run() {
+    with_bucket(|| {
+        let folder = Folder::new();
+        put("changing/in/large", &noise(90 * MIB, 1));
+        let mut run = folder.start(&IN_PIECES.replace("COMMAND", HELD), &words("changing", "out"));
+        run.until_held("half", 1);
+        put("changing/in/large", &noise(90 * MIB, 2));
+        folder.release("half");
+        let ended = run.ends("failed");
+        ended.assert_says("`s3://test/changing/in/large` has changed");
+        folder.resume(&ended.state, "").ends("failed").assert_says("has changed");
+        assert_eq!(get("changing/out/new/large"), None);
+    });
+}

@@ -1,0 +1,27 @@
+//! Lets bodies go straight between their store and the engine that works on them.
+//!
+//! Between a source and the first step that needs its bytes, and between a hand-off and a sink on object storage, a
+//! body is replaced by *locators*: short records that say where its bytes are. The steps in between pass them on
+//! unread, as they would any bytes. `_fetch` turns locators into bytes, and `_stage` bytes into locators.
+//!
+//! It depends only on the program and its arguments, so a resumed run has the same steps.
+
+mod known_text;
+mod reading;
+mod wiring;
+mod writing;
+
+use super::local_paths::LocalPaths;
+use known_text::KnownTexts;
+use offshoot_graph::{GraphId, Program, Value};
+use wiring::Wiring;
+
+pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)]) {
+    let mut wiring = Wiring::new(&program.graphs, entries.iter().map(|(id, _)| *id));
+    let texts = KnownTexts::find(&wiring.graphs, entries);
+    let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
+    let is_staged = writing::stage_early(&mut wiring, &texts);
+    if reading::fetch_late(&mut wiring, &texts, &local) || is_staged {
+        program.graphs = wiring.graphs;
+    }
+}

@@ -1,0 +1,201 @@
+//! Has a source give locators, and its bodies fetched at the first wire from which all of them are needed on the spot.
+
+use super::known_text::KnownTexts;
+use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
+use crate::emit::local_paths::LocalPaths;
+use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
+use offshoot_treatment::Hidden;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Where the locators on a wire come from.
+#[derive(Clone)]
+struct Origin {
+    source: Step,
+    /// The start of an object's URL, or nothing for files on the root's disk.
+    place: Vec<u8>,
+    /// Whether the wire can't end in a failure half way. Only then may its reader hold files back, to fetch ahead.
+    is_sure: bool,
+    distance: usize,
+}
+
+/// What a reader does with bodies.
+enum Use {
+    Opens,
+    Ignores,
+    /// To these wires. `drops` says whether some may get no further.
+    Passes {
+        to: Vec<Wire>,
+        drops: bool,
+        leaves: bool,
+    },
+}
+
+struct Search<'a> {
+    wiring: &'a Wiring,
+    /// The `concat`s that would mix locators with bytes, or with those of another kind.
+    mixers: BTreeSet<Step>,
+    /// What [`Self::is_all_needed`] has given.
+    needs: BTreeMap<(Wire, bool), bool>,
+}
+
+#[derive(Default)]
+struct Findings {
+    located: BTreeMap<Wire, Origin>,
+    fetched: BTreeSet<Wire>,
+    /// The sources of which some bodies may be unwanted.
+    sifted: BTreeSet<Step>,
+}
+
+/// Says whether it changed anything.
+pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths) -> bool {
+    let origin = |step: Step| {
+        let (node, known) = (wiring.node(step), texts.of(step.0, &wiring.node(step).args[0]));
+        let place = match Location::is_object(known.folder()) {
+            true => known.folder().into(),
+            false if builtin_name(node) == "read_files" && local.is_local(step.0, &node.args[0]) => Vec::new(),
+            false => return None,
+        };
+        Some(((step.0, *node.outputs.first()?), Origin { source: step, place, is_sure: true, distance: 0 }))
+    };
+    let sources: Vec<_> = wiring.calls_of(&["read", "read_files"]).into_iter().filter_map(origin).collect();
+    let Findings { located, fetched, sifted } = Search::run(wiring, &sources);
+    for (_, origin) in sources.iter().filter(|(wire, _)| located.contains_key(wire)) {
+        let (step, node) = (origin.source, wiring.node_mut(origin.source));
+        // It follows the arguments of its signature, and says whether a tiny body is better sent along.
+        let place = if builtin_name(node) == "read" { 1 } else { 3 };
+        node.args.insert(place, Expr::Const(Value::Bool(!sifted.contains(&step))));
+    }
+    for step in wiring.calls_of(&["chunks"]) {
+        let input = (step.0, wiring.node(step).inputs[0]);
+        if located.contains_key(&input) && !fetched.contains(&input) {
+            wiring.node_mut(step).op = Hidden::Ranges.op();
+        }
+    }
+    for wire in fetched {
+        let (Origin { place, is_sure, .. }, readers) = (&located[&wire], wiring.readers(wire).to_vec());
+        let args = vec![Value::String(place.clone().into()), Value::Bool(*is_sure && !place.is_empty())];
+        wiring.add_before(wire.0, &readers, Hidden::Fetch, args);
+    }
+    wiring.settle();
+    !located.is_empty()
+}
+
+impl<'a> Search<'a> {
+    fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)]) -> Findings {
+        let mut search = Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new() };
+        loop {
+            let mut findings = Findings::default();
+            for (wire, origin) in sources {
+                if !search.is_all_needed(*wire, origin.place.is_empty(), 0) {
+                    search.spread(*wire, origin.clone(), &mut findings);
+                }
+            }
+            let mixes = |step: &Step| {
+                let kind = |&wire: &WireId| {
+                    let origin = findings.located.get(&(step.0, wire));
+                    origin.filter(|_| !findings.fetched.contains(&(step.0, wire))).map(|it| it.place.is_empty())
+                };
+                wiring.node(*step).inputs.iter().map(kind).collect::<BTreeSet<_>>().len() > 1
+            };
+            let mixers: Vec<Step> = wiring.calls_of(&["concat"]).into_iter().filter(mixes).collect();
+            if mixers.is_empty() {
+                return findings;
+            }
+            search.mixers.extend(mixers);
+            search.needs.clear();
+        }
+    }
+
+    fn spread(&mut self, wire: Wire, origin: Origin, findings: &mut Findings) {
+        let is_local = origin.place.is_empty();
+        if let Some(known) = findings.located.get(&wire) {
+            // A `concat` has led here before.
+            if findings.sifted.contains(&known.source) {
+                findings.sifted.extend([origin.source]);
+            }
+            return;
+        }
+        findings.located.insert(wire, origin.clone());
+        let readers = self.wiring.readers(wire);
+        if readers.is_empty() {
+            return findings.sifted.extend([origin.source]);
+        }
+        if self.is_all_needed(wire, is_local, 0) || origin.distance >= DISTANCE_MAX {
+            findings.fetched.insert(wire);
+            return;
+        }
+        for &reader in readers {
+            let is_sure = origin.is_sure && self.is_sure(wire.0, reader);
+            match self.use_of(wire, reader, is_local) {
+                Use::Passes { to, drops, .. } => {
+                    findings.sifted.extend(drops.then_some(origin.source));
+                    let next = Origin { is_sure, distance: origin.distance + 1, ..origin.clone() };
+                    to.into_iter().for_each(|wire| self.spread(wire, next.clone(), findings));
+                }
+                Use::Opens | Use::Ignores => findings.sifted.extend([origin.source]),
+            }
+        }
+    }
+
+    /// Whether nothing could be saved by fetching its bodies any later. The root's files can be read nowhere else.
+    fn is_all_needed(&mut self, wire: Wire, is_local: bool, distance: usize) -> bool {
+        if let Some(&known) = self.needs.get(&(wire, is_local)) {
+            return known;
+        }
+        let readers = self.wiring.readers(wire);
+        let needs_all = |&reader: &Reader| match self.use_of(wire, reader, is_local) {
+            Use::Opens => true,
+            Use::Ignores | Use::Passes { drops: true, .. } => false,
+            Use::Passes { leaves: true, .. } if !is_local => false,
+            Use::Passes { to, .. } => {
+                distance >= DISTANCE_MAX || to.into_iter().all(|next| self.is_all_needed(next, is_local, distance + 1))
+            }
+        };
+        let is_needed = readers.iter().any(needs_all);
+        self.needs.insert((wire, is_local), is_needed);
+        is_needed
+    }
+
+    fn use_of(&self, wire: Wire, reader: Reader, is_local: bool) -> Use {
+        let (wiring, is_files) = (self.wiring, self.wiring.is_files(wire));
+        let passes = |to| Use::Passes { to, drops: false, leaves: false };
+        let (step, port) = match reader {
+            Reader::Node { node, port } => ((wire.0, node), port),
+            // What a program reads inside a hand-off, it may have the right to read only there.
+            Reader::Output(port) => {
+                let is_here = |step: &Step| matches!(wiring.node(*step).op, Op::Scope { place: Place::Here, .. });
+                let caller = wiring.only_caller(wire.0).filter(is_here);
+                return caller.map_or(Use::Opens, |step| passes(vec![(step.0, wiring.node(step).outputs[port])]));
+            }
+        };
+        let node = wiring.node(step);
+        let onward = || node.outputs.first().map(|&output| (step.0, output)).into_iter().collect();
+        match (&node.op, builtin_name(node), Hidden::of(&node.op)) {
+            // Every item reads the others, which reach an engine once as a stream.
+            (Op::Each { .. }, ..) if port > 0 => Use::Opens,
+            (Op::Each { .. } | Op::Scope { .. } | Op::If { .. }, ..) => {
+                wiring.own_bodies(step).map_or(Use::Opens, |bodies| {
+                    let to = bodies.into_iter().map(|body| (body, port as WireId)).collect();
+                    Use::Passes { to, drops: false, leaves: is_hand_off(node) }
+                })
+            }
+            (_, "count" | "fold" | "map", _) if is_files => Use::Ignores,
+            (_, "filter" | "skip" | "take", _) if is_files => Use::Passes { to: onward(), drops: true, leaves: false },
+            (_, "concat", _) if is_files && !self.mixers.contains(&step) => passes(onward()),
+            (_, "chunks" | "under", _) | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item)) => passes(onward()),
+            // It fills holes in, which only local files have.
+            (.., Some(Hidden::Content)) if !is_local => passes(onward()),
+            _ => Use::Opens,
+        }
+    }
+
+    fn is_sure(&self, graph: usize, reader: Reader) -> bool {
+        let Reader::Node { node, .. } = reader else { return true };
+        match &self.wiring.node((graph, node)).op {
+            Op::Builtin { name, lambdas } => {
+                !["concat", "under"].contains(&&**name) && !lambdas.iter().any(Expr::can_fail)
+            }
+            _ => true,
+        }
+    }
+}

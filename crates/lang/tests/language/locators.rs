@@ -1,0 +1,58 @@
+//! Where a run's bodies are fetched and staged.
+
+use crate::build_with;
+use crate::examples::real_registry;
+use offshoot_graph::{Op, Place, Program, Value};
+
+/// The steps that move bodies, in order, with those of hand-offs in brackets and those of items in braces.
+fn outline(program: &Program, graph: u32, depth: usize) -> String {
+    let inside = |body| if depth < 4 { outline(program, body, depth + 1) } else { String::new() };
+    let step = |node: &offshoot_graph::Node| match &node.op {
+        Op::Builtin { name, .. } if ["_fetch", "_ranges", "_stage", "filter", "concat"].contains(&&**name) => {
+            name.clone()
+        }
+        Op::Scope { body, place: Place::Here } => inside(*body),
+        Op::Scope { body, .. } => format!("[{}]", inside(*body)),
+        Op::Each { body, .. } => format!("{{{}}}", inside(*body)),
+        Op::If { then, otherwise, .. } => format!("({}/{})", inside(*then), inside(*otherwise)),
+        _ => String::new(),
+    };
+    let steps: Vec<_> = program.graphs[graph as usize].nodes.iter().map(step).filter(|it| !it.is_empty()).collect();
+    steps.join(" ")
+}
+
+const LIBRARY: &str = r#"
+    treatment work(data: Stream<Byte>) -> Stream<Byte> { data | exec(["cat"]) on engine() }
+    treatment copy(from: String, to: String) { read(from) | work() | write(to) }
+    treatment deep(data: Stream<Byte>, n: Int) -> Stream<Byte> { if n == 0 { data | work() } else { data | deep(n - 1) } }"#;
+
+#[test]
+fn bodies_are_fetched_late_and_staged_early() {
+    let cases = [
+        (r#"read_files("{s3}/*") | each(f => f.data | work() | file(f.path)) | write_files(s3)"#, "{[_fetch _stage]}"),
+        (r#"read("{s3}/a") | chunks(9) | each(f => f.data | work()) | write("{s3}/b")"#, "_ranges {[_fetch _stage]}"),
+        (r#"read_files("in/*") | each(f => f.data | work() | file(f.path)) | write_files("out")"#, "{[]}"),
+        (r#"read_files("in/*") | filter(f => true) | each(f => f.data | work()) | write("o")"#, "filter _fetch {[]}"),
+        (r#"read_files("{s3}/*") | map(f => f.path) | unlines() | write("{s3}/b")"#, ""),
+        (r#"read("{s3}/a") | lines() | each(line => line | bytes() | work()) | gzip() | write("{s3}/b")"#, "{[]}"),
+        // Each call of a treatment is fitted to its own arguments.
+        ("copy(\"{s3}/a\", \"b\")\ncopy(\"c\", \"{s3}/d\")", "[_fetch] [_stage]"),
+        // A read stays in the hand-off that it was put in.
+        (r#"read_files("{s3}/*") on engine() | filter(f => true) | write_files("out")"#, "[] filter"),
+        // An outer stream reaches each engine once, which a fetch for every item wouldn't.
+        ("let all = read(\"{s3}/a\")\nrange(9) | each(n => all | work()) | write(\"out\")", "{[]}"),
+        // A second reader needs the bytes.
+        ("let made = work(bytes(\"a\"))\nmade | write(\"{s3}/a\")\nmade | write(\"b\")", "[]"),
+        (r#"concat(read_files("{s3}/*"), read_files("{s3}2/*")) | tar() on engine() | write("o")"#, "concat [_fetch]"),
+        (r#"concat(read_files("{s3}/*"), read_files("in/*")) | filter(f => true) | write_files("o")"#, "concat filter"),
+        (r#"concat(bytes("a"), bytes("b") | work()) | write("{s3}/a")"#, "[_stage] _stage concat"),
+        // One graph serves every level of a recursion, so it takes and gives bytes.
+        (r#"read_files("{s3}/*") | take(1) | each(f => f.data | deep(2)) | write("{s3}/b")"#, "_fetch {([]/(/))}"),
+    ];
+    for (body, expected) in cases {
+        let source = format!("{LIBRARY}\ntreatment main(s3: String) {{\n{body}\n}}");
+        let mut program = build_with(&[("main.flow", source.as_bytes())], &real_registry()).unwrap();
+        offshoot_lang::fit_to_arguments(&mut program, &[Value::String("s3://bucket/folder".into())]);
+        assert_eq!(outline(&program, program.main, 0), expected, "{body}");
+    }
+}

@@ -1,0 +1,167 @@
+//! `_fetch`: turns locators into their bytes, in a stream of bytes or of files.
+
+use super::{Locator, Parser, Run, extra_argument, misplaced};
+use crate::encoding::{decode_state, encode};
+use crate::error::Result;
+use crate::remote::download::Download;
+use crate::remote::reach;
+use crate::sources::READ_BYTES_MAX;
+use crate::sources::file::OpenFile;
+use crate::store::Store;
+use bytes::Bytes;
+use offshoot_graph::{FileLayout, Piece};
+use offshoot_os::path_from_bytes;
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// What a piece counts for against a step's room, so that a step over tiny files is short too.
+const PIECE_COST_BYTES: usize = 256;
+/// A file is its start, a locator and its end.
+const ENTRIES_AHEAD: usize = 3 * REQUESTS_MAX;
+
+pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let (queue, parser, has_ended) = decode_state(start.state)?.unwrap_or_default();
+    let (looks_ahead, buffer_bytes_max) = (extra_argument(start.args, 1) == Some(true), start.value_bytes_max);
+    let is_remote = !start.args[0].as_bytes().is_empty();
+    Ok(Box::new(Fetch { store: store.clone(), is_remote, looks_ahead, buffer_bytes_max, queue, parser, has_ended }))
+}
+
+struct Fetch {
+    store: Arc<Store>,
+    is_remote: bool,
+    /// Whether it may begin on the next files before it gives this one, since an object's time is mostly its first
+    /// round trip. The compiler allows that where they come straight from a listing.
+    looks_ahead: bool,
+    buffer_bytes_max: usize,
+    queue: VecDeque<Entry>,
+    parser: Parser,
+    has_ended: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    Ready(Piece),
+    /// Its range is what has yet to be given.
+    Away(Locator, #[serde(skip)] Option<Opened>),
+}
+
+impl Entry {
+    fn download(&self) -> Option<&Download> {
+        if let Self::Away(_, Some(Opened::Object(download))) = self { Some(download) } else { None }
+    }
+}
+
+enum Opened {
+    Object(Download),
+    File(OpenFile, FileLayout),
+}
+
+fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Result<Opened> {
+    match locator {
+        Locator::Object { url, etag, range } => {
+            let object = reach::object(store, url)?;
+            let mut download = Download::new(object, etag.clone(), range.end, buffer_bytes_max);
+            download.go_to(range.start);
+            download.fetch_ahead(1)?;
+            Ok(Opened::Object(download))
+        }
+        Locator::File { path, identity, holes, .. } => {
+            let layout = FileLayout { holes: holes.clone(), ..FileLayout::default() };
+            store.root().and_then(|_| Ok(Opened::File(OpenFile::open(&path_from_bytes(path), *identity)?, layout)))
+        }
+        Locator::Staged { .. } => misplaced(),
+    }
+}
+
+impl Fetch {
+    fn held_bytes(&self) -> usize {
+        let bytes = |entry: &Entry| match entry {
+            Entry::Ready(piece) => piece.size(),
+            Entry::Away(..) => entry.download().map_or(0, |download| download.memory_bytes() as usize),
+        };
+        self.queue.iter().map(bytes).sum()
+    }
+
+    fn is_due(&self) -> bool {
+        let is_full = || self.queue.len() >= ENTRIES_AHEAD || self.held_bytes() >= self.buffer_bytes_max / 3;
+        !self.queue.is_empty() && (!self.looks_ahead || self.has_ended || is_full())
+    }
+
+    fn take(&mut self, mut data: Bytes) -> Result<()> {
+        while let Some(run) = self.parser.next(&mut data)? {
+            self.queue.push_back(match run {
+                Run::Bytes(bytes) => Entry::Ready(Piece::Data(bytes)),
+                Run::At(locator) => {
+                    let opened = open(&self.store, &locator, self.buffer_bytes_max)?;
+                    Entry::Away(locator, Some(opened))
+                }
+            });
+        }
+        Ok(())
+    }
+
+    fn next_piece(&mut self, entry: Entry, room: usize) -> Result<Piece> {
+        let (mut locator, opened) = match entry {
+            Entry::Ready(piece) => return Ok(piece),
+            Entry::Away(locator, opened) => (locator, opened),
+        };
+        let mut opened = opened.map_or_else(|| open(&self.store, &locator, self.buffer_bytes_max), Ok)?;
+        let (Locator::Object { range, .. } | Locator::File { range, .. }) = &mut locator else { return misplaced() };
+        let data = match &mut opened {
+            Opened::Object(download) => {
+                let data = download.read(range.start, room);
+                data.map_err(|fault| reach::give_up(&self.store, &download.object, fault))?
+            }
+            Opened::File(file, layout) => file.read_body(layout, range.start, room)?,
+        };
+        range.start += data.len() as u64;
+        if !range.is_empty() {
+            self.queue.push_front(Entry::Away(locator, Some(opened)));
+        }
+        Ok(Piece::Data(data))
+    }
+}
+
+impl Treatment for Fetch {
+    fn wants(&self) -> Want {
+        match (self.is_due(), self.has_ended) {
+            (true, _) => Want::Room,
+            (false, true) => Want::Nothing,
+            (false, false) => Want::Input(0),
+        }
+    }
+
+    fn step(&mut self, input: Input, out: &mut Output) -> Result<()> {
+        match input {
+            Input::Piece(Piece::Data(data)) => self.take(data)?,
+            Input::Piece(edge) => self.queue.push_back(Entry::Ready(edge)),
+            Input::End => self.has_ended = true,
+            Input::Room => {}
+        }
+        let mut room = out.room().min(READ_BYTES_MAX);
+        while room > 0
+            && self.is_due()
+            && let Some(entry) = self.queue.pop_front()
+        {
+            let piece = self.next_piece(entry, room)?;
+            room = room.saturating_sub(piece.size() + PIECE_COST_BYTES);
+            out.piece(piece);
+        }
+        Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        match self.queue.iter().find_map(Entry::download) {
+            Some(first) => first.memory() + Memory::held(self.held_bytes() - first.memory_bytes() as usize),
+            None if input_bytes > 0 && self.is_remote => Memory::held_up_to(0, self.buffer_bytes_max / 2),
+            None => Memory::held(self.held_bytes()),
+        }
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(encode(&(&self.queue, &self.parser, self.has_ended)))
+    }
+}

@@ -1,0 +1,62 @@
+//! Whether this engine can use a bucket in the root's place.
+//!
+//! The program didn't ask for `_fetch` and `_stage` to run here, so they mustn't fail for it. Whatever goes wrong sends
+//! them to the root, whose answer counts.
+
+use super::registrar::{Question, ask};
+use super::wait;
+use crate::encoding::key_of;
+use crate::error::Result;
+use crate::store::Store;
+use offshoot_s3::Object;
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// A firewall may drop requests without a word.
+const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(5);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(120);
+
+/// By bucket: when it last failed, or `None` if it works.
+#[derive(Default)]
+pub struct Reach(Mutex<BTreeMap<String, Option<Instant>>>);
+
+/// For a bucket that the program itself reads on this engine.
+pub(super) fn trust(store: &Store, object: &Object) {
+    store.reach.0.lock().insert(object.bucket().into(), None);
+}
+
+/// An engine whose endpoint isn't the root's may have another store's bucket of that name, so it sends it nothing.
+pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
+    if store.line.get().is_none() {
+        return Ok(Object::parse(url)?);
+    }
+    let object = Object::parse(url).map_err(|_| Fault::OnlyOnRoot)?;
+    let known = store.reach.0.lock().get(object.bucket()).copied();
+    match known {
+        Some(None) => return Ok(object),
+        Some(Some(failed_at)) if failed_at.elapsed() < TRY_AGAIN_AFTER => return Err(Fault::OnlyOnRoot),
+        _ => {}
+    }
+    let works = wait(async {
+        let is_same = ask(store.clone(), Question::Endpoint { object: url.into() }).await? == endpoint_of(&object);
+        Ok(is_same && matches!(tokio::time::timeout(FIRST_ANSWER_WAIT, object.head()).await, Ok(Ok(_))))
+    })?;
+    store.reach.0.lock().insert(object.bucket().into(), (!works).then(Instant::now));
+    if works { Ok(object) } else { Err(Fault::OnlyOnRoot) }
+}
+
+pub(super) fn endpoint_of(object: &Object) -> u64 {
+    key_of(&object.endpoint())
+}
+
+/// What to report for a failure to use an object's bucket.
+pub fn give_up(store: &Store, object: &Object, fault: Fault) -> Fault {
+    if store.line.get().is_none() {
+        return fault;
+    }
+    store.reach.0.lock().insert(object.bucket().into(), Some(Instant::now()));
+    Fault::OnlyOnRoot
+}

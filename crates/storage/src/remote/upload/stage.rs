@@ -1,0 +1,241 @@
+//! `_stage`: saves bodies as hidden objects beside their destination, and gives their locators.
+//!
+//! Each attempt writes objects of its own. The root remembers the first that was finished with a given content, and all
+//! attempts name that one. So the output is a function of the input, and no engine's loss can harm what it names.
+
+use super::Uploader;
+use crate::encoding::{decode_state, encode, key_of};
+use crate::error::Result;
+use crate::locators::{Locator, extra_argument, head_of_bytes};
+use crate::remote::leftovers::hidden_name;
+use crate::remote::registrar::{Question, ask};
+use crate::remote::{reach, wait};
+use crate::root::Root;
+use crate::sinks::{Kind, SinkState};
+use crate::store::Store;
+use bytes::Bytes;
+use offshoot_graph::{FileHeader, Piece};
+use offshoot_s3::Object;
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
+use parking_lot::Mutex;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// A longer body is staged as several objects, so that the sink can copy one while the next is made.
+const OBJECT_BYTES_MAX: u64 = 256 << 20;
+/// Smaller pieces are joined, so that none holds a larger allocation.
+const SHARED_PIECE_BYTES_MIN: usize = 32 << 10;
+
+pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    Ok(Box::new(Stager {
+        store: store.clone(),
+        folder: start.args[0].to_text(),
+        least_bytes: start.args[1].as_int() as usize,
+        may_stage: if extra_argument(start.args, 2) == Some(true) { None } else { Some(false) },
+        step: key_of(&start.path),
+        buffer_bytes_max: start.value_bytes_max,
+        scratch: start.scratch.into(),
+        has_holes: decode_state(start.state)?.unwrap_or(false),
+        held: Held::default(),
+        staging: None,
+        is_done: false,
+    }))
+}
+
+struct Stager {
+    store: Arc<Store>,
+    folder: String,
+    /// What is shorter is sent along.
+    least_bytes: usize,
+    /// The root is asked once that matters.
+    may_stage: Option<bool>,
+    step: u64,
+    buffer_bytes_max: usize,
+    scratch: PathBuf,
+    /// Of the open file. Only the sink can fill them in.
+    has_holes: bool,
+    held: Held,
+    staging: Option<Staging>,
+    is_done: bool,
+}
+
+/// The start of a body that may yet prove short.
+#[derive(Default)]
+struct Held {
+    len: usize,
+    pieces: Vec<Bytes>,
+    small: Vec<u8>,
+}
+
+impl Held {
+    fn push(&mut self, data: Bytes) {
+        self.len += data.len();
+        if data.len() < SHARED_PIECE_BYTES_MIN {
+            return self.small.extend_from_slice(&data);
+        }
+        self.pieces.extend([std::mem::take(&mut self.small).into(), data]);
+    }
+
+    fn take(&mut self) -> impl Iterator<Item = Bytes> + use<> {
+        let Self { pieces, small, .. } = std::mem::take(self);
+        pieces.into_iter().chain([small.into()])
+    }
+}
+
+struct Staging {
+    uploader: Uploader,
+    /// Of its hidden name.
+    number: u64,
+    len: u64,
+}
+
+impl Stager {
+    fn add(&mut self, mut data: Bytes, out: &mut Output) -> Result<()> {
+        while !data.is_empty() {
+            if let Some(staging) = &mut self.staging {
+                let taken = data.split_to((OBJECT_BYTES_MAX - staging.len).min(data.len() as u64) as usize);
+                staging.add(taken)?;
+                if staging.len == OBJECT_BYTES_MAX {
+                    self.flush(out)?;
+                }
+                continue;
+            }
+            self.held.push(data.split_to((self.least_bytes - self.held.len).min(data.len())));
+            if self.held.len == self.least_bytes {
+                if !self.has_holes && self.may_stage()? { self.begin()? } else { self.flush(out)? }
+            }
+        }
+        Ok(())
+    }
+
+    fn may_stage(&mut self) -> Result<bool> {
+        if self.may_stage.is_none() {
+            let (folder, is_away) = (self.folder.clone(), self.store.line.get().is_some());
+            self.may_stage = Some(wait(ask(self.store.clone(), Question::MayStage { folder, is_away }))? == 1);
+        }
+        Ok(self.may_stage == Some(true))
+    }
+
+    fn begin(&mut self) -> Result<()> {
+        let (any, number) = (format!("{}/{}", self.folder, hidden_name(0, 0)), fastrand::u64(..));
+        let folder = reach::object(&self.store, &any)?.parent();
+        let state = SinkState::new(self.step, Kind::Uploads, Bytes::new());
+        let mut uploader = Uploader::new(&self.store, folder, true, state, self.buffer_bytes_max, &self.scratch)?;
+        uploader.open(&uploader.folder.below(&hidden_name(uploader.run_id, number))?, None);
+        let staging = self.staging.insert(Staging { uploader, number, len: 0 });
+        self.held.take().try_for_each(|piece| staging.add(piece))
+    }
+
+    /// Gives the record of all that it has taken.
+    fn flush(&mut self, out: &mut Output) -> Result<()> {
+        if let Some(mut staging) = self.staging.take() {
+            let locator = staging.finish(self.step).map_err(|fault| staging.give_up(fault))?;
+            out.data(locator.to_record());
+        } else if self.held.len > 0 {
+            out.data(head_of_bytes(self.held.len));
+            self.held.take().for_each(|piece| out.data(piece));
+        }
+        Ok(())
+    }
+}
+
+impl Staging {
+    fn add(&mut self, data: Bytes) -> Result<()> {
+        self.len += data.len() as u64;
+        self.uploader.add(data).map_err(|fault| self.give_up(fault))
+    }
+
+    fn give_up(&self, fault: Fault) -> Fault {
+        let Uploader { store, folder, .. } = &self.uploader;
+        reach::give_up(store, folder, self.uploader.try_again(fault).expect_err("it passes a fault on"))
+    }
+
+    fn finish(&mut self, step: u64) -> Result<Locator> {
+        let uploader = &mut self.uploader;
+        uploader.close().and_then(|()| uploader.await_requests())?;
+        let staged = uploader.unsaved.pop().expect("it is open");
+        let upload = staged.upload(&uploader.folder)?.expect("it has a part");
+        wait(async {
+            let own = &upload.object;
+            // The answer to an earlier try may have been lost.
+            if let Err(error) = upload.complete(&staged.parts).await {
+                own.head().await?.ok_or(error)?;
+            }
+            let offer = Question::FirstSeen { key: key_of(&("staged", step, staged.content)), value: self.number };
+            let number = ask(uploader.store.clone(), offer).await?;
+            let first = uploader.folder.below(&hidden_name(uploader.run_id, number))?;
+            // Somebody may have cleaned up after a run that had failed.
+            if number != self.number
+                && first.head().await?.is_none()
+                && let Some(head) = own.head().await?
+            {
+                own.copy_to(&first, &head).await?;
+            }
+            Ok(Locator::Staged { key: first.key().into(), content: staged.content })
+        })
+    }
+}
+
+impl Treatment for Stager {
+    fn wants(&self) -> Want {
+        if self.is_done { Want::Nothing } else { Want::Input(0) }
+    }
+
+    fn step(&mut self, input: Input, out: &mut Output) -> Result<()> {
+        match input {
+            Input::Piece(Piece::Data(data)) => return self.add(data, out),
+            Input::Piece(edge) => {
+                self.flush(out)?;
+                self.has_holes =
+                    matches!(&edge, Piece::FileStart(it) if !FileHeader::decode(it).layout.holes.is_empty());
+                out.piece(edge);
+            }
+            Input::End | Input::Room => {
+                self.flush(out)?;
+                self.is_done = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        match &self.staging {
+            Some(staging) => staging.uploader.memory(input_bytes),
+            None if self.held.len + input_bytes == 0 => Memory::default(),
+            None => Memory::held_up_to(self.held.len, self.least_bytes),
+        }
+    }
+
+    fn shed(&mut self, scratch: &Path) -> Result<()> {
+        let Some(staging) = &mut self.staging else { return Ok(()) };
+        staging.uploader.shed(scratch).map_err(|fault| reach::give_up(&self.store, &staging.uploader.folder, fault))
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        (self.held.len == 0 && self.staging.is_none()).then(|| encode(&self.has_holes))
+    }
+}
+
+/// The root's answer, which holds for the whole run. Staging is no gain if the first to ask is the root itself.
+pub fn is_allowed(root: &Root, folder: &str, is_away: bool) -> Result<u64> {
+    static ONE_TRIAL_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let (_turn, key) = (ONE_TRIAL_AT_A_TIME.lock(), key_of(&("may stage", folder)));
+    let is_known = root.identities.lock().is_known(key)?;
+    let works = !is_known && is_away && wait(trial(root, folder)) == Ok(true);
+    root.identities.lock().first_seen(&root.journal, key, works.into())
+}
+
+/// The keys may allow only writing, and a bucket that keeps versions would keep every staged byte for good.
+async fn trial(root: &Root, folder: &str) -> Result<bool> {
+    let object = Object::parse(folder)?.below(&hidden_name(root.run_id, 0))?;
+    object.write([Bytes::from_static(b"?")]).await?;
+    let copies = async {
+        let upload = object.begin_upload(&Default::default()).await?;
+        let copied = upload.copy_part(0, &object, 0..1, None).await;
+        upload.abort().await;
+        copied
+    };
+    let (head, copied) = futures::future::join(object.head(), copies).await;
+    object.remove().await;
+    Ok(head?.is_some_and(|head| !head.is_versioned) && copied.is_ok() && object.head().await?.is_none())
+}
