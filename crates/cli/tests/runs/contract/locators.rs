@@ -61,7 +61,8 @@ fn the_root_carries_no_large_body() {
             // The last piece is too short to be staged.
             let sent_along = if program == IN_PIECES { 2 * MIB } else { 70_000 };
             assert!(tap.root.total() < sent_along + MIB / 4, "{} bytes for {out}", tap.root.total());
-            assert!((size..size + MIB).contains(&tap.others.down.load(SeqCst)));
+            // An item that is queued on one engine and then given to another is fetched twice.
+            assert!(tap.others.down.load(SeqCst) >= size && tap.others.up.load(SeqCst) >= size - sent_along - MIB);
             assert!(program == IN_PIECES || folder.text("count") == size.to_string());
         }
     });
@@ -179,8 +180,7 @@ fn lost_engines_and_roots_leave_the_right_objects_and_nothing_else() {
         let cases = [(FOR_EACH_OBJECT, &inputs[..]), (IN_PIECES, &inputs[1..2]), (&repeatable, &inputs[1..2])];
         for (out, (program, inputs)) in ["a", "b", "c"].into_iter().zip(cases) {
             // The first items end, so that attempts after the crash meet what was staged before it.
-            let command =
-                format!("tally began; if [ $(wc -l < $LC_TEST_FOLDER/began.tally) -le 2 ]; then cat; else {HELD}; fi");
+            let command = format!("if [ $(tally began) -le 2 ]; then cat; else {HELD}; fi");
             let folder = Folder::new();
             let mut run = folder.start(&program.replace("COMMAND", &command), &words("lost", out));
             run.until_held("half", 2);
