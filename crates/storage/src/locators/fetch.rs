@@ -55,8 +55,8 @@ impl Entry {
 }
 
 enum Opened {
-    Object(Download),
-    File(OpenFile, FileLayout),
+    Object(Box<Download>),
+    File(OpenFile, Box<FileLayout>),
 }
 
 fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Result<Opened> {
@@ -66,11 +66,13 @@ fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Resul
             let mut download = Download::new(object, etag.clone(), range.end, buffer_bytes_max);
             download.go_to(range.start);
             download.fetch_ahead(1)?;
-            Ok(Opened::Object(download))
+            Ok(Opened::Object(download.into()))
         }
         Locator::File { path, identity, holes, .. } => {
             let layout = FileLayout { holes: holes.clone(), ..FileLayout::default() };
-            store.root().and_then(|_| Ok(Opened::File(OpenFile::open(&path_from_bytes(path), *identity)?, layout)))
+            store
+                .root()
+                .and_then(|_| Ok(Opened::File(OpenFile::open(&path_from_bytes(path), *identity)?, layout.into())))
         }
         Locator::Staged { .. } => misplaced(),
     }
