@@ -48,7 +48,7 @@ impl Flush {
 }
 
 impl Execution {
-    fn flush_soon(&mut self) {
+    pub(super) fn flush_soon(&mut self) {
         self.flush.due.get_or_insert(self.now + FLUSH_INTERVAL);
     }
 
@@ -99,8 +99,10 @@ impl Execution {
         }
         let urgent = std::mem::take(&mut self.flush.urgent);
         (self.flush.bytes, self.flush.has_void) = (0, false);
-        while let Some((top, _)) = self.flush.updates.first_key_value() {
-            self.pass_updates(*top, urgent);
+        for top in Vec::from_iter(self.flush.updates.keys().copied()) {
+            if !self.keeps_checkpoints(top) {
+                self.pass_updates(top, urgent);
+            }
         }
         self.report_redone();
     }

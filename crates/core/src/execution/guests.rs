@@ -104,6 +104,7 @@ impl Execution {
             // The owner must never restart the scope from checkpoints older than a cut that it has passed on. Nor from
             // those that this attempt found void, which would mislead every later attempt in the same way.
             self.flush_checkpoints();
+            self.pass_updates(id, false);
         }
         let may_hold = self.streams.is_needed() || self.placement.has_holders();
         self.tell_owner(

@@ -69,6 +69,7 @@ impl Execution {
                 self.guest_inputs(id).to_vec().into_iter().for_each(|input| self.streams.set_eager(input, at > 0));
             }
             if is_new_turn {
+                self.flush_soon();
                 for sender in self.guest(id).senders.clone() {
                     self.agenda.defer(Errand::Announce(self.streams.stream_of(sender)));
                 }
@@ -106,6 +107,13 @@ impl Execution {
 
     pub(super) fn is_queued_guest(&self, id: FrameId) -> bool {
         matches!(self.stage_of(id), Some(Stage::Queued | Stage::Receiving))
+    }
+
+    /// A queued guest that has saved nothing leaves no trace if it goes to another engine.
+    pub(super) fn keeps_checkpoints(&self, id: FrameId) -> bool {
+        self.frames.contains_key(id)
+            && self.is_queued_guest(id)
+            && !self.frames[id].plan.own_steps().any(|step| step.acknowledges)
     }
 
     pub(super) fn is_in_lane(&self, id: NodeId) -> bool {
