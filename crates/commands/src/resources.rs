@@ -1,5 +1,6 @@
 //! What the commands of one engine share, each with its limit.
 
+use crate::attempt::IdleWorkers;
 use crate::guard::Guard;
 use crate::runner::lock;
 use crate::shortage::Activity;
@@ -27,6 +28,7 @@ pub struct Resources {
     workplace: Mutex<Option<Workplace>>,
     pub grace: Duration,
     pub activity: Activity,
+    pub workers: IdleWorkers,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -35,8 +37,8 @@ pub struct Resources {
 impl Resources {
     pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
-        let (workplace, activity) = Default::default();
-        Self { scratch, workplace, grace, activity, disk_jobs, removals, grown_pipes }
+        let (workplace, activity, workers) = Default::default();
+        Self { scratch, workplace, grace, activity, workers, disk_jobs, removals, grown_pipes }
     }
 
     /// The folder for attempts under this guard. It blocks.

@@ -142,7 +142,8 @@ impl Runner {
         let Some(guard) = guard else { return };
         if grace {
             let patience = self.resources.grace.saturating_add(SHUTDOWN_SLACK);
-            tokio::time::timeout(patience, self.unfinished.closed()).await.ok();
+            let ended = async { tokio::join!(self.unfinished.closed(), self.resources.workers.stop_all()) };
+            tokio::time::timeout(patience, ended).await.ok();
         }
         guard.dismiss();
         guard.ended().await;

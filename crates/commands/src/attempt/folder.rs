@@ -1,5 +1,6 @@
 //! An attempt's private folder: where it works, its `HOME` and its `TMPDIR`, side by side.
 
+use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
 use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
@@ -7,10 +8,11 @@ use offshoot_graph::CommandEvent;
 use offshoot_os::supervise::is_shortage;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub struct Folder {
     pub root: PathBuf,
+    is_given_away: AtomicBool,
 }
 
 impl Folder {
@@ -22,7 +24,7 @@ impl Folder {
             let own = attempt.clone();
             let create = move || {
                 let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
-                let folder = Self { root };
+                let folder = Self { root, is_given_away: AtomicBool::new(false) };
                 let parts = [folder.work(), folder.home(), folder.temporary()];
                 parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part)).map(|()| folder)
             };
@@ -37,6 +39,17 @@ impl Folder {
         }
     }
 
+    /// To a worker, which outlives the attempt.
+    pub fn give_away(&self) -> PathBuf {
+        self.is_given_away.store(true, Ordering::Relaxed);
+        self.root.clone()
+    }
+
+    /// What the attempt has to remove.
+    pub fn into_own(self) -> Option<PathBuf> {
+        (!self.is_given_away.into_inner()).then_some(self.root)
+    }
+
     pub fn work(&self) -> PathBuf {
         self.root.join("work")
     }
@@ -49,15 +62,19 @@ impl Folder {
         self.root.join("tmp")
     }
 
-    pub(super) async fn lay_out(&self, attempt: &Attempt, (input, mut feeds): Feeds) -> Step<()> {
+    /// For a worker, it gives a hash of the files.
+    pub(super) async fn lay_out(&self, attempt: &Attempt, (input, mut feeds): Feeds) -> Step<Option<Kind>> {
         let failed = |error| failure("its files could not be laid out", error);
         let mut writer = TreeWriter::new(self.work());
+        let mut hash = attempt.spec.worker.then(FilesHash::default);
         while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
+            hash.iter_mut().for_each(|hash| hash.add(&pieces));
             let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
             let written = attempt.resources.on_disk(write).await;
             writer = written.map_err(failed)?;
             attempt.emit(CommandEvent::Fed { input });
         }
-        attempt.resources.on_disk(move || writer.finish()).await.map_err(failed)
+        attempt.resources.on_disk(move || writer.finish()).await.map_err(failed)?;
+        Ok(hash.map(FilesHash::finish))
     }
 }

@@ -72,6 +72,8 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
         Err(format!("its arguments and `env` are over {} MiB: pass large values on `stdin`", ARGUMENT_BYTES_MAX >> 20))
     } else if let Some((name, _)) = spec.env.iter().find(|(name, _)| name.is_empty() || name.contains(['=', '\0'])) {
         Err(format!("{name:?} can't be the name of an environment variable"))
+    } else if spec.worker && argvs.len() > 1 {
+        Err("a worker is one program, and can't have steps".into())
     } else if spec.pipes.len() > NAMED_PIPES_MAX {
         Err(format!("a command can have at most {NAMED_PIPES_MAX} pipes"))
     } else if let Some(name) = spec.pipes.iter().find(|name| name.contains('/')) {

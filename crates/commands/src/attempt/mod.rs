@@ -12,6 +12,9 @@ mod launch;
 mod output;
 mod tail;
 mod timeout;
+mod worker;
+
+pub use worker::IdleWorkers;
 
 use crate::guard::{Exit, Guard, Process};
 use crate::mask::{SecretForms, masked};
@@ -153,8 +156,8 @@ impl Attempt {
             *why = String::from_utf8_lossy(&masked(std::mem::take(why).into(), &self.secrets)).into();
         }
         self.emit(CommandEvent::Finished(outcome));
-        if let Ok(folder) = folder {
-            self.resources.remove(folder.root).await;
+        if let Some(root) = folder.ok().and_then(Folder::into_own) {
+            self.resources.remove(root).await;
         }
     }
 
@@ -163,8 +166,9 @@ impl Attempt {
         let emitted = emit::Pattern::all(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.iter().map(|pattern| pattern.glob.clone()).collect())?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
+        let mut files = None;
         if self.spec.files {
-            folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
+            files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         let emitter = if emitted.is_empty() { None } else { Some(emit::Emitter::start(self, folder, emitted).await?) };
         if self.spec.held {
@@ -173,6 +177,9 @@ impl Attempt {
                 _ = self.allowed.wait() => {}
                 _ = self.abandoned.wait() => return Err(KILLED),
             }
+        }
+        if self.spec.worker {
+            return self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]).await;
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (ended, unwanted) = (SetOnce::new(), SetOnce::new());

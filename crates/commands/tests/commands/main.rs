@@ -9,3 +9,4 @@ mod starting;
 mod streams;
 mod support;
 mod timeouts;
+mod workers;

@@ -97,6 +97,9 @@ impl Execution {
 
     pub(super) fn checkpoint_guest(&mut self, id: FrameId, checkpoint: Checkpoint) {
         let done = checkpoint.done;
+        if !done && self.keeps_checkpoints(id) {
+            return;
+        }
         if done && !self.flush.has_void() {
             self.pass_updates(id, false);
             self.report_redone();

@@ -133,4 +133,8 @@ options! {
         "About how long it takes. It affects only when engines are asked for."
     Cache cache: Flag, keyed: false, not_with(Once, "may be skipped"), not_with(Live, "may be skipped"),
         "`true` takes its result from an earlier run that gave it the same things. It starts once its inputs have ended."
+    Worker worker: Flag, keyed: true, not_with(Pipes, "has one item for its input"), not_with(Keep, "shares its folder"),
+        not_with(KeepOptional, "shares its folder"), not_with(Emit, "shares its folder"),
+        not_with(Check, "has no status of its own"), not_with(Live, "gives one answer"),
+        "`true` starts it once on each engine, to answer items in turn. `stdin` and `stdout` are one JSON value each."
 }

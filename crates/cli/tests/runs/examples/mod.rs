@@ -31,3 +31,13 @@ fn hello_prints_the_checksums_of_its_pieces() {
     assert_eq!(ended.text(), (0..3).map(part).collect::<String>());
     assert!(ended.events.started().iter().any(|engine| engine.depth == 2));
 }
+
+#[test]
+fn worker_scores_each_line() {
+    let folder = Folder::new();
+    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/worker.py");
+    shell(&folder, &format!("cp '{model}' model.py; for n in $(seq 50); do printf 'a bcd\\n\\nnaïve\\n'; done > text"));
+    folder.run(&example("worker"), "text=text model=model.py out=scores engines=3").text();
+    let scores = "{\"mean_length\":2.0,\"words\":2}\n{\"mean_length\":5.0,\"words\":1}\n";
+    assert_eq!(shell(&folder, "cat scores"), scores.repeat(50));
+}

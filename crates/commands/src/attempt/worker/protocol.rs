@@ -1,0 +1,79 @@
+//! What a worker reads and prints: a line of JSON each way, with the same `id`. Any other line is its log, so a stray
+//! `print` is never taken for an answer.
+
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+pub struct Request {
+    id: u64,
+    pub line: Vec<u8>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Line {
+    Log,
+    /// As a line of JSON.
+    Result(Bytes),
+    Error(String),
+}
+
+#[derive(Deserialize)]
+struct Answer<'a> {
+    id: u64,
+    #[serde(borrow, default, deserialize_with = "even_null")]
+    result: Option<&'a RawValue>,
+    error: Option<Value>,
+}
+
+fn even_null<'a, D: serde::Deserializer<'a>>(value: D) -> Result<Option<&'a RawValue>, D::Error> {
+    Deserialize::deserialize(value).map(Some)
+}
+
+impl Request {
+    pub fn new(item: &[u8]) -> Result<Self, String> {
+        let item: &RawValue =
+            serde_json::from_slice(item).map_err(|error| format!("a worker's item must be one JSON value: {error}"))?;
+        // Long enough to be in no other line, and exact in any language's numbers.
+        let id = fastrand::u64(10_u64.pow(14)..10_u64.pow(15));
+        // JSON has these only between its tokens.
+        let item = item.get().replace(['\r', '\n'], "");
+        Ok(Self { id, line: format!("{{\"id\":{id},\"item\":{item}}}\n").into() })
+    }
+
+    /// A line that has the id and is no answer is refused, since waiting for another might never end.
+    pub fn judge(&self, line: &[u8]) -> Result<Line, String> {
+        if !String::from_utf8_lossy(line).contains(&self.id.to_string()) {
+            return Ok(Line::Log);
+        }
+        let refuse = |why: &dyn std::fmt::Display| {
+            format!("the worker's answer must be a line of JSON with its `id`, and a `result` or an `error`: {why}")
+        };
+        match serde_json::from_slice::<Answer>(line).map_err(|error| refuse(&error))? {
+            Answer { id, .. } if id != self.id => Ok(Line::Log),
+            Answer { error: Some(Value::String(text)), .. } => Ok(Line::Error(text)),
+            Answer { error: Some(other), .. } => Ok(Line::Error(other.to_string())),
+            Answer { result: Some(result), .. } => Ok(Line::Result(format!("{result}\n").into())),
+            Answer { .. } => Err(refuse(&"it has neither")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_line_with_the_id_is_an_answer() {
+        let request = Request::new(b"{\r\n  \"a\": 1\r\n}\r\n").unwrap();
+        assert_eq!(request.line, format!("{{\"id\":{},\"item\":{{  \"a\": 1}}}}\n", request.id).as_bytes());
+        let judge = |line: &str| request.judge(line.replace("ID", &request.id.to_string()).as_bytes());
+        assert_eq!(judge("{\"id\": 1, \"result\": 5}\n"), Ok(Line::Log));
+        assert_eq!(judge("{\"result\": null, \"id\": ID}\r\n"), Ok(Line::Result("null\n".into())));
+        assert_eq!(judge("{\"id\": ID, \"result\": [1], \"error\": null}\n"), Ok(Line::Result("[1]\n".into())));
+        assert_eq!(judge("{\"id\": ID, \"error\": \"no\"}\n"), Ok(Line::Error("no".into())));
+        assert!(judge("{\"id\": ID}\n").is_err() && judge("{\"id\": ID, \"result\": NaN}\n").is_err());
+        assert!(Request::new(b"1\n2\n").is_err() && Request::new(b"").is_err());
+    }
+}

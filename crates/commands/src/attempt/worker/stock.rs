@@ -1,0 +1,96 @@
+//! A worker's process, and the idle ones that an engine keeps.
+
+use crate::attempt::Step;
+use crate::guard::Process;
+use crate::resources::Resources;
+use crate::runner::lock;
+use offshoot_graph::{Piece, file};
+use offshoot_os::supervise::{PipeReader, PipeWriter};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use tokio::sync::OnceCell;
+
+/// How many different commands an engine keeps idle workers for.
+const KINDS_MAX: usize = 4;
+
+/// A hash of all that decides how a worker answers: its program, its environment and its files.
+pub type Kind = [u8; 32];
+
+/// It doesn't depend on how the files were cut into pieces, or on their times.
+#[derive(Default)]
+pub struct FilesHash {
+    all: blake3::Hasher,
+    body: blake3::Hasher,
+}
+
+impl FilesHash {
+    pub fn add(&mut self, pieces: &[Piece]) {
+        for piece in pieces {
+            match piece {
+                Piece::FileStart(header) => self.all.update(blake3::hash(file::digested_part(header)).as_bytes()),
+                Piece::Data(data) => self.body.update(data),
+                Piece::FileEnd => self.all.update(std::mem::take(&mut self.body).finalize().as_bytes()),
+            };
+        }
+    }
+
+    pub fn finish(self) -> Kind {
+        self.all.finalize().into()
+    }
+}
+
+pub struct Worker {
+    pub kind: Kind,
+    pub folder: PathBuf,
+    pub process: Arc<Process>,
+    pub stdin: Arc<PipeWriter>,
+    pub stdout: PipeReader,
+    pub stderr: PipeReader,
+    pub exit: OnceCell<Step<i64>>,
+}
+
+impl Worker {
+    /// Waits until its whole tree is gone.
+    pub async fn exited(&self) -> Step<i64> {
+        self.exit.get_or_init(|| async { self.process.exited().await.map(|exit| exit.status) }).await.clone()
+    }
+
+    pub async fn stop(&self) -> Step<i64> {
+        self.process.stop();
+        self.exited().await
+    }
+
+    pub async fn retire(self, resources: &Resources) {
+        self.stop().await.ok();
+        resources.remove(self.folder).await;
+    }
+}
+
+/// The longest idle is first. There are never more of a kind than have been at work at once.
+#[derive(Default)]
+pub struct IdleWorkers(Mutex<Vec<Worker>>);
+
+impl IdleWorkers {
+    pub fn take(&self, kind: Kind) -> Option<Worker> {
+        let mut idle = lock(&self.0);
+        idle.iter().rposition(|worker| worker.kind == kind).map(|at| idle.remove(at))
+    }
+
+    /// Gives those that must make room.
+    pub fn keep(&self, worker: Worker) -> Vec<Worker> {
+        let mut idle = lock(&self.0);
+        idle.push(worker);
+        let is_crowded = BTreeSet::from_iter(idle.iter().map(|worker| worker.kind)).len() > KINDS_MAX;
+        let oldest = idle[0].kind;
+        idle.extract_if(.., |worker| is_crowded && worker.kind == oldest).collect()
+    }
+
+    pub async fn stop_all(&self) {
+        let idle = std::mem::take(&mut *lock(&self.0));
+        idle.iter().for_each(|worker| worker.process.stop());
+        for worker in idle {
+            worker.exited().await.ok();
+        }
+    }
+}
