@@ -226,13 +226,7 @@ impl Execution {
         {
             return Ok(());
         }
-        let node = &self.nodes[id];
-        // Readers may need an earlier checkpoint than the last, so let them say, unless one of them is already waiting.
-        let unsought = || node.outs.iter().any(|&out| self.streams.has_unsought(out));
-        if !node.checkpoints.is_empty() && unsought() && !node.outs.iter().any(|&out| self.streams.is_awaited(out)) {
-            return Ok(());
-        }
-        if self.skip_if_doomed(id) {
+        if self.waits_for_readers(id) || self.skip_if_doomed(id) {
             return Ok(());
         }
         if matches!(self.nodes[id].step().node.op, Op::Command(_)) && !self.may_prepare(id) {

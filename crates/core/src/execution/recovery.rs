@@ -3,6 +3,7 @@
 use super::{Event, NodeId, State};
 use crate::checkpoints::{self, Checkpoint, Pos};
 use crate::execution::Execution;
+use crate::plan::Contents;
 use crate::streams::StreamId;
 use std::sync::Arc;
 
@@ -58,6 +59,18 @@ impl Execution {
             let aligned = self.nodes[id].checkpoints.iter().filter(|checkpoint| checkpoint.aligned);
             aligned.for_each(|checkpoint| self.streams.restore_barrier(out, checkpoint.outs[port]));
         }
+    }
+
+    /// Readers may need an earlier checkpoint than the last, so they have their say, unless one of them is already waiting.
+    /// What reads a search can't wait: its readers may wait for a `try`, which waits for the search, which waits to hear
+    /// whether its next item is needed.
+    pub(super) fn waits_for_readers(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let is_from_search = |&wire: &u32| node.plan.wires[wire as usize].risks.has(Contents::SEARCH);
+        !node.checkpoints.is_empty()
+            && node.outs.iter().any(|&out| self.streams.has_unsought(out))
+            && !node.outs.iter().any(|&out| self.streams.is_awaited(out))
+            && !node.step().node.inputs.iter().any(is_from_search)
     }
 
     /// Makes the node's outputs end as its last checkpoint says.
