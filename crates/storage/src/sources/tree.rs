@@ -4,6 +4,7 @@ use super::file::{OpenFile, identity};
 use super::files::{self, Listing, Match};
 use super::missing::is_absent;
 use super::pattern::{Pattern, is_optional};
+use crate::claims::Claims;
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail};
 use crate::footprint::{self, Paths};
@@ -14,7 +15,7 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, FileLayout, Value};
+use offshoot_graph::{FileForm, FileKind, FileLayout, Value};
 use offshoot_os::path_bytes;
 use offshoot_treatment::{Fault, Start, Treatment};
 use std::fs;
@@ -120,7 +121,9 @@ impl LocalListing {
     fn open(&mut self, filetree::Entry { header, body }: filetree::Entry) -> Result<Match> {
         let (identity, len) = match body {
             filetree::Body::OnDisk(path, metadata) => {
-                self.store.root()?.claims.lock().check_unwritten(&path)?;
+                // The glob's own claim doesn't reach where a link leads.
+                let claim = if header.kind == FileKind::Symlink { Claims::read } else { Claims::check_unwritten };
+                claim(&mut self.store.root()?.claims.lock(), &path)?;
                 let file = OpenFile::open(&path, identity(&metadata))?;
                 self.opened.push(&path, Some(identity(&metadata) as u32));
                 let len = file.len - header.layout.hole_bytes();

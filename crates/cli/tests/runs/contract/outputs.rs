@@ -151,6 +151,16 @@ fn a_folder_left_empty_by_an_unset_variable_is_not_the_working_directory() {
     assert!(!folder.has("a"));
 }
 
+#[test]
+fn a_file_that_is_read_through_a_link_cannot_be_written() {
+    let folder = Folder::new();
+    folder.write("data", "old");
+    std::os::unix::fs::symlink("data", folder.path("link")).unwrap();
+    let body = r#"read_files("lin?") | each(link => link.data) | xor(1) | write("data")"#;
+    folder.start_body(body, "").ends("failed").assert_says("both reads and writes");
+    assert_eq!(folder.text("data"), "old");
+}
+
 /// Writes `out/NAME-0` and `out/NAME-1`, and holds before the second.
 fn two_files(sink: &str) -> String {
     let part = |index| sink.replace("FILE", &format!("{{name}}-{index}"));
