@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 const REREADS_MAX: u32 = 20;
 
 pub(crate) struct Each {
-    body: PlanId,
+    pub body: PlanId,
     width: u64,
     args: Vec<Value>,
     /// The number of the first of `items`.

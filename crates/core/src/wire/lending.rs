@@ -25,7 +25,7 @@ pub(crate) struct Loan {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
-    /// To a lender: nothing here has yet to read it, of the `loans` that it has been lent so far.
+    /// To a lender: nothing here has yet to read it, of the `loans` that it has been lent so far. With 0, something has again.
     Taken {
         name: ChunkName,
         loans: u32,

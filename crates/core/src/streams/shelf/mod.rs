@@ -328,9 +328,10 @@ impl Shelf {
             self.news.push(News::Taken);
             return self.lose_lender(name);
         }
-        if let Some(lender) = entry.lender.as_mut().filter(|lender| !lender.taken && !is_unread) {
-            lender.taken = true;
-            let (to, loans) = (lender.peer, lender.loans);
+        // A reader may start late, and its holder must then keep the chunk from being evicted.
+        if let Some(lender) = entry.lender.as_mut().filter(|lender| lender.taken == is_unread) {
+            lender.taken = !is_unread;
+            let (to, loans) = (lender.peer, if is_unread { 0 } else { lender.loans });
             self.tell(to, Note::Taken { name, loans });
         }
         let entry = &self.entries[&name];
