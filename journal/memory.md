@@ -43,7 +43,72 @@ heavily loaded machine.
 
 Forgetting those items was tried where they hold only built-ins, since a finished sink can compare what it is given
 again. It stayed at 27 MiB for 36,000 items. But a sink then starts below what it has acknowledged, which the simulator
-forbids and caught in 10 of 10,000 seeds. Lifting the limit properly needs a store of marks that can page to disk.
+forbids and caught in 10 of 10,000 seeds. The store now pages to disk instead, as below.
 
 An engine that ran short of disk used to move its work every time. Work that fills any disk it gets moved six times in
 one test, and restarted its command each time. Now it moves once.
+
+# One budget
+
+## The problem
+
+Only streams were counted. With the limit at 256 MiB, 300 hand-offs that each compress a megabyte took the root to
+745 MiB, and 80 items that read one table took it to 611 MiB. A recursion that branched had no bound at all.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Admit an item only if its worst case fits | Any `lines` may hold a 16 MiB line, so the default limit would allow about four items |
+| Make every built-in wait for its memory | Those that hold memory wait for an engine, and the engines go to those that wait for memory |
+| Take memory back by starting the youngest item again | Commands would run again with no fault |
+| Count with an allocator of our own | It misses Zstandard's tables and the heap's holes, tells only afterwards, and the simulator couldn't replay it |
+
+## What was built
+
+There are two kinds of memory, because only one of them can deadlock.
+
+- What a step takes while it runs comes back by itself, and what a built-in has gathered can go to a file. A step that
+  waits for these always gets its turn. `Treatment::memory` declares them, and `Treatment::shed` frees them.
+- Frames, decoded values, a fold's result and a decoder's window can't be freed on request. Later items stop at half of
+  the limit for these, and each level of first items gets half of what is left of a further quarter. The oldest work
+  never waits for later work, and fails by name at the limit. A later item that holds an engine or a slot gets some of
+  the reserve if nothing has moved for a second, since older work may be waiting for that place.
+
+A charge is a value that lies beside what it stands for, so no rollback or failure can forget to give it back.
+
+The store of checkpoints is a sorted map whose leaves go to files, in the journal's own format. So the journal is
+rewritten from those files, and replayed, a record at a time. This is the one place where the core waits for a disk.
+Doing it by messages would have made every look-up of a checkpoint a wait.
+
+## Wrong guesses
+
+| Guess | What happened | Now |
+|---|---|---|
+| Counting what is in use is enough | The storm had 127 MiB in use and 122 MiB of holes in glibc's heap: 272 MiB resident | Past five eighths of the limit, buffers get mappings of their own and the holes are given back. What is still uncounted comes off the budget: 172 MiB |
+| A step can ask once it has seen its input | While it waited, its page went back to the spool, for ever. 18 of 400 simulated seeds failed | It asks first, and keeps the answer while the page is read |
+| Steps should take turns in the order of asking | 1,572 items were all half done at once, in steps of 4 KiB: 90 s, against 8 s with ample memory | Older items go first, and a busy, crowded engine starts no more: 6 s |
+| A message is as large as its contents | A growing vector had twice the room, and was kept until it was confirmed: 36 MiB for ten values of 1.8 MiB | Large ones are cut to size |
+
+## Results
+
+Single runs of the development build, on a heavily loaded 32-core machine. Its code alone is 23 MiB of each figure.
+
+| Case | Before | After |
+|---|---|---|
+| 300 hand-offs that each compress, at 256 MiB | 745 MiB | 172 MiB |
+| 1,000 items that read a table of 50,000, 80 at a time | 611 MiB, 23 s | 47 MiB, 0.4 s |
+| 30,000 items behind a slow first one that has an `each` of its own | 34 s | 7 s |
+| `keep_going` after one failure, at 64 MiB | 52 MiB at 10,000 items | 31 MiB at 10,000, and 36 at 70,000 |
+| 70,000 saved items from an unrepeatable command, at 64 MiB | Refused past 8,192 | 37 MiB |
+| 2,000 items on a pool that are given one list of 50,000 | 16.6 s | 0.3 s |
+
+A program that is short of memory pays for it: the random programs of `checks/memory` take up to nine times as long as
+with 2 GiB, where they hold about 1 GiB.
+
+## What still grows
+
+- The index of leaves on disk, by one path for each few dozen checkpoints.
+- The paths of `once` commands that have started.
+- The order that starts a hand-off again holds all its checkpoints. So an `each` with very many saved items on an engine
+  that is lost can take its parent past the limit for a moment.

@@ -1,14 +1,16 @@
-//! Sends a large argument to a pool's engine once, however many of its items use it.
+//! Sends a large argument or block to a pool's engine once, however many of its items use it.
 //!
 //! The engine keeps the last large value that it was given for each parameter. Its owner remembers which that was by a
 //! number, so that it keeps only its own latest value alive, however many engines there are.
 
-use super::Execution;
+use super::values::own_bytes;
+use super::{Execution, NodeId};
 use crate::EngineId;
+use crate::checkpoints::{Ending, Pos};
 use crate::placement::HandOffId;
 use crate::plan::PlanId;
-use crate::wire::Argument;
-use offshoot_graph::{Value, View};
+use crate::wire::{Argument, Source, Start};
+use offshoot_graph::{Piece, Value, View};
 use std::collections::BTreeMap;
 
 const LARGE_BYTES_MIN: usize = 1 << 10;
@@ -54,7 +56,7 @@ impl Arguments {
         (0..).zip(args).all(|(at, arg)| !matches!(arg, Argument::Kept) || self.kept.contains_key(&(owner, plan, at)))
     }
 
-    pub fn take(&mut self, owner: EngineId, plan: PlanId, args: Vec<Argument>) -> Vec<Value> {
+    fn take(&mut self, owner: EngineId, plan: PlanId, args: Vec<Argument>) -> Vec<Value> {
         let take = |(at, arg)| match arg {
             Argument::Given(value) => value,
             Argument::ToKeep(value) => {
@@ -68,8 +70,20 @@ impl Arguments {
 }
 
 impl Execution {
-    pub(super) fn arguments_to_send(&mut self, hand_off: HandOffId, plan: PlanId, args: Vec<Value>) -> Vec<Argument> {
+    /// A scope's arguments, and the blocks among its inputs that go with them.
+    pub(super) fn arguments_to_send(
+        &mut self,
+        id: NodeId,
+        hand_off: HandOffId,
+    ) -> (Vec<Argument>, Vec<(u32, Pos, bool)>) {
+        let (plan, mut args, mut blocks) = (self.scope(id).body, self.scope(id).args.clone(), Vec::new());
         let is_pooled = self.placement.is_pooled(hand_off);
+        for (port, &sender) in (0..).zip(self.nodes[id].inputs()).filter(|_| is_pooled) {
+            if let Some((value, end, settled)) = self.streams.offer_shared_block(sender) {
+                args.push(Value::String(value));
+                blocks.push((port, end, settled));
+            }
+        }
         let argument = |(at, value)| {
             if !is_pooled || !is_large(&value) {
                 return Argument::Given(value);
@@ -80,6 +94,23 @@ impl Execution {
                 false => Argument::ToKeep(value),
             }
         };
-        args.into_iter().enumerate().map(argument).collect()
+        (args.into_iter().enumerate().map(argument).collect(), blocks)
+    }
+
+    /// Takes the arguments out of an order, and puts its blocks among its inputs. Also gives the size of what is new
+    /// among those that it keeps, which no frame would count as its own.
+    pub(super) fn receive_arguments(&mut self, owner: EngineId, start: &mut Start) -> (Vec<Value>, u64) {
+        let own_count = start.args.len() - start.blocks.len();
+        let new_bytes = start.args[..own_count].iter().map(|arg| match arg {
+            Argument::ToKeep(value) => own_bytes(std::slice::from_ref(value)),
+            Argument::Given(_) | Argument::Kept => 0,
+        });
+        let new_bytes = new_bytes.sum();
+        let mut args = self.arguments.take(owner, start.plan, std::mem::take(&mut start.args));
+        for (value, &(port, pos, settled)) in args.drain(own_count..).zip(&start.blocks) {
+            let ending = Ending { pos, pieces: Some(vec![Piece::Data(value.as_bytes().clone())]) };
+            start.inputs[port as usize] = Source::Ended { ending, settled };
+        }
+        (args, new_bytes)
     }
 }

@@ -1,11 +1,10 @@
 //! Runs a scope for another engine.
 
 use super::frame::Guest;
-use super::values::own_bytes;
 use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::{Checkpoint, Update};
 use crate::streams::StreamId;
-use crate::wire::{Argument, Start, ToDelegate, ToOwner};
+use crate::wire::{Start, ToDelegate, ToOwner};
 use crate::{EngineId, Peer};
 use std::sync::Arc;
 
@@ -40,7 +39,8 @@ impl Execution {
         }
     }
 
-    fn delegate(&mut self, owner: Peer, attempt: u64, start: Start) {
+    fn delegate(&mut self, owner: Peer, attempt: u64, mut start: Start) {
+        let (args, kept_bytes) = self.receive_arguments(owner.id, &mut start);
         let guest_id = self.placement.admit_guest(owner, attempt);
         // The root's own committed checkpoints are the true ones.
         let is_root = self.outbox.is_root();
@@ -64,10 +64,6 @@ impl Execution {
             suspects: start.suspects,
             senders: senders.clone(),
         };
-        let to_keep =
-            start.args.iter().filter_map(|arg| if let Argument::ToKeep(value) = arg { Some(value) } else { None });
-        let kept_bytes: u64 = to_keep.map(|value| own_bytes(std::slice::from_ref(value))).sum();
-        let args = self.arguments.take(owner.id, start.plan, start.args);
         let id = self.start_frame(start.plan, Parent::Guest(Box::new(guest)), args, &inputs, &outputs);
         self.frames[id].charge.add(kept_bytes);
         self.guests.insert(guest_id, id);

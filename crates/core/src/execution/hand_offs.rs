@@ -88,9 +88,8 @@ impl Execution {
     pub(super) fn ship(&mut self, hand_off: HandOffId) {
         let Some(attempt) = self.placement.begin_shipping(hand_off) else { return };
         let id = self.hand_offs[hand_off];
-        let (plan, args) = (self.scope(id).body, self.scope(id).args.clone());
-        let args = self.arguments_to_send(hand_off, plan, args);
-        let senders = self.nodes[id].inputs().to_vec();
+        let (plan, senders) = (self.scope(id).body, self.nodes[id].inputs().to_vec());
+        let (args, blocks) = self.arguments_to_send(id, hand_off);
         let inputs = senders.iter().map(|&sender| self.new_offer(sender).unwrap_or_default()).collect();
         let suspects = senders.iter().map(|&sender| self.suspect(self.streams.stream_of(sender))).collect();
         let place = self.body_place(id);
@@ -108,6 +107,7 @@ impl Execution {
             plan,
             place,
             args,
+            blocks,
             digest: 0,
             inputs,
             suspects,

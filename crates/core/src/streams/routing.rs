@@ -4,8 +4,10 @@
 //! to another is *bypassed*: it hands on the producer's address in place of its own.
 
 use super::{Event, Inbound, ReaderId, StreamId, Streams};
-use crate::checkpoints::Ending;
+use crate::checkpoints::{End, Ending, Pos};
 use crate::wire::Source;
+use bytes::Bytes;
+use offshoot_graph::Piece;
 
 impl Streams {
     /// Says where the stream's data now comes from.
@@ -90,7 +92,14 @@ impl Streams {
     pub fn new_offer(&mut self, id: ReaderId, unplaced: bool) -> Option<Source> {
         let mut source = self.offer(id, unplaced);
         let sender = self.readers[id].sender.as_mut().expect("it is a sender");
-        if sender.announced == source {
+        let is_unchanged = match (&sender.announced, &source) {
+            // Their positions stand for their data, which may be large.
+            (Source::Ended { ending: old, settled: was }, Source::Ended { ending, settled }) => {
+                (old.pos, old.pieces.is_some(), was) == (ending.pos, ending.pieces.is_some(), settled)
+            }
+            (announced, source) => announced == source,
+        };
+        if is_unchanged {
             return None;
         }
         sender.announced = source.clone();
@@ -98,6 +107,21 @@ impl Streams {
             token.push(self.outbox.new_id());
         }
         Some(source)
+    }
+
+    /// If the sender's stream is a large block that is at hand and has other readers, offers all of it. Gives its
+    /// value, its end and whether that is settled.
+    pub fn offer_shared_block(&mut self, id: ReaderId) -> Option<(Bytes, Pos, bool)> {
+        let stream_id = self.readers[id].stream;
+        let stream = &self.streams[stream_id];
+        let is_large = !stream.is_small(self.limits.whole_bytes_max);
+        let is_shared = stream.is_block() && is_large && stream.head.end == End::Full && stream.readers.len() > 1;
+        let pieces = (is_shared && !stream.presumed).then(|| stream.buffer.whole(stream.head.offset))??;
+        let [Piece::Data(value)] = &pieces[..] else { return None };
+        let block = (value.clone(), stream.head, stream.nondeterministic && self.is_wholly_settled(stream_id));
+        self.readers[id].sender.as_mut().expect("it is a sender").announced =
+            Source::Ended { ending: Ending { pos: block.1, pieces: Some(pieces) }, settled: block.2 };
+        Some(block)
     }
 
     /// Announcements wait until the engine has nothing else to do, by when a small stream is often complete.

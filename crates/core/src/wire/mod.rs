@@ -194,8 +194,11 @@ pub(crate) struct Start {
     pub plans: Vec<(PlanId, Arc<Plan>)>,
     pub plan: PlanId,
     pub place: Place,
+    /// The plan's own, and then the encoded value of each of `blocks`.
     pub args: Vec<Argument>,
-    /// Of the attempt, its lane and the three above. A plan doesn't know the types of its arguments, so they can be checked only
+    /// The inputs that come as arguments: each one's port, its end, and whether that is settled.
+    pub blocks: Vec<(u32, Pos, bool)>,
+    /// Of the attempt, its lane and the four above. A plan doesn't know the types of its arguments, so they can be checked only
     /// by this.
     pub digest: u64,
     pub inputs: Vec<Source>,
@@ -213,7 +216,7 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        digest_of(&(attempt, self.plan, &self.place, &self.args, self.lane))
+        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, self.lane))
     }
 }
 

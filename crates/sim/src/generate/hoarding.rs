@@ -37,13 +37,14 @@ impl Generator {
         let place = if self.sometimes(Feature::Pools, 70) { " on pool(size: 2, slots: 2)" } else { "" };
         let item = r#"range(2) | map(j => "{table[i + j]} {len(own)}") | unlines()"#;
         let item = format!(r#"let own = repeat("x", 1100 + i % 2); {{ {item} }}{place}"#);
+        let table = self.dice.one_of(["List<Int>", "Block<List<Int>>"]);
         let body = format!("range(4) | each(i => {{ {item} }}, width: {width})");
-        self.generated.text += &format!("treatment {name}(table: List<Int>) -> Stream<Byte> {{ {body} }}\n\n");
+        self.generated.text += &format!("treatment {name}(table: {table}) -> Stream<Byte> {{ {body} }}\n\n");
         self.bind_placed(
             scope,
             Kind::Bytes,
             BLOCK_BYTES,
-            &format!("{name}(range(40) | map(x => x + {number}) | collect())"),
+            &format!("{name}(range(130) | map(x => x + {number}) | collect())"),
         );
     }
 }
