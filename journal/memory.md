@@ -88,7 +88,7 @@ Doing it by messages would have made every look-up of a checkpoint a wait.
 | Counting what is in use is enough | The storm had 127 MiB in use and 122 MiB of holes in glibc's heap: 272 MiB resident | Past five eighths of the limit, buffers get mappings of their own and the holes are given back. What is still uncounted comes off the budget: 172 MiB |
 | A step can ask once it has seen its input | While it waited, its page went back to the spool, for ever. 18 of 400 simulated seeds failed | It asks first, and keeps the answer while the page is read |
 | Steps should take turns in the order of asking | 1,572 items were all half done at once, in steps of 4 KiB: 90 s, against 8 s with ample memory | Older items go first, and a busy, crowded engine starts no more: 6 s |
-| A message is as large as its contents | A growing vector had twice the room, and was kept until it was confirmed: 36 MiB for ten values of 1.8 MiB | Large ones are cut to size |
+| A message is as large as its contents | A growing vector had twice the room, and was kept until it was confirmed: 36 MiB for ten values of 1.8 MiB | Large ones are cut to size, and a hand-off's own values count twice |
 
 ## Results
 

@@ -5,6 +5,7 @@
 
 use offshoot_core::{Input, Time};
 use offshoot_os::ResidentSize;
+use std::sync::Once;
 use std::time::Duration;
 
 /// A reading takes a few microseconds.
@@ -16,13 +17,20 @@ pub struct Resident {
     size: ResidentSize,
     memory_bytes: u64,
     read_at: Time,
+    has_released_code: Once,
     /// While the allocator is frugal: the lowest size since it last gave memory back, and when it may again.
     frugal: Option<(u64, Time)>,
 }
 
 impl Resident {
     pub fn new(memory_bytes: u64) -> Self {
-        Self { size: ResidentSize::new(), memory_bytes, read_at: Time::ZERO, frugal: None }
+        Self {
+            size: ResidentSize::new(),
+            memory_bytes,
+            read_at: Time::ZERO,
+            has_released_code: Once::new(),
+            frugal: None,
+        }
     }
 
     /// What the core should hear now, if anything.
@@ -35,6 +43,7 @@ impl Resident {
         let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
         if is_near != self.frugal.is_some() {
             offshoot_os::set_allocator_frugal(is_near);
+            self.has_released_code.call_once(offshoot_os::release_code_pages);
             self.frugal = is_near.then_some((0, now));
         } else if !is_near {
             return None;

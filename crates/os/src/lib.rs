@@ -27,7 +27,9 @@ pub use files::{
 };
 pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
-pub use memory::{ResidentSize, peak_rss_bytes, set_allocator_frugal, trim_allocator, tune_allocator};
+pub use memory::{
+    ResidentSize, peak_rss_bytes, release_code_pages, set_allocator_frugal, trim_allocator, tune_allocator,
+};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
 pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, terminate_process};

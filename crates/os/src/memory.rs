@@ -41,6 +41,32 @@ pub fn trim_allocator() {
     };
 }
 
+/// Lets go of the pages of the program's own code. Those that it uses again come back by themselves, and those that only
+/// its start needed, such as the compiler's, don't.
+pub fn release_code_pages() {
+    #[cfg(target_os = "linux")]
+    {
+        unsafe extern "C" fn release(info: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> i32 {
+            // SAFETY: the loader gives a valid record, with this many headers. The pages of a segment that can't be
+            // written are the same as their file.
+            unsafe {
+                let (info, page) = (&*info, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+                for header in std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) {
+                    let start = ((info.dlpi_addr + header.p_vaddr) as usize).next_multiple_of(page);
+                    let end = (info.dlpi_addr + header.p_vaddr + header.p_filesz) as usize / page * page;
+                    if header.p_type == libc::PT_LOAD && header.p_flags & libc::PF_W == 0 && start < end {
+                        libc::madvise(start as *mut _, end - start, libc::MADV_DONTNEED);
+                    }
+                }
+            }
+            // The program comes first, and its libraries are left alone.
+            1
+        }
+        // SAFETY: the callback has the signature that it asks for, and uses no data.
+        unsafe { libc::dl_iterate_phdr(Some(release), std::ptr::null_mut()) };
+    }
+}
+
 /// Reads how much of this process is resident, cheaply and often.
 pub struct ResidentSize {
     #[cfg(target_os = "linux")]

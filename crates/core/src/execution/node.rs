@@ -97,6 +97,12 @@ impl Node {
         !has_effects && !step.nondeterministic && !reads_costly && step.duty == Duty::Own && !self.plan.is_copier
     }
 
+    /// The values that are a hand-off's alone are in memory once more, as the message that takes them to its engine.
+    pub(super) fn charge_for_sending(&mut self) {
+        let own = self.values.iter().map(|decoded| decoded.bytes_unless_shared());
+        self.charge.add(self.charge.bytes() + own.sum::<u64>());
+    }
+
     pub(super) fn drop_values(&mut self) {
         self.values = Vec::new();
         self.charge.set(0);

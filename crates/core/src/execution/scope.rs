@@ -61,6 +61,7 @@ impl Execution {
             self.run_here(id, Scope::new(body, args), None);
             return Ok(());
         };
+        self.nodes[id].charge_for_sending();
         self.nodes[id].state = State::Scope(Box::new(Scope::new(body, args)));
         self.hand_off(id, home);
         Ok(())

@@ -17,6 +17,13 @@ pub(super) struct Decoded {
     _charge: Charge,
 }
 
+impl Decoded {
+    /// Its encoded size, if only one step and the table of shared values have it.
+    pub fn bytes_unless_shared(self: &Arc<Self>) -> u64 {
+        if Arc::strong_count(self) <= 2 { self.encoded.len() as u64 } else { 0 }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Values {
     account: Account,
