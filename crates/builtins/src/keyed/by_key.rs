@@ -9,10 +9,16 @@ use offshoot_graph::{Arena, Lambda, Piece, Value, View, item};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use std::path::Path;
 
+/// What a consumer that gathers is given in one step.
+const STEP_BYTES_MAX: usize = 256 << 10;
+
 /// Receives items by rising key. Among equal keys, later inputs come first, and each input keeps its order.
 pub trait Consumer: Send + 'static {
     /// Whether it needs `start_key`, for which the key is worked out again.
     const GIVES_KEYS: bool = false;
+
+    /// Whether it keeps the items of a key, so that a step must take only as many as it has asked memory for.
+    const GATHERS: bool = false;
 
     /// Comes before the first item of each key.
     fn start_key(&mut self, _key: View<'_>) {}
@@ -118,8 +124,11 @@ impl<C: Consumer> ByKey<C> {
         const STEP_ITEMS_MAX: usize = 1 << 18;
         let Some(sorted) = &mut self.sorted else { return Ok(()) };
         let (mut batch, mut arena) = (Vec::new(), Arena::new());
+        let mut bytes_left = STEP_BYTES_MAX;
         for _ in 0..STEP_ITEMS_MAX {
-            let Some((tagged_key, encoded)) = sorted.peek().filter(|_| batch.len() < room(out)) else { break };
+            let goes_on = batch.len() < room(out) && (bytes_left > 0 || !C::GATHERS);
+            let Some((tagged_key, encoded)) = sorted.peek().filter(|_| goes_on) else { break };
+            bytes_left = bytes_left.saturating_sub(encoded.len());
             arena.reset();
             let (key, input) = (&tagged_key[..tagged_key.len() - 1], usize::from(!tagged_key[tagged_key.len() - 1]));
             let view = || item::take_view(&mut &*encoded, &arena);
@@ -198,7 +207,9 @@ impl<C: Consumer> Treatment for ByKey<C> {
     fn memory(&self, input_bytes: usize) -> Memory {
         let entries =
             self.sorted.as_ref().map_or_else(|| self.sorter.memory(decoded_bytes(input_bytes)), Sorted::memory);
-        entries + self.consumer.memory(input_bytes)
+        // What it gathers may double its room, and is then copied out.
+        let working = if C::GATHERS && input_bytes == 0 { 3 * STEP_BYTES_MAX } else { 0 };
+        entries + self.consumer.memory(input_bytes) + Memory { working, ..Memory::default() }
     }
 
     fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {

@@ -61,6 +61,7 @@ struct Group {
 }
 
 impl Consumer for Group {
+    const GATHERS: bool = true;
     const GIVES_KEYS: bool = true;
 
     fn start_key(&mut self, key: View<'_>) {
@@ -120,6 +121,8 @@ struct Join {
 }
 
 impl Consumer for Join {
+    const GATHERS: bool = true;
+
     fn item(&mut self, input: usize, item: &[u8], _: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault> {
         if input == 1 {
             self.rights.extend_from_slice(item);

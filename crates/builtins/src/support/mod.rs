@@ -43,6 +43,9 @@ pub fn batch_for(input: &[u8], out: &Output) -> (Vec<u8>, usize) {
 pub fn emit(mut batch: Vec<u8>, out: &mut Output) {
     if batch.len() < batch.capacity() / 2 {
         batch = batch.as_slice().to_vec();
+    } else if batch.capacity() - batch.len() > batch.len().max(128 << 10) / 2 {
+        // It has just doubled, as it does for the last field after a large one.
+        batch.shrink_to_fit();
     }
     out.data(batch);
 }
