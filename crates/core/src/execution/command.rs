@@ -478,7 +478,10 @@ impl Execution {
                 self.streams.advance(reader, self.streams.pos(reader));
             }
             CommandEvent::Closed { input } => {
+                let reader = self.nodes[id].inputs()[input];
                 self.command(id).feeds[input] = Feed::Draining;
+                // What it was last fed is no longer on its way, and would hold the rest back.
+                self.streams.advance(reader, self.streams.pos(reader));
                 self.drain(id, input);
             }
             CommandEvent::Output { output, pieces } => {

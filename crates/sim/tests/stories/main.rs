@@ -11,6 +11,7 @@ mod queueing;
 mod repeating;
 mod retrying;
 mod room;
+mod searching;
 mod setbacks;
 mod settling;
 mod staging;

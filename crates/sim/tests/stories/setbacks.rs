@@ -39,3 +39,17 @@ fn output_that_is_taken_back_does_not_cost_what_its_reader_had_from_other_comman
         assert_eq!(["build", "source", "filter", "pack"].map(|command| run.starts(command)), [1, 1, 1, 2]);
     });
 }
+
+#[test]
+fn an_item_that_starts_again_from_its_checkpoints_does_not_cost_another_retry() {
+    story(
+        r#"
+        let flaky = exec(["flaky", "prelude=600", "differs_from=500", "failures=1"], retries: 1)
+        flaky | chunks(1000) | each(part => {
+            let early = try { part.data | lines() | map(line => "{99 / (len(line) - 2)}") | unlines() | take(40) }
+            concat(early.value, part.data | xor(1) | sha256() | bytes(), part.data | xor(2))
+        }) | write("parts")
+        "#,
+    )
+    .weathers(&[], 100);
+}

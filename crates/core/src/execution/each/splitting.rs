@@ -132,6 +132,11 @@ impl Execution {
         let joins = outputs.iter().map(join).collect();
         let read = self.streams.pos(self.items_reader(id));
         let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key, read }, args, &inputs, &outputs);
+        // Steps that start from checkpoints may each go further back later, when the others have passed the start.
+        let is_restored = || !self.checkpoints.is_empty() && self.checkpoints.has_any_under(&self.frame_path(frame));
+        if let Some(body) = body.filter(|_| is_restored()) {
+            self.streams.set_retained(body, true);
+        }
         self.frames[frame].charge.add(piece.size() as u64);
         let each = self.each(id);
         each.items.push_back(Item { start, frame, body, joins, done: None });

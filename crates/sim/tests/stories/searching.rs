@@ -1,0 +1,43 @@
+//! A `try` waits to hear from all that could fail in it, and none of that may wait for the `try` in turn.
+
+use crate::story;
+
+#[test]
+fn a_resumed_search_learns_what_is_needed_although_its_result_waits_for_the_try() {
+    story(
+        r#"
+        let found = try {
+            let tried = range(1000) | each(n => if n < 3 {
+                exec(["item{n}", "prelude=9"], repeatable: true) | sha256()
+            } else { fail("unneeded") }, width: 1, stop_early: true)
+            (x: tried | take(3) on engine() | unlines())
+        }
+        let shown = if found.ok { found.x } else { "failed" | bytes() }
+        shown | write("found")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("item2");
+        run.until(|run| run.running("item2") == 1);
+        run.wait_ms(1000);
+        run.kill(run.root());
+        run.finish();
+
+        assert_eq!(run.acknowledged("found"), 3 * 65);
+    });
+}
+
+#[test]
+fn a_command_that_exits_while_it_is_being_fed_reads_on_to_see_whether_its_input_fails() {
+    story(
+        r#"
+        let checked = try { range(500) | map(n => "{1000 / (n + 1)}") | unlines() | exec(["head", "head=200"]) }
+        "{checked.ok}" | bytes() | write("ok")
+        "#,
+    )
+    .with(|it| (it.settings.limits.buffer_bytes, it.settings.limits.spool_bytes) = (128, 0))
+    .tell(|run| {
+        run.finish();
+        assert_eq!(run.acknowledged("ok"), "true".len());
+    });
+}
