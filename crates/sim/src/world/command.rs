@@ -18,7 +18,7 @@ struct Pipe {
     closed: bool,
 }
 
-/// How far a command that needs leave to start has got.
+/// How far a command that waits for its files, or for leave to start, has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Hold {
     /// With the input that has its files.
@@ -39,6 +39,7 @@ pub struct Command {
     /// When its latest event reaches the engine.
     pub events_at: Time,
     hold: Option<Hold>,
+    needs_leave: bool,
     laid_out: Vec<Piece>,
     reports_exit: bool,
     inputs: Vec<Pipe>,
@@ -68,7 +69,8 @@ impl Command {
             ends_at: Time::ZERO,
             lingers: false,
             events_at: Time::ZERO,
-            hold: spec.held.then(|| Hold::LayingOut(spec.files.then_some(spec.stdin.into()))),
+            hold: (spec.held || spec.files).then(|| Hold::LayingOut(spec.files.then_some(spec.stdin.into()))),
+            needs_leave: spec.held,
             reports_exit: spec.reports_exit,
             inputs: unread.iter().map(|_| Pipe::default()).collect(),
             unread,
@@ -89,6 +91,13 @@ impl Command {
         (self.attempt, self.ends_at) = (attempt, ends_at);
         self.process = Process::start(self.process.script.clone(), attempt as u64 + 1);
         self.laid_out.drain(..).for_each(|piece| self.process.read(&piece));
+    }
+
+    /// Lets it start by itself, if it needs no leave and has just had all its files. Says whether it did.
+    pub fn go_if_laid_out(&mut self) -> bool {
+        let Some(Hold::LayingOut(files)) = self.hold.filter(|_| !self.needs_leave) else { return false };
+        let has_all = files.is_some_and(|input| self.inputs[input].ended);
+        self.hold.take_if(|_| has_all).is_some()
     }
 
     /// Whether it has a process.

@@ -21,7 +21,7 @@ impl World<'_> {
                 let detail = (engine, id, std::mem::discriminant(&order));
                 let starts = matches!(order, CommandOrder::Go);
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
-                if starts {
+                if starts || command.go_if_laid_out() {
                     self.start_process(engine, id)?;
                 }
             }
@@ -37,7 +37,7 @@ impl World<'_> {
         self.history.entry(script.name.clone()).or_default();
         let command = Command::new(spec, script, &mut self.dice);
         self.machine(engine).commands.insert(id, command);
-        if spec.held { Ok(()) } else { self.start_process(engine, id) }
+        if spec.held || spec.files { Ok(()) } else { self.start_process(engine, id) }
     }
 
     fn start_process(&mut self, engine: EngineId, id: u64) -> Checked {
