@@ -5,7 +5,7 @@
 //! few for the work that made them. A commit that has both a producer's end and its copy *freezes* that step and what
 //! only it read: they never run again, and the replay takes the producer's place.
 
-use super::{Execution, FrameId, NodeId, Producer, State};
+use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::Time;
 use crate::checkpoints::cuts::Keeping;
 use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Update};
@@ -157,6 +157,10 @@ impl Execution {
         let is_gone = |(_, frame): &mut (Time, FrameId)| !self.frames.contains_key(*frame);
         while self.copies_due.pop_front_if(is_gone).is_some() {}
         while let Some((_, frame)) = self.copies_due.pop_front_if(|(due, _)| *due <= self.now) {
+            // A scope that has finished is one step of the frame around it, which would copy the same streams.
+            if self.frames.get(frame).is_some_and(|it| it.done && matches!(it.parent, Parent::Scope { .. })) {
+                continue;
+            }
             if self.frames.contains_key(frame) && self.premises(frame).settled {
                 self.consider_copies(frame);
             }

@@ -106,6 +106,11 @@ impl Disk {
         self.sinks.iter().filter(|(path, _)| !path.starts_with(STORED))
     }
 
+    /// How much the run's state holds of commands' outputs.
+    pub fn stored_bytes(&self) -> usize {
+        self.sinks.iter().filter(|(path, _)| path.starts_with(STORED)).map(|(_, staging)| staging.bytes.len()).sum()
+    }
+
     pub fn is_published(&self, path: &str) -> bool {
         self.sinks.get(path).is_some_and(|staging| staging.published)
     }

@@ -183,6 +183,11 @@ impl<'a> Scene<'a> {
         staging.and_then(|(_, staging)| staging.acknowledged.as_ref()).map_or(0, |state| state.length)
     }
 
+    /// How much has been copied to the run's state.
+    pub fn copied_bytes(&self) -> usize {
+        self.world.storage.lock().stored_bytes()
+    }
+
     // Holding things up, which is no fault while it is brief.
 
     /// The command prints what it can, and then stays. So do its later attempts.

@@ -149,3 +149,34 @@ fn a_reader_on_a_third_engine_hears_of_a_new_attempt_at_its_first_byte() {
         assert_eq!(run.starts("build"), 2);
     });
 }
+
+#[test]
+fn a_finished_hand_off_needs_no_engine_after_a_resume() {
+    story(
+        r#"concat(random_bytes(8) on engine(), exec(["gate"], repeatable: true)) | sha256() | bytes() | write("sum")"#,
+    )
+    .tell(|run| {
+        run.keep_running("gate");
+        run.wait_ms(500);
+        run.kill(run.root());
+        run.finish();
+
+        assert!(run.hosts("random_bytes").is_empty());
+    });
+}
+
+#[test]
+fn saved_items_are_remembered_for_a_reader_that_goes_over_their_results_again() {
+    story(
+        r#"
+        let sizes = range(6) | each(n => exec(["item{n}", "prelude=50", "differs_from=0", "saved_at={n}"]) | write("{n}"))
+        sizes | map(size => "{size}") | unlines() | exec(["list", "differs_from=0"]) | write("sizes")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("item5");
+        run.until(|run| run.starts("item5") == 1);
+        run.wait_ms(200);
+        run.kill(run.root());
+    });
+}

@@ -98,3 +98,42 @@ fn a_run_that_kept_going_lists_its_first_failures_and_counts_the_rest() {
         );
     }
 }
+
+#[test]
+fn a_cancelled_run_gives_back_every_engine() {
+    story(NEST).tell(|run| {
+        run.keep_running("work");
+        run.until(|run| run.staged("data") == 100);
+        run.strike(Hazard::Cancel, run.root());
+        run.await_ending(Status::Cancelled);
+    });
+}
+
+#[test]
+fn an_engine_that_is_lost_with_its_parent_is_said_to_be() {
+    story(NEST).tell(|run| {
+        run.keep_running("work");
+        let (outer, inner) = (run.host("outer"), run.host("outer/inner"));
+        run.kill(outer);
+        run.wait_ms(100);
+
+        let lost = |engine, reason: &str| run.events().contains(&Event::EngineLost { engine, reason: reason.into() });
+        assert!(lost(outer, "its process ended") && lost(inner, &format!("engine {outer} above it was lost")));
+    });
+}
+
+#[test]
+fn a_resume_goes_back_to_an_item_that_failed_although_later_ones_were_joined() {
+    let item = r#"exec(["item{n}", "prelude=100", "differs_from=0", "failures={if n == 1 { 1 } else { 0 }}"])"#;
+    for sink in ["", r#"| append("log")"#] {
+        story(&format!("range(4) | each(n => {item}, keep_going: true) {sink}")).tell(|run| {
+            run.keep_running("item3");
+            run.until(|run| run.starts("item3") == 1);
+            run.wait_ms(200);
+            run.kill(run.root());
+            run.finish();
+
+            assert_eq!(run.successes("item1"), 1);
+        });
+    }
+}

@@ -45,3 +45,37 @@ fn a_retry_does_not_cost_what_its_reader_had_from_other_commands() {
         assert_eq!(["build", "part0", "part1", "part2"].map(|command| run.starts(command)), [1, 1, 1, 2]);
     });
 }
+
+/// How often a pool is given an item whose command fails twice.
+fn assert_placements(body: &str, placements: usize) {
+    let body = body.replace("FLAKY", r#"exec(["flaky", "prelude=50", "differs_from=0", "failures=2"], retries: 2)"#);
+    story(&format!("range(1) | each(n => {{ {body} }} on pool(size: 2))")).tell(|run| {
+        run.finish();
+        assert_eq!((run.starts("flaky"), run.hosts("each[0]/block").len()), (3, placements), "{body}");
+    });
+}
+
+#[test]
+fn a_lone_command_goes_back_to_its_pool_to_be_retried() {
+    assert_placements("FLAKY", 3);
+}
+
+#[test]
+fn one_that_shares_its_hand_off_is_retried_where_it_is() {
+    assert_placements(r#"FLAKY | write("data")"#, 1);
+    assert_placements(r#"exec(["build", "differs_from=0"]) | FLAKY"#, 1);
+}
+
+#[test]
+fn items_go_back_with_an_outer_stream_that_is_retried() {
+    story(
+        r#"
+        let outer = exec(["flaky", "prelude=60", "differs_from=0", "failures=1"], retries: 1)
+        range(3) | each(n => outer | take(20), width: 2) | write("data")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("flaky");
+        run.wait_ms(200);
+    });
+}

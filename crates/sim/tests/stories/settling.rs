@@ -109,3 +109,72 @@ fn a_copy_inside_a_block_does_not_stand_for_the_command_before_that_block() {
         run.finish();
     });
 }
+
+#[test]
+fn output_that_its_reader_has_already_taken_is_kept_for_the_copy() {
+    story(&BUILD_AND_TEST.replace(" on engine()", ""))
+        .with(|it| it.settings.limits.copy_bytes_a_worked_second = 1 << 40)
+        .tell(|run| {
+            until_the_build_is_settled(run);
+            run.kill(run.root());
+            run.finish();
+
+            assert_eq!(run.starts("build"), 1);
+        });
+}
+
+#[test]
+fn only_what_an_unfinished_step_reads_is_copied() {
+    story(
+        r#"
+        let checkout = exec(["checkout", "prelude=200", "differs_from=0", "same_length=1", "works_ms=1000"])
+        let build = checkout | exec(["build", "differs_from=0", "same_length=1", "works_ms=1000"])
+        build.stderr | write("log")
+        build | exec(["test", "differs_from=0"]) | write("report")
+        "#,
+    )
+    .with(|it| it.settings.limits.copy_bytes_a_worked_second = 1 << 40)
+    .tell(|run| {
+        until_the_build_is_settled(run);
+
+        assert_eq!((run.copied_bytes(), run.acknowledged("log")), (200, 100));
+    });
+}
+
+#[test]
+fn a_result_arrives_on_another_engine_once_the_value_that_it_started_with_is_settled() {
+    story(
+        r#"
+        treatment publish(mask: Int) -> Block<Int> { random_bytes(100) | xor(mask) | write("masked") }
+        ---
+        let build = exec(["build", "prelude=100", "differs_from=0"])
+        let saved = publish(build | take(5) | count()) on engine()
+        build | exec(["next", "differs_from=0", "needs=masked"], after: [saved]) | write("rest")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("build");
+        run.until(|run| run.staged("masked") == 100);
+        run.wait_ms(100);
+        assert_eq!(run.starts("next"), 0);
+    });
+}
+
+#[test]
+fn costly_work_is_settled_although_cheap_bulky_work_beside_it_is_not() {
+    story(
+        r#"
+        let bulky = exec(["bulky", "prelude=3000", "differs_from=0"])
+        let costly = exec(["costly", "prelude=8", "differs_from=0", "same_length=1", "works_ms=1000"])
+        bulky | exec(["test", "differs_from=0"], pipes: (p: costly.stdout)) | write("report")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("test");
+        run.wait_ms(3000);
+        run.kill(run.root());
+        run.finish();
+
+        assert_eq!((run.starts("bulky"), run.starts("costly")), (2, 1));
+    });
+}

@@ -110,3 +110,15 @@ fn a_manifest_that_is_made_from_the_results_of_its_parts() {
         "#,
     );
 }
+
+#[test]
+fn a_search_that_stops_at_its_third_item() {
+    sweep(
+        r#"
+        let found = range(20) | each(n => {
+            if n < 3 { exec(["try{n}", "prelude=40", "differs_from=0"]) | sha256() } else { fail("unneeded") }
+        } on pool(size: 2), width: 2, stop_early: true) on engine()
+        found | take(3) | unlines() | write("found")
+        "#,
+    );
+}
