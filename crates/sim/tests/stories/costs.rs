@@ -2,6 +2,7 @@
 
 use crate::story;
 use offshoot_sim::{Hazard, Scene};
+use std::time::Duration;
 
 /// A few windows and checkpoints, of a stream that is many times as long.
 const REDONE_BYTES_MAX: u64 = 2000;
@@ -179,4 +180,47 @@ fn saved_items_are_remembered_for_a_reader_that_goes_over_their_results_again() 
         run.wait_ms(200);
         run.kill(run.root());
     });
+}
+
+#[test]
+fn quick_items_with_much_output_are_reported_without_waiting_for_the_timer() {
+    let items = r#"range(20) | each(n => exec(["item{n}", "prelude=300"], repeatable: true))"#;
+    story(&format!(r#"let work = {{ {items} }} on engine(); work | write("data")"#)).tell(|run| {
+        run.until(|run| run.starts("item8") == 1);
+        run.kill(run.engines()[0]);
+        run.finish();
+
+        assert_eq!(run.starts("item0"), 1);
+    });
+}
+
+#[test]
+fn word_of_a_new_attempt_crosses_an_engine_that_has_no_checkpoints() {
+    story(r#"exec(["build", "prelude=600", "differs_from=0"]) on engine() | xor(1) on engine() | write("data")"#)
+        .with(|it| {
+            (it.settings.limits.checkpoint_every_bytes, it.settings.limits.copy_bytes_a_worked_second) = (1 << 20, 1);
+        })
+        .tell(|run| {
+            run.keep_running("build");
+            run.until(|run| run.staged("data") == 600);
+            run.engines().into_iter().for_each(|engine| run.kill(engine));
+            run.finish();
+
+            assert_eq!(run.starts("build"), 2);
+        });
+}
+
+#[test]
+fn a_window_widens_for_a_long_round_trip() {
+    story(r#"random_bytes(100_000) on engine() | write("data")"#)
+        .with(|it| {
+            (it.settings.limits.window_bytes_max, it.settings.limits.buffer_bytes) = (1 << 16, 1 << 20);
+            (it.timing.control, it.timing.bulk) = (Duration::from_millis(100), Duration::from_millis(100));
+        })
+        .tell_once(|run| {
+            run.until(|run| run.staged("data") == 100_000);
+
+            // On the virtual clock. The first window would need 400 round trips.
+            assert!(run.now() < Duration::from_secs(4), "{:?}", run.now());
+        });
 }

@@ -137,3 +137,27 @@ fn a_resume_goes_back_to_an_item_that_failed_although_later_ones_were_joined() {
         });
     }
 }
+
+#[test]
+fn a_search_fails_with_an_item_that_its_reader_needs() {
+    let item = r#"if n < 1 { exec(["try{n}", "prelude=10"], repeatable: true) | sha256() } else { fail("unneeded") }"#;
+    story(&format!(r#"range(9) | each(n => {{ {item} }}, stop_early: true) | take(3) | unlines() | write("found")"#))
+        .tell(|run| {
+            let outcome = run.await_ending(Status::Failed);
+
+            assert!(outcome.message.ends_with("unneeded") && run.acknowledged("found") <= 65, "{outcome:?}");
+        });
+}
+
+#[test]
+fn a_joined_stream_ends_at_its_first_failed_item() {
+    let item = r#"if n == 1 { fail("odd") } else { random_bytes(40, seed: n) }"#;
+    story(&format!(
+        r#"let tried = try {{ range(3) | each(n => {{ {item} }}, width: 3) }}; tried.value | write("data")"#
+    ))
+    .tell(|run| {
+        run.finish();
+
+        assert_eq!(run.acknowledged("data"), 40);
+    });
+}

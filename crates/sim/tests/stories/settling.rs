@@ -165,7 +165,8 @@ fn costly_work_is_settled_although_cheap_bulky_work_beside_it_is_not() {
     story(
         r#"
         let bulky = exec(["bulky", "prelude=3000", "differs_from=0"])
-        let costly = exec(["costly", "prelude=8", "differs_from=0", "same_length=1", "works_ms=1000"])
+        let late = concat(exec(["gate", "works_ms=1000"], repeatable: true), random_bytes(100))
+        let costly = late | exec(["costly", "differs_from=0"])
         bulky | exec(["test", "differs_from=0"], pipes: (p: costly.stdout)) | write("report")
         "#,
     )
@@ -177,4 +178,57 @@ fn costly_work_is_settled_although_cheap_bulky_work_beside_it_is_not() {
 
         assert_eq!((run.starts("bulky"), run.starts("costly")), (2, 1));
     });
+}
+
+#[test]
+fn output_that_fits_in_a_checkpoint_is_settled_with_no_copy() {
+    let program = BUILD_AND_TEST.replace(r#""prelude=300""#, r#""prelude=8", "same_length=1""#);
+    story(&format!(r#"{program} build | write("artifact")"#)).tell(|run| {
+        until_the_build_is_settled(run);
+
+        assert_eq!((run.acknowledged("artifact"), run.copied_bytes()), (8, 0));
+    });
+}
+
+#[test]
+fn no_copy_is_made_of_work_that_may_yet_be_void() {
+    story(
+        r#"
+        treatment check(n: Int) -> Stream<Byte> {
+            exec(["build", "prelude=300", "differs_from=0", "works_ms=1000"]) | exec(["test", "differs_from=0", "prelude={n}"])
+        }
+        ---
+        check(exec(["draw", "prelude=20", "differs_from=0"]) | take(5) | count()) | write("report")
+        "#,
+    )
+    .with(|it| it.settings.limits.copy_bytes_a_worked_second = 1 << 40)
+    .tell(|run| {
+        run.keep_running("draw");
+        until_the_build_is_settled(run);
+
+        assert_eq!(run.copied_bytes(), 0);
+    });
+}
+
+#[test]
+fn what_waits_for_the_result_of_a_failed_commands_output_is_skipped() {
+    for place in ["", "on engine()"] {
+        story(&format!(
+            r#"
+            range(1) | each(n => {{
+                let build = exec(["build", "prelude=100", "differs_from=0", "failures=1"])
+                let saved = {{ build | take(5) | write("start") }} {place}
+                "{{saved}}" | bytes() | write("size<start")
+            }}, keep_going: true)
+            "#
+        ))
+        .tell(|run| {
+            run.keep_running("build");
+            run.until(|run| run.staged("start") == 5);
+            run.wait_ms(20);
+            run.finish();
+
+            assert_eq!(run.outcomes().len(), 2);
+        });
+    }
 }
