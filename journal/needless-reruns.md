@@ -41,3 +41,5 @@ Sending that word up the tree keeps the order with no new state.
   finished rightly, one after 127,182 commands. The third was stopped after six minutes.
 - **An item gives way in its pool with no fault.** Its engine counts as standing still while it waits for another to start.
   That is still so: the pool can't tell a slow start from a shortage that only giving way would end.
+- **A retry restarts a step whose readers had stopped.** The step seeks its other input for a moment, and the command behind
+  that is run again. That is still so. It showed in none of 40,000 seeds of size 9, and in seed 13774 of size 40.

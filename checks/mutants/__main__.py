@@ -25,8 +25,8 @@ RECOVERY = [
 ]
 # The quickest first.
 SUITES = ("stories", "seeds")
-# Far above what the tests need. A mutant that passes either is caught.
-SECONDS_MAX = 600
+# Far above what the tests need. A mutant that passes either is caught. Time on the clock would depend on the load.
+CPU_SECONDS_MAX = 600
 MEMORY_BYTES_MAX = 4 << 30
 
 
@@ -45,10 +45,8 @@ def passes(command: list[str], mutant: int | None) -> bool:
     limited = [
         "prlimit",
         f"--as={MEMORY_BYTES_MAX}",
+        f"--cpu={CPU_SECONDS_MAX}",
         "--core=0",
-        "timeout",
-        "--signal=KILL",
-        str(SECONDS_MAX),
         *command,
     ]
     environment = os.environ | {"MUTANT": str(mutant), "RUST_BACKTRACE": "0"}

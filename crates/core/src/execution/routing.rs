@@ -137,6 +137,7 @@ impl Execution {
             | SourceNeeded(stream)
             | Diverged(stream)
             | Overflowed(stream)
+            | RemadeTooOften(stream, _)
                 if !self.streams.contains(stream) => {}
             Asked(stream, _) if !self.streams.contains(stream) => {}
             Asked(stream, insists) => self.on_asked(stream, insists),
@@ -158,6 +159,11 @@ impl Execution {
                 self.fail(Outcome::of(&name, Status::Diverged, message));
             }
             Overflowed(stream) => self.fail_for_overflow(stream),
+            RemadeTooOften(stream, times) => {
+                let message =
+                    format!("its output was made again {times} times, and each time a reader lost part of it");
+                self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
+            }
         }
     }
 

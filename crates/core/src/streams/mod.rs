@@ -78,6 +78,8 @@ pub(crate) enum Event {
     Diverged(StreamId),
     /// The spool dropped data that can't be made again.
     Overflowed(StreamId),
+    /// Data that differs each time has been made again this many times, and a reader lacks some of it once more.
+    RemadeTooOften(StreamId, u32),
     /// Some chunks that were only on other engines have been read, or copied here.
     Fetched,
     Refused(Peer, &'static str),

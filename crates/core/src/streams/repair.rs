@@ -141,8 +141,11 @@ impl Streams {
             Remaking::Costly => RERUNS_FOR_ROOM_MAX,
             Remaking::Cheap => REWINDS_FOR_ROOM_MAX,
         };
-        if stream.stall.overflows > overflows_max || stream.remakes == NONDETERMINISTIC_REMAKES_MAX {
+        if stream.stall.overflows > overflows_max {
             return self.events.push_back(Event::Overflowed(id));
+        }
+        if stream.remakes == NONDETERMINISTIC_REMAKES_MAX {
+            return self.events.push_back(Event::RemadeTooOften(id, stream.remakes));
         }
         if stream.nondeterministic {
             // Making it again may roll back what this reader's own start depends on, and then it would ask once more.

@@ -451,9 +451,11 @@ pub(crate) enum ToRoot {
 
 impl ToRoot {
     /// Whether it must reach the root before word that its sender has finished, after which the root would ignore it.
-    /// That word comes from the sender's parent, so this goes the same way.
+    /// That word comes from the sender's parent, so this goes the same way. An `Unfreeze` must not overtake the
+    /// `Release` of the engines that moved, nor its own `Freeze`.
     pub fn climbs_tree(&self) -> bool {
         matches!(self, Self::Started { .. } | Self::Advanced { .. } | Self::Moved { .. } | Self::Release { .. })
+            || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. })
     }
 }
 

@@ -166,13 +166,13 @@ fn costly_work_is_settled_although_cheap_bulky_work_beside_it_is_not() {
         r#"
         let bulky = exec(["bulky", "prelude=3000", "differs_from=0"])
         let late = concat(exec(["gate", "works_ms=1000"], repeatable: true), random_bytes(100))
-        let costly = late | exec(["costly", "differs_from=0"])
+        let costly = late | exec(["costly", "differs_from=0", "works_ms=2000"])
         bulky | exec(["test", "differs_from=0"], pipes: (p: costly.stdout)) | write("report")
         "#,
     )
     .tell(|run| {
         run.keep_running("test");
-        run.wait_ms(3000);
+        run.wait_ms(4000);
         run.kill(run.root());
         run.finish();
 
