@@ -41,6 +41,7 @@ impl Execution {
             runs_once: self.nodes[id].step().contents.has(Contents::ONCE),
             runs_commands: self.nodes[id].step().contents.has(Contents::COMMAND),
             may_queue: self.may_queue(id),
+            may_overlap: self.may_overlap(id),
             nests: self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF)),
         }
     }

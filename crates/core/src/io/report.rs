@@ -76,6 +76,8 @@ pub enum MoveReason {
     GaveWay,
     /// Its command failed, and is tried again in its pool.
     Retry,
+    /// Its engine in a pool is slow or silent.
+    Straggler,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use super::{Event, HandOffId, Placement, PoolId, Purpose};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
 use crate::wire::{Body, Lease, ToDelegate, ToRoot};
-use crate::{EngineId, MoveReason, Peer};
+use crate::{EngineId, MoveReason, Peer, Time};
 use offshoot_fleet::Want;
 use offshoot_graph::Needs;
 
@@ -22,6 +22,8 @@ pub(crate) struct Subgraph {
     pub runs_commands: bool,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
+    /// Whether an attempt may start before the last has certainly stopped.
+    pub may_overlap: bool,
     /// Whether it may ask for engines itself.
     pub nests: bool,
 }
@@ -74,6 +76,8 @@ pub(super) struct HandOff {
     pub recall: Recall,
     /// It was lost or needed a second turn, so from now on it has a lane to itself until it has finished.
     pub goes_alone: bool,
+    pub turn_at: Time,
+    pub has_straggled: bool,
 }
 
 impl Placement {
@@ -101,6 +105,8 @@ impl Placement {
             is_queued: false,
             recall: Recall::No,
             goes_alone: false,
+            turn_at: self.now,
+            has_straggled: false,
         })
     }
 
@@ -191,6 +197,10 @@ impl Placement {
     }
 
     pub(super) fn report_start(&mut self, id: HandOffId) {
+        self.hand_offs[id].turn_at = self.now;
+        if self.hand_offs[id].subgraph.may_overlap {
+            self.watch_soon();
+        }
         let (engine, subgraph) =
             (self.delegate_of(id).expect("it is placed"), self.hand_offs[id].subgraph.name.clone());
         let Subgraph { items, path, .. } = self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph.clone();
@@ -280,6 +290,7 @@ impl Placement {
         let subgraphs = started.map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
         self.outbox.tell_root(ToRoot::Lost { engine, reason, subgraphs, charged });
         for id in lost {
+            self.hand_offs[id].lane = None;
             // If one of them is what kills its engine, the next loss is then charged to that one alone.
             self.hand_offs[id].goes_alone |= charged;
             // The new request comes first, so that it gets whichever engine the move had on its way.

@@ -43,9 +43,9 @@ impl Pool {
     }
 
     /// Results that can't leave would fill the engine's disk.
-    pub(super) fn is_backed_up(&self, member: &Member) -> bool {
+    pub(super) fn takes_no_items(&self, member: &Member) -> bool {
         let returning = member.running.len() - member.lanes.values().map(Vec::len).sum::<usize>();
-        returning >= self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS)
+        member.accuser.is_some() || returning >= self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS)
     }
 
     pub(super) fn queued(&self) -> impl Iterator<Item = HandOffId> {
@@ -131,6 +131,7 @@ impl Placement {
     /// The delegate says that the hand-off's commands have exited, and that it has passed the turn on.
     pub fn on_turn_over(&mut self, id: HandOffId, length: Time) {
         let (&Home::Pool(pool), Some(engine)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
+        self.pools[pool].record.add(length);
         let usual = &mut self.pools[pool].turn_length;
         *usual = Some(usual.map_or(length, |usual| usual / 2 + length / 2));
         self.note_turn(id);
@@ -163,7 +164,7 @@ impl Placement {
         if pool.is_mixed || !self.shares_lane(id) || !hand_off.subgraph.may_queue || !hand_off.failed_on.is_empty() {
             return None;
         }
-        let members = pool.staying().filter(|(_, member)| !pool.is_backed_up(member));
+        let members = pool.staying().filter(|(_, member)| !pool.takes_no_items(member));
         let lanes = members.flat_map(|(&engine, member)| member.lanes.iter().map(move |lane| (engine, lane)));
         let open = lanes.filter(|(_, (_, lane))| {
             let last = lane[lane.len() - 1];

@@ -13,6 +13,7 @@ mod lease;
 mod leasing;
 mod moving;
 mod pools;
+mod stragglers;
 mod validation;
 
 pub(crate) use hand_offs::{Home, Subgraph};
@@ -99,6 +100,8 @@ pub(crate) struct Placement {
     children: BTreeMap<EngineId, Child>,
     /// No child's lease runs out before this.
     next_expiry: Time,
+    /// When to look for stragglers.
+    next_watch: Time,
     wants: BTreeMap<u64, Purpose>,
     hand_offs: SlotMap<HandOffId, HandOff>,
     attempts: BTreeMap<u64, HandOffId>,
@@ -128,6 +131,7 @@ impl Placement {
             next_beat: now,
             children: BTreeMap::new(),
             next_expiry: Time::MAX,
+            next_watch: Time::MAX,
             wants: BTreeMap::new(),
             hand_offs: SlotMap::default(),
             attempts: BTreeMap::new(),
@@ -155,7 +159,7 @@ impl Placement {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.own_expiry().min(self.next_beat).min(self.next_expiry)
+        self.own_expiry().min(self.next_beat).min(self.next_expiry).min(self.next_watch)
     }
 
     pub fn parent(&self) -> Peer {

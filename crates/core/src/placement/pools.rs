@@ -39,6 +39,8 @@ pub(super) struct Member {
     needs: Needs,
     /// Items in a row that failed here and then succeeded elsewhere.
     strikes: u32,
+    /// An item that was slow here. Until it has run elsewhere, the engine takes no more.
+    pub accuser: Option<HandOffId>,
 }
 
 /// A pool's request for an engine.
@@ -84,6 +86,7 @@ pub(super) struct Pool {
     pub placed_at: Time,
     /// How long its items have lately kept their turn.
     pub turn_length: Option<Time>,
+    pub record: super::stragglers::Record,
     is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
@@ -105,7 +108,7 @@ impl Pool {
     }
 
     fn free_slots_of(&self, member: &Member) -> usize {
-        if self.is_backed_up(member) { 0 } else { self.usage.slots.saturating_sub(member.lanes.len()) }
+        if self.takes_no_items(member) { 0 } else { self.usage.slots.saturating_sub(member.lanes.len()) }
     }
 
     pub(super) fn free_slots(&self) -> usize {
@@ -140,7 +143,8 @@ impl Placement {
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             return id;
         }
-        let (members, waiting, wants, is_mixed, placed_at, turn_length, is_due, bad_members) = Default::default();
+        let (members, waiting, wants, is_mixed, placed_at, turn_length, record, is_due, bad_members) =
+            Default::default();
         self.pools.insert(Pool {
             usage,
             members,
@@ -150,6 +154,7 @@ impl Placement {
             items: 1,
             placed_at,
             turn_length,
+            record,
             is_due,
             bad_members,
         })

@@ -2,7 +2,7 @@
 
 use super::risks::{self, UNCHECKED_COMMAND, Unending};
 use super::{Wire, bodies};
-use offshoot_graph::CommandOption::{Live, Once, Repeatable, Retries};
+use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ impl Contents {
     pub const LIVE: Self = Self(1 << 13);
     /// A `once` command that doesn't start before some of its piped input has come.
     pub const CLAIMED_ON_INPUT: Self = Self(1 << 14);
+    /// A command without `duplicate`.
+    pub const EXCLUSIVE: Self = Self(1 << 15);
     /// Something that may read its input a second time while its engine lives on.
     pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
 
@@ -154,6 +156,7 @@ impl<'a> Inventory<'a> {
                 .with(Contents::ONCE, command.has(Once))
                 .with(Contents::CLAIMED_ON_INPUT, command.has(Once) && !self.is_interactive)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
+                .with(Contents::EXCLUSIVE, !command.has(Duplicate))
                 .with(Contents::RETRIES, command.has(Retries)),
             Op::Scope { place: Place::Engine(_) | Place::Pool { .. } | Place::Deferred, .. } => {
                 inside.with(Contents::HAND_OFF, !self.single)

@@ -137,4 +137,6 @@ options! {
         not_with(KeepOptional, "shares its folder"), not_with(Emit, "shares its folder"),
         not_with(Check, "has no status of its own"), not_with(Live, "gives one answer"),
         "`true` starts it once on each engine, to answer items in turn. `stdin` and `stdout` are one JSON value each."
+    Duplicate duplicate: Flag, keyed: false, not_with(Once, "may run twice"), not_with(Live, "may run twice"),
+        "`true` lets a pool start it again elsewhere if its engine is slow or silent. It must write only in its own folder."
 }

@@ -2,7 +2,7 @@
 
 use super::{Check, Failure};
 use crate::oracle::Reference;
-use offshoot_core::{Event, Outcome};
+use offshoot_core::{Event, MoveReason, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What one root and its engines have done.
@@ -21,7 +21,9 @@ pub struct Effort {
 
 impl Effort {
     pub fn check(&self, outcome: &Outcome, reference: &Reference) -> Result<(), Failure> {
-        if self.disturbed || self.is_resumed {
+        // With `duplicate`, slowness counts as a fault.
+        let straggled = |event: &Event| matches!(event, Event::SubgraphMoved { reason: MoveReason::Straggler, .. });
+        if self.disturbed || self.is_resumed || self.events.iter().any(straggled) {
             return Ok(());
         }
         self.check_commands(reference)?;

@@ -15,6 +15,7 @@ mod searching;
 mod setbacks;
 mod settling;
 mod staging;
+mod stragglers;
 mod sweeps;
 
 use offshoot_sim::Story;
