@@ -103,8 +103,8 @@ Single runs of the development build, on a heavily loaded 32-core machine. Its c
 | 70,000 saved items from an unrepeatable command, at 64 MiB | Refused past 8,192 | 37 MiB |
 | 2,000 items on a pool that are given one list of 50,000 | 16.6 s | 0.3 s |
 
-A program that is short of memory pays for it: the random programs of `checks/memory` take up to nine times as long as
-with 2 GiB, where they hold about 1 GiB.
+A program that is short of memory pays for it: the random programs of `checks/memory` take up to 13 times as long as
+with 2 GiB, where they hold up to 1.3 GiB.
 
 ## What still grows
 

@@ -197,3 +197,20 @@ fn a_glob_finds_the_same_in_a_bucket_as_on_a_disk() {
         assert!(found > 50);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_upload_that_sheds_its_parts_gives_the_same_object() {
+    with_bucket(|| {
+        let base = tempdir().unwrap();
+        let (root, content) = (Engine::create(base.path()), random(3, 19 << 20));
+        let mut sink = root.child().start("write", 1, &["s3://test/shed.bin"], None).unwrap();
+        for part in content.chunks(3 << 20) {
+            sink.feed(&data(part)).unwrap();
+            sink.0.shed(base.path()).unwrap();
+            assert_eq!(sink.0.memory(0).sheddable, 0);
+        }
+        root.commit(&sink.end().unwrap()).unwrap();
+        assert!(get("shed.bin").unwrap() == content);
+    });
+}
