@@ -56,8 +56,6 @@ pub(super) struct Fetches {
     review_at: Option<Time>,
     /// Whether the spool has room for chunks that no reader waits for.
     pub has_room: bool,
-    /// Whether recalled chunks wait for room that nothing is about to make.
-    pub is_stuck: bool,
 }
 
 impl Fetches {
@@ -133,7 +131,9 @@ impl Shelf {
             || (self.fetches.bytes < buffer / 4 && memory + self.fetches.bytes < buffer)
         {
             let has_room = self.fetches.has_room && memory + self.fetches.bytes < buffer / 16 * 15;
-            let may_adopt = has_room && self.fetches.bytes <= buffer / 16;
+            // With a full memory they come one at a time, and go straight to the spool.
+            let is_alone = self.fetches.has_room && self.fetches.bytes == 0 && !is_spilling;
+            let may_adopt = is_alone || (has_room && self.fetches.bytes <= buffer / 16);
             let next = (self.fetches.urgent.pop_front())
                 .or_else(|| has_room.then(|| self.next_ahead())?)
                 .or_else(|| self.fetches.recalled.pop_front_if(|_| may_adopt));
@@ -142,7 +142,6 @@ impl Shelf {
                 self.ask(name, None, true);
             }
         }
-        self.fetches.is_stuck = !self.fetches.recalled.is_empty() && self.fetches.bytes == 0 && !is_spilling;
         if !self.fetches.recalled.is_empty() {
             self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
         }

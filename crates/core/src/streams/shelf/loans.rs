@@ -158,7 +158,7 @@ impl Shelf {
     }
 
     pub(super) fn on_recall(&mut self, from: Peer, insists: bool) {
-        if insists && self.fetches.is_stuck {
+        if insists && !self.fetches.has_room && self.fetches.bytes == 0 {
             self.give_up_recalled(from);
         }
         let lent = self.entries.iter_mut().filter(|(_, entry)| entry.lender.is_some_and(|it| it.peer.id == from.id));
