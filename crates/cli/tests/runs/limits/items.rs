@@ -19,7 +19,7 @@ fn saved_items_whose_results_are_read_are_all_remembered_across_a_resume() {
     let folder = Folder::new();
     let body = format!(
         r#"let sizes = {} | map(size => "{{size}}") | unlines()
-        sizes | exec(["sh", "-c", "cat && test -e {}"]) | write("sizes")"#,
+        sizes | exec(["sh", "-c", "cat && test -e '{}'"]) | write("sizes")"#,
         ITEMS.replace("8300", &COUNT.to_string()),
         folder.path("go").display(),
     );
