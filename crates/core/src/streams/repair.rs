@@ -185,16 +185,17 @@ impl Streams {
         self.touch(id);
     }
 
-    /// Goes back to `to`, after which a nondeterministic stream's data will be new.
+    /// Goes back to `to`, after which a nondeterministic stream's data will be new, unless it was settled. A step may have
+    /// no checkpoint as late as that, and what its readers made of it may be acknowledged.
     pub fn roll_back(&mut self, id: StreamId, to: Pos) {
         if self.streams[id].head != to {
             self.truncate(id, to);
         }
         let stream = &mut self.streams[id];
         if stream.nondeterministic {
-            (stream.fresh_from, stream.produced, stream.served) =
-                (Some(to.offset), to.rank(), stream.served.min(to.rank()));
-            self.roll_back_readers(id, to.offset);
+            let (offset, rank) = (to.offset.max(stream.ever_settled), to.rank().max(stream.ever_settled * 2));
+            (stream.fresh_from, stream.produced, stream.served) = (Some(offset), rank, stream.served.min(rank));
+            self.roll_back_readers(id, offset);
         }
     }
 

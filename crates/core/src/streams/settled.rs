@@ -50,7 +50,7 @@ impl Streams {
         let stream = &mut self.streams[id];
         let rank = if stream.presumed { 0 } else { rank.min(stream.head.rank()) };
         if rank > stream.settled_rank() {
-            stream.settled = rank;
+            (stream.settled, stream.ever_settled) = (rank, stream.ever_settled.max(rank / 2));
             self.events.push_back(Event::Settled(id));
             self.touch(id);
         }

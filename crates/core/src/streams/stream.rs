@@ -42,6 +42,8 @@ pub(super) struct Stream {
     pub nondeterministic: bool,
     /// The rank up to which its data is settled.
     pub settled: u64,
+    /// The highest offset that has ever been. It may be made again, but never anew.
+    pub ever_settled: u64,
     /// Its end, if all of it is settled on this engine's word. Its producer then only replays it.
     pub fixed: Option<Pos>,
     /// When the commands that it comes from began, if it might be worth a copy.
@@ -161,6 +163,7 @@ impl Stream {
             barriers: VecDeque::new(),
             nondeterministic: false,
             settled: 0,
+            ever_settled: 0,
             fixed: None,
             worked_since: None,
             remaking: Remaking::Cheap,

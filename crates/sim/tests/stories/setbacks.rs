@@ -53,3 +53,26 @@ fn an_item_that_starts_again_from_its_checkpoints_does_not_cost_another_retry() 
     )
     .weathers(&[], 100);
 }
+
+#[test]
+fn a_retry_leaves_alone_what_came_before_its_output_and_is_acknowledged() {
+    story(
+        r#"
+        let flaky = exec(["flaky", "prelude=20", "differs_from=0", "failures=1"], retries: 1)
+        let other = exec(["other", "prelude=20", "differs_from=0"])
+        concat(random_bytes(40), flaky) | chunks(16) | each(part => part.data) | append("parts")
+        other | write("other")
+        "#,
+    )
+    .with(|it| it.settings.limits.checkpoint_every_bytes = 1 << 20)
+    .tell(|run| {
+        run.keep_running("flaky");
+        run.keep_running("other");
+        run.until(|run| run.acknowledged("parts") > 0);
+        run.let_exit("flaky");
+        run.until(|run| run.successes("flaky") == 1);
+        run.finish();
+
+        assert_eq!(["flaky", "other"].map(|command| run.starts(command)), [2, 1]);
+    });
+}
