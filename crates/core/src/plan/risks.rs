@@ -15,8 +15,11 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true);
     let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
     let joins = matches!(node.op, Op::Builtin { .. }) && node.inputs.len() > 1 && Hidden::of(&node.op).is_none();
+    // A caught command's outputs may come by way of the root's store, whose readers know nothing of it.
+    let guards = Hidden::of(&node.op) == Some(Hidden::Unless) && node.inputs.len() > 1 && !inputs.has(caught);
     own.only(passed)
         .with(inputs, true)
+        .with(C::BREAKS_OFF, guards)
         .with(C::STILLBORN, blocks.has(caught))
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))
 }

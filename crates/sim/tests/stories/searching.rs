@@ -41,3 +41,20 @@ fn a_command_that_exits_while_it_is_being_fed_reads_on_to_see_whether_its_input_
         assert_eq!(run.acknowledged("ok"), "true".len());
     });
 }
+
+#[test]
+fn a_command_that_exits_early_still_meets_the_failure_of_an_input_that_was_stored() {
+    story(
+        r#"
+        let checked = try {
+            let status = (exec(["long", "prelude=900", "failures=1000"]) | exec(["head", "head=1"])).status
+            "{status}" | bytes()
+        }
+        checked.value | exec(["deploy", "once=1"], once: true) | write("deployed")
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        assert_eq!(run.acknowledged("deployed"), 0);
+    });
+}
