@@ -9,12 +9,12 @@ from pathlib import Path
 import store
 import upgrade
 from campaign import HERE, Campaign
+from catalogue import PROGRAMS
 from claims import CLAIMS
 from deployment import commands
 from deployment.check_machines import MACHINE_CLAIMS
 from plan import FAULTS
 from selftest import self_test
-from workloads import WORKLOADS
 
 BINARY = HERE.parents[1] / "target/release/offshoot"
 _DEPLOYMENTS = "To check a deployment, see `lab --help`, `machine --help` and `verify --help`."
@@ -28,7 +28,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="the first run's seed; the others count up from it")
     parser.add_argument("--jobs", type=int, default=4, help="runs at once (default: 4)")
     parser.add_argument("--binary", type=Path, default=BINARY)
-    parser.add_argument("--only", nargs="+", default=[], choices=WORKLOADS, metavar="PROGRAM", help="only these")
+    parser.add_argument("--only", nargs="+", default=[], choices=PROGRAMS, metavar="PROGRAM", help="only these")
     parser.add_argument("--faults", nargs="+", default=[], choices=FAULTS, metavar="KIND", help="only these")
     parser.add_argument(
         "--upgrade",

@@ -1,5 +1,6 @@
 """Checks how each root ended and what it left: promise 4, the exit codes, the events and cancelling."""
 
+import re
 import signal
 from collections.abc import Iterator
 from itertools import pairwise
@@ -161,11 +162,17 @@ def _allowed_exits(history: History, index: int) -> set[int]:
 
 
 def _once_was_lost(history: History, root: Root) -> bool:
-    """Whether the run blames its `once` command, and a fault did strike before that command's output was stored."""
-    ends = [trace.time for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
+    """Whether the run blames a `once` or `live` command, and a fault did strike before all its output was stored."""
+    finish = _finish(history, root)
+    blamed = finish.get("subgraph", "")
+    name = history.rules.once.get(blamed)
+    if name is None or root.again or not re.search("once|live", finish["message"]):
+        return False
+    ends = [trace.time for trace in history.traces if (trace.name, trace.what) == (name, "end")]
     stored = min(ends, default=root.ended) + STORING_SLACK_SECONDS
-    was_shown = any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
-    starts = [event for event in history.events("engine_started") if event["subgraph"] == WORK]
+    was_shown = "live" not in history.traits and name in history.shown
+    was_shown |= any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
+    starts = [event for event in history.events("engine_started") if event["subgraph"] == blamed]
     hosts = {event["engine"] for event in starts}
     # A fault may take a lease to be felt, but no longer.
     exposed = min((event["time"] for event in starts), default=0) - history.settings.lease - STORING_SLACK_SECONDS
@@ -173,7 +180,7 @@ def _once_was_lost(history: History, root: Root) -> bool:
         exposed < fault.until and fault.time < stored and (fault.kind not in ENGINE_LOSSES or _reaches(fault, hosts))
         for fault in history.faults_of(HARMFUL)
     )
-    return struck and not was_shown and _blames_work(history, root) and "once" in _finish(history, root)["message"]
+    return struck and not was_shown
 
 
 def _reaches(fault: Fault, engines: set[int]) -> bool:

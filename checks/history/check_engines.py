@@ -1,5 +1,6 @@
 """Checks what engines and commands did: promises 3 and 5, and how much work was redone."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
@@ -63,9 +64,12 @@ def redone_through_parent(history: History) -> Iterator[str]:
 
 
 def once_runs_once(history: History) -> Iterator[str]:
-    """A `once` command never starts twice, and what runs `after` it starts only once it has ended."""
-    if "deploy" in restarted(history):
-        yield "the once command started twice"
+    """A `once` or `live` command starts twice only with `--again`, and what runs `after` it waits for its end."""
+    allowed = min((root.started for root in history.roots if root.again), default=math.inf)
+    starts = Counter((trace.name, trace.time > allowed) for trace in history.traces if trace.what == "start")
+    for (name, _), count in starts.items():
+        if count > 1 and name in history.rules.once.values():
+            yield f"the once or live command {name} started {count} times"
     ends = [trace for trace in history.traces if (trace.name, trace.what) == ("deploy", "end")]
     for trace in history.traces:
         if trace.name == "smoke" and not any(_may_precede(end, trace) for end in ends):

@@ -3,7 +3,6 @@
 import re
 from collections.abc import Iterator
 
-from check_endings import WORK
 from check_engines import restarted
 from kinds import BYSTANDERS, GENTLE, MOVES
 from record import History, Json
@@ -21,6 +20,8 @@ def no_false_death(history: History) -> Iterator[str]:
     if not kinds <= GENTLE | MOVES | BYSTANDERS or "poison" in history.traits:
         return
     may_restart = {"work[1]"} if "keep_going" in history.traits else set()
+    # `retries_are_exact` counts these.
+    may_restart |= history.rules.failures.keys()
     for root in history.roots:
         given_back: set[int] = set()
         for place, event in enumerate(root.events):
@@ -30,7 +31,8 @@ def no_false_death(history: History) -> Iterator[str]:
             if objection := _objection(history, before, event):
                 yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}: {objection}"
             given_back |= before.subtree(event["engine"])
-            may_restart |= {_command_of(start["subgraph"]) for start in before.took(event["engine"])}
+            for start in before.took(event["engine"]):
+                may_restart |= {_command_of(start["subgraph"]), start["subgraph"].rpartition("/")[0]}
     if not kinds & MOVES and "flaky" not in history.traits:
         for name in sorted(set(restarted(history)) - may_restart):
             yield f"{name} restarted under only {sorted(kinds)}"
@@ -76,7 +78,8 @@ def _objection(history: History, before: _Engines, loss: Json) -> str | None:
     victim = before.working.get(loss["engine"])
     if "given back" not in loss["reason"] or not victim:
         return "it wasn't given back"
-    if "once" in history.traits and victim["subgraph"] == WORK and any(t.name == "deploy" for t in history.traces):
+    once = history.rules.once.get(victim["subgraph"])
+    if any(trace.name == once for trace in history.traces):
         return "it had started a `once` command"
     if "shares_capacity" in history.traits:
         return None

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
+import check_commands
 import check_endings
 import check_engines
 import check_failures
@@ -31,6 +32,14 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_outputs.nothing_retracted,
     check_outputs.acknowledgements_stand,
     check_outputs.status_is_exact,
+    check_commands.outputs_wait_for_commands,
+    check_commands.results_follow_outputs,
+    check_commands.inputs_end_truly,
+    check_commands.unread_work_runs,
+    check_commands.retries_are_exact,
+    check_commands.width_is_kept,
+    check_commands.finally_waits,
+    check_commands.cache_is_kept,
     check_engines.memory_bounded,
     check_engines.orphans_stop,
     check_engines.redone_through_parent,

@@ -16,6 +16,7 @@ from record import STATE, Fault, Json
 from session import MENDED, Session
 
 JOURNAL = Path(STATE, "journal")
+CACHE = Path(".offshoot", "cache")
 _ENGINE_WAIT_SECONDS_MAX = 3
 _EXIT_FAILED = 1
 _EXIT_NO_ENGINE = 3
@@ -34,6 +35,8 @@ class Injector:
         self._state = session.history.state
         self._thaws: dict[int, threading.Timer] = {}
         self._healing: threading.Timer | None = None
+        # If there are any, the next victims are among these.
+        self._holders: list[Json] = []
 
     def run(self) -> None:
         session = self._session
@@ -42,6 +45,9 @@ class Injector:
         for step in session.plan.steps:
             if not self._let_it_work(step.wait, step.cue):
                 break
+            if step.at_holder and not session.wait_until(session.holders, session.plan.workload.seconds):
+                break
+            self._holders = session.holders() if step.at_holder else []
             getattr(self, step.kind)()
         session.await_root()
         self._await_repairs()
@@ -189,6 +195,17 @@ class Injector:
             self._record("changed_source")
         self._session.resume()
 
+    def damaged_cache(self) -> None:
+        """Some of its files go, lose their ends, or get a wrong byte."""
+        files = [Path(folder, name) for folder, _, names in os.walk(CACHE) for name in names]
+        for path in self._random.sample(sorted(files), (len(files) + 1) // 2):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                file.seek(self._random.randint(0, path.stat().st_size))
+                harms: list[Callable[[], object]] = [path.unlink, file.truncate, lambda: file.write(b"\xff")]
+                self._random.choice(harms)()
+        if files:
+            self._record("damaged_cache")
+
     def starve(self) -> None:
         if self._kill_root():
             self._session.resume(starved=True)
@@ -217,11 +234,12 @@ class Injector:
     def _record(self, kind: str, victims: list[Json] | None = None, seconds: float = 0) -> Fault:
         history, now = self._session.history, time.time()
         fault = Fault(kind, now, len(history.roots) - 1, now + seconds, [victim["engine"] for victim in victims or []])
+        fault.on_holder = bool(self._holders)
         history.faults.append(fault)
         return fault
 
     def _victims(self, most: int) -> list[Json]:
-        engines = [engine for engine in self._session.engines() if not self._is_stopped(engine["pid"])]
+        engines = [engine for engine in self._holders or self._session.engines() if not self._is_stopped(engine["pid"])]
         return self._random.sample(engines, min(most, len(engines)))
 
     def _root_engine(self) -> Json:

@@ -84,6 +84,12 @@ class Observer:
                     self._versions.pop(path, None)
                     self.history.samples.append(Sample(time.time(), path, ABSENT, 0))
 
+    def sample_order(self) -> None:
+        for later, earlier in self.history.rules.after.items():
+            if os.path.exists(later):
+                absent = {(later, path) for path in earlier if not os.path.exists(path)}
+                self.history.premature += sorted(absent - set(self.history.premature))
+
     def sample_processes(self) -> list[processes.Live]:
         now = time.time()
         live = [process for process in processes.descendants(self.binary) if process.role != "client"]

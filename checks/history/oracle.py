@@ -10,6 +10,8 @@ import zlib
 from collections.abc import Iterable
 
 UNSEEN_STAMP = "0" * 16
+# The stamp of a command that gives the same bytes every time.
+REPEATED_STAMP = "1" * 16
 
 _WORD = 0xFFFFFFFF
 _IV = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
@@ -56,6 +58,16 @@ def stamp_of(name: str, outputs: Iterable[bytes]) -> str:
 def emitted(name: str, stamp: str, batches: int, lines: int) -> bytes:
     """What `emit` of kit.sh prints."""
     return b"".join(f"{name} {stamp} {step + 1}\n".encode() * lines for step in range(batches))
+
+
+def numbered(name: str, stamp: str, lines: int) -> bytes:
+    """What `numbered` of kit.sh prints."""
+    return emitted(name, stamp, lines, 1)
+
+
+def taken_in(data: bytes) -> bytes:
+    """What `take_in` of kit.sh prints."""
+    return data[: data.find(b"\n") + 1] + sha256([data]) + b"\n"
 
 
 def random_bytes(size: int, seed: int) -> bytes:

@@ -3,16 +3,20 @@
 from dataclasses import dataclass
 from random import Random
 
+from catalogue import PROGRAMS
 from kinds import ENGINE_MOVES, GENTLE, NETWORK, REWINDS
 from record import Settings
-from workloads import MIB, WORKLOADS, Workload
+from workloads import MIB, Workload
 
 _ENGINE_FAULTS = ["kill", "kill", "kill", "wave", "kill_replacement", "freeze", "partition", "kill_guard"]
+_ENGINE_FAULTS += ["damaged_cache"] * 2
 _ROOT_FAULTS = [
     *["kill_root", "kill_root", "power_loss", "power_loss", "torn_journal", "freeze_root"],
     *["cancel", "interrupt", "starve", "changed_source", *sorted(REWINDS)],
 ]
 _CUES = [None] * 7 + ["output_acknowledged", "output_progress", "engine_started", "engine_finished"]
+_CUES += ["command_finished"] * 2
+_FOR_HOLDERS = {"kill", "freeze", "partition", "pause", "blink", "reset", "drain", "sigterm"}
 # Runs with one family of faults can be held to stricter claims than mixed ones.
 _THEMES = {
     "gentle": (sorted(GENTLE), 2),
@@ -31,6 +35,8 @@ class Step:
     wait: float
     # An event to wait for after that, so that the fault races with what follows it.
     cue: str | None
+    # Whether to wait for an engine that only holds output, and strike that.
+    at_holder: bool = False
 
 
 @dataclass
@@ -46,9 +52,9 @@ class Plan:
 
 def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) -> Plan:
     random = Random(seed)
-    names = only or list(WORKLOADS)
-    name = random.choices(names, [WORKLOADS[name][1] for name in names])[0]
-    workload = WORKLOADS[name][0](random)
+    names = only or list(PROGRAMS)
+    name = random.choices(names, [PROGRAMS[name][1] for name in names])[0]
+    workload = PROGRAMS[name][0](random)
     theme = random.choices(list(_THEMES), [weight for _, weight in _THEMES.values()])[0]
     kinds = [kind for kind in faults or _THEMES[theme][0] if _applies(kind, workload, has_network)]
     settings = Settings(
@@ -61,6 +67,8 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
     count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0
     spans = [workload.seconds / (3 if index else 1) for index in range(count)]
     steps = [Step(random.choice(kinds), random.uniform(0, span), random.choice(_CUES)) for span in spans]
+    for step in steps:
+        step.at_holder = step.kind in _FOR_HOLDERS and random.random() < (0.6 if "holds" in workload.traits else 0.1)
     refuse = random.choice([0, 0, 0, 0, 0.2])
     starts_starved = theme == "root" and name != "poison" and random.random() < 0.1
     options = draw_options(random, workload, settings) + _local_options(random, settings)
@@ -73,6 +81,8 @@ def _applies(kind: str, workload: Workload, has_network: bool) -> bool:
     if kind in REWINDS:
         # A folder that has forgotten an outside effect can't know that it happened.
         return "once" not in workload.traits
+    if kind == "damaged_cache":
+        return "cached" in workload.traits
     if kind == "changed_source":
         return "source" in workload.inputs
     return has_network or kind not in NETWORK

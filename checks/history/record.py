@@ -27,6 +27,23 @@ class Settings:
 
 
 @dataclass
+class Rules:
+    """What a program says of its commands, by their names in the trace, and of its outputs."""
+
+    # Each `once` or `live` command's subgraph, and its name.
+    once: dict[str, str] = field(default_factory=dict)
+    # Each output, and those that must appear before it.
+    after: dict[str, list[str]] = field(default_factory=dict)
+    # Commands that must run to their end, though nothing that is saved shows them.
+    unread: list[str] = field(default_factory=list)
+    # How often each command with `retries` fails, if no attempt is lost.
+    failures: dict[str, int] = field(default_factory=dict)
+    # The most of the commands named `work[...]` that may run at once: in all, and on one engine.
+    width: int | None = None
+    slots: int | None = None
+
+
+@dataclass
 class Root:
     """One `run` or `resume`, from its start to its exit."""
 
@@ -42,6 +59,8 @@ class Root:
     stdout_offset: int = 0
     # Set while a step of the program is sure to fail.
     has_failing_step: bool = False
+    # Set for a `resume --again`.
+    again: bool = False
 
 
 @dataclass
@@ -57,6 +76,8 @@ class Fault:
     # In a deployment, a fault near the run isn't known to have reached it. It may excuse, but isn't counted.
     landed: bool = True
     machine: str = ""
+    # Set if its victims had finished their commands, and were only holding output.
+    on_holder: bool = False
 
 
 @dataclass
@@ -132,6 +153,15 @@ class Remains:
 
 
 @dataclass
+class Repeat:
+    """A new run without faults, on the cache that a run which succeeded has left."""
+
+    exit_code: int | None
+    started: list[str]
+    is_right: bool
+
+
+@dataclass
 class Request:
     """A cancel or a resume that was sent to the service."""
 
@@ -189,9 +219,11 @@ class History:
     # Each sink's path, and its built-in: write, write_files, append or stdout.
     sinks: dict[str, str]
     # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
+    # Also live, which goes with once, cached, and holds if its outputs are large enough to wait on their engines.
     # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
+    rules: Rules = field(default_factory=Rules)
     # The state folder, or its URL.
     state: str = STATE
     roots: list[Root] = field(default_factory=list)
@@ -206,6 +238,9 @@ class History:
     leaks: list[str] = field(default_factory=list)
     # When each named command's stamp first showed under a final name.
     shown: dict[str, float] = field(default_factory=dict)
+    # Each output that was seen, with one that should have come before it and wasn't there just after.
+    premature: list[tuple[str, str]] = field(default_factory=list)
+    repeat: Repeat | None = None
     served: Served | None = None
     holders: list[Holder] = field(default_factory=list)
     # When standbys took it over, by their lists at the very end, which may be long after its client left.

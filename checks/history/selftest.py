@@ -19,6 +19,7 @@ from record import (
     Json,
     Process,
     Remains,
+    Repeat,
     Request,
     Root,
     Sample,
@@ -62,6 +63,7 @@ def _sound() -> History:
         _event("run_finished", 9, status="succeeded", message="", engine_seconds=18, bytes_redone=0),
     ]
     history = History("stamped", Settings(), workload.sinks, found=found, expected=expected)
+    history.rules.once = {WORK: "deploy"}
     history.roots = [Root(100, 0, None, 9, 0, events=events, stdout=found.pop("stdout"))]
     history.samples = [_sample(8, path, data) for path, data in found.items()]
     history.processes = {
@@ -69,7 +71,7 @@ def _sound() -> History:
         COMMAND_PID: Process(COMMAND_PID, "command", ENGINE_PID, 1),
     }
     history.traces = [
-        Trace(COMMAND_PID, time, name, SAVED, what)
+        Trace(COMMAND_PID, time, name, SAVED, what, ENGINE_PID)
         for name in ("build", "test")
         for time, what in ((0.2, "start"), (1, "end"))
     ]
@@ -203,12 +205,26 @@ def _replace_staged(history: History, time: float) -> None:
     history.roots[0].exit_code = -signal.SIGKILL
 
 
+def _note(history: History, name: str, what: str, time: float = 0.7) -> None:
+    history.traces.append(Trace(COMMAND_PID, time, name, OTHER, what, ENGINE_PID))
+
+
+def _overlap(history: History) -> None:
+    for name, start, end in (("work[0]", 0.2, 0.6), ("work[1]", 0.5, 0.9)):
+        _note(history, name, "start", start)
+        _note(history, name, "end", end)
+
+
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
     [],
     [_give_back, lambda h: _restart(h, "work[1]")],
     [lambda h: _clean_up(h, "succeeded")],
     [lambda h: _start_early(h, 0.05, "other")],
+    [_overlap, lambda h: vars(h.rules).update(width=2, slots=2)],
+    [lambda h: _note(h, "finally", "start", 1.1)],
+    [lambda h: h.rules.after.update({MASKED: [ARTIFACT]})],
+    [lambda h: setattr(h, "repeat", Repeat(0, ["build"], True)), lambda h: _strike(h, "damaged_cache")],
     [_take_over],
     [_take_over, lambda h: _restart(h, "build", 15.5)],
     [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
@@ -309,6 +325,19 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("last_lines_are_logged", [_cancel_late, lambda h: (h.remains[0].log or []).pop()]),
     ("last_lines_are_logged", [_cancel_late, lambda h: h.traces.append(h.traces[0])]),
     ("secrets_stay_hidden", [lambda h: h.leaks.append("state/commands.log")]),
+    ("outputs_wait_for_commands", [lambda h: setattr(h.traces[1], "time", 8.5)]),
+    ("results_follow_outputs", [lambda h: h.premature.append((MASKED, ARTIFACT))]),
+    ("results_follow_outputs", [lambda h: _note(h, "announce", "missing")]),
+    ("results_follow_outputs", [lambda h: h.rules.after.update({ARTIFACT: [MASKED]})]),
+    ("inputs_end_truly", [lambda h: _note(h, "test", "truncated")]),
+    ("unread_work_runs", [lambda h: h.rules.unread.append("work[3]")]),
+    ("retries_are_exact", [lambda h: h.rules.failures.update(build=1), lambda h: _strike(h, "kill")]),
+    ("retries_are_exact", [lambda h: h.rules.failures.update(build=1), *[lambda h: _note(h, "build", "failed")] * 2]),
+    ("width_is_kept", [_overlap, lambda h: setattr(h.rules, "width", 1)]),
+    ("width_is_kept", [_overlap, lambda h: setattr(h.rules, "slots", 1), lambda h: _strike(h, "kill")]),
+    ("finally_waits", [lambda h: _note(h, "finally", "start", 0.5)]),
+    ("cache_is_kept", [lambda h: setattr(h, "repeat", Repeat(0, ["build"], True))]),
+    ("cache_is_kept", [lambda h: setattr(h, "repeat", Repeat(0, [], False)), lambda h: _strike(h, "damaged_cache")]),
     ("one_run_for_a_key", [lambda h: _serve(h, ids=["a", "b"])]),
     ("accepted_runs_stay", [lambda h: _serve(h, "queued", "missing")]),
     ("endings_stand", [lambda h: _serve(h, "cancelled", "running")]),

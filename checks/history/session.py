@@ -5,14 +5,15 @@ import shlex
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
 import processes
 from background import Watchers, feed
-from observer import EVENTS, Observer, read_traces, stdout_offset
+from observer import EVENTS, Observer, output_files, read_traces, stdout_offset
 from plan import Plan
-from record import STATE, History, Json, Remains, Root
+from record import STATE, History, Json, Remains, Repeat, Root
 from workloads import KIT
 
 # A run hangs when neither events nor traces have moved for this long, or when one root takes the longer time.
@@ -29,8 +30,10 @@ class Session:
     def __init__(self, binary: str, plan: Plan) -> None:
         self.plan = plan
         self.history = History(plan.name, plan.settings, plan.workload.sinks, plan.workload.traits)
+        self.history.rules = plan.workload.rules
         self.observer = Observer(binary, self.history, plan.workload.secret)
         self._watchers = Watchers()
+        self._program: list[str] = []
         self._process: subprocess.Popen[bytes]
 
     @property
@@ -44,8 +47,13 @@ class Session:
     def start(self) -> None:
         program = self.plan.workload.lay_out(f"here={shlex.quote(os.getcwd())}; . {shlex.quote(str(KIT))}")
         self.history.command = ["run", *program, f"--state={self.history.state}", *self.plan.options]
+        self._program = program
+        if self.plan.workload.earlier and self._run_aside("earlier", self.plan.workload.earlier):
+            raise RuntimeError("the run that fills the cache failed")
         self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
         self._watchers.every(0.003, self.observer.read_events)
+        if self.history.rules.after:
+            self._watchers.every(0.001, self.observer.sample_order)
         self._watchers.every(0.03, self.observer.sample_outputs)
         self._watchers.every(0.04, self.observer.sample_processes)
         self._watchers.every(0.25, self._poll_status)
@@ -55,6 +63,10 @@ class Session:
 
     def finish(self) -> None:
         """Whatever follows the last fault's last root."""
+        if "live" in self.history.traits and self.root.exit_code == 1:
+            self._launch(["resume", self.history.state, "--again=work"], False)
+            self.root.again = True
+            self.await_root()
 
     def clean_up(self) -> None:
         """Removes what a run that kept every claim has left outside its folder."""
@@ -75,6 +87,21 @@ class Session:
             elif event.get("event") in ("engine_lost", "engine_finished"):
                 working.pop(event["engine"], None)
         return list(working.values())
+
+    def holders(self) -> list[Json]:
+        """The `engine_started` of each live engine that has run commands, runs none now, and has no child."""
+        events = list(self.root.events)
+        begun, ended = (
+            Counter(event["engine"] for event in events if event.get("event") == name)
+            for name in ("command_started", "command_finished")
+        )
+        parents = {engine["parent"] for engine in self.engines()}
+        return [
+            engine
+            for engine in self.engines()
+            if 0 < begun[engine["engine"]] <= ended[engine["engine"]]
+            if engine["engine"] not in parents
+        ]
 
     def await_root(self) -> None:
         """Waits for the root's exit, or for proof that it hangs, and records how things stand."""
@@ -116,7 +143,23 @@ class Session:
         self._watchers.stop()
         self.history.traces = read_traces(Path("trace"))
         self.observer.conclude(self.plan.workload.oracle, [root.stdout for root in self.history.roots])
+        if "cached" in self.history.traits and self.history.succeeded:
+            self.history.repeat = self._repeat()
         return self.history
+
+    def _repeat(self) -> Repeat:
+        exit_code = self._run_aside("repeat", [])
+        traces = read_traces(Path("trace"))
+        found = {path.replace("repeat", "out", 1): Path(path).read_bytes() for path in output_files("repeat")}
+        expected = self.plan.workload.oracle(list(found.values()))
+        ended = {(trace.name, trace.stamp) for trace in traces if trace.what == "end"}
+        started = [trace.name for trace in traces[len(self.history.traces) :] if trace.what == "start"]
+        return Repeat(exit_code, started, found == expected.files and ended.issuperset(expected.stamps.items()))
+
+    def _run_aside(self, out: str, parameters: list[str]) -> int | None:
+        """Runs the program without faults, with other outputs and the same cache."""
+        program = [f"out={out}" if word == "out=out" else word for word in self._program]
+        return self.observer.client("run", *program, *parameters, f"--events={out}.events")[0]
 
     def _launch(self, arguments: list[str], starved: bool) -> None:
         deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX

@@ -55,7 +55,7 @@ def main() -> None:
     history.save(Path("history.json"))
     verdict = {
         "workload": history.workload,
-        "faults": [fault.kind for fault in history.faults],
+        "faults": [fault.kind + "@holder" * fault.on_holder for fault in history.faults],
         "exit_code": history.roots[-1].exit_code,
         "violations": broken,
     }

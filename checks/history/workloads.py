@@ -7,7 +7,7 @@ from random import Random
 
 from generated import Graph
 from oracle import UNSEEN_STAMP, emitted, gunzip, random_bytes, sha256, stamp_of, untar, xor
-from record import STDOUT, Expected, is_under
+from record import STDOUT, Expected, Rules, is_under
 
 FLOWS = Path(__file__).resolve().parent / "flows"
 KIT = FLOWS / "kit.sh"
@@ -35,6 +35,9 @@ class Workload:
     # A spool that holds what can't be made again, and little else.
     small_spool: int = 8 * MIB
     traits: list[str] = field(default_factory=list)
+    rules: Rules = field(default_factory=Rules)
+    # The parameters of a run without faults that comes first, to fill the cache.
+    earlier: list[str] = field(default_factory=list)
 
     @property
     def secret(self) -> bytes:
@@ -68,7 +71,7 @@ def _fixed(files: dict[str, bytes]) -> Oracle:
     return lambda _: Expected(files)
 
 
-def _stamped(names: Iterable[str], files: Callable[[dict[str, str]], dict[str, bytes]]) -> Oracle:
+def with_stamps(names: Iterable[str], files: Callable[[dict[str, str]], dict[str, bytes]]) -> Oracle:
     def oracle(outputs: list[bytes]) -> Expected:
         stamps = {name: stamp_of(name, outputs) for name in names}
         return Expected(files(stamps), stamps)
@@ -98,7 +101,7 @@ def _file_to_file(name: str, source: bytes, result: bytes, engines: int) -> Work
     return Workload(program, {RESULT: "write"}, _fixed({RESULT: result}), 0.1, engines, arguments, {"source": source})
 
 
-def _with_kit(name: str, sinks: dict[str, str], oracle: Oracle, seconds: float, engines: int) -> Workload:
+def with_kit(name: str, sinks: dict[str, str], oracle: Oracle, seconds: float, engines: int) -> Workload:
     return Workload(FLOWS / f"{name}.flow", sinks, oracle, seconds, engines, ["out=out", "kit={kit}"])
 
 
@@ -223,7 +226,7 @@ def stamped(_: Random) -> Workload:
         return Expected(files, {"build": stamp, "test": stamp})
 
     sinks = {"out/artifact": "write", "out/masked": "append", "out/kept": "write_files", STDOUT: STDOUT}
-    return _with_kit("stamped", sinks, oracle, 0.8, 5)
+    return with_kit("stamped", sinks, oracle, 0.8, 5)
 
 
 def items(random: Random) -> Workload:
@@ -233,9 +236,10 @@ def items(random: Random) -> Workload:
         return {f"out/logs/{n}.log": log for n, log in enumerate(logs)} | {"out/all": whole, STDOUT: whole}
 
     sinks = {"out/all": "append", STDOUT: STDOUT, "out/logs": "write_files"}
-    workload = _with_kit("items", sinks, _stamped([f"work[{n}]" for n in range(10)], files), 0.7, 1)
-    workload.arguments.append(f"slots={random.choice([1, 1, 2])}")
-    workload.traits = ["isolated_items"]
+    workload = with_kit("items", sinks, with_stamps([f"work[{n}]" for n in range(10)], files), 0.7, 1)
+    slots = random.choice([1, 1, 2])
+    workload.arguments.append(f"slots={slots}")
+    workload.traits, workload.rules = ["isolated_items"], Rules(width=4, slots=slots)
     return workload
 
 
@@ -248,7 +252,7 @@ def shards(_: Random) -> Workload:
         return {"out/built/artifact": emitted("build", stamps["build"], 3, 3000), "out/report": report}
 
     sinks = {"out/built": "write_files", "out/report": "write"}
-    workload = _with_kit("shards", sinks, _stamped(["build", *names], files), 1.0, 2)
+    workload = with_kit("shards", sinks, with_stamps(["build", *names], files), 1.0, 2)
     workload.traits = ["isolated_items"]
     return workload
 
@@ -263,8 +267,8 @@ def deploy(_: Random) -> Workload:
         }
 
     sinks = {"out/artifact": "write", "out/receipt": "append", "out/smoke": "write"}
-    workload = _with_kit("deploy", sinks, _stamped(["build", "deploy", "smoke"], files), 1.0, 3)
-    workload.traits = ["once"]
+    workload = with_kit("deploy", sinks, with_stamps(["build", "deploy", "smoke"], files), 1.0, 3)
+    workload.traits, workload.rules = ["once"], Rules(once={"work/sh": "deploy"})
     return workload
 
 
@@ -276,7 +280,7 @@ def matrix(_: Random) -> Workload:
         verdicts = {name: b"failed\n" if stamps[name] < "8" else b"passed\n" for name in names}
         return {"out/report": b"".join(verdicts[name] + tested + emitted(name, stamps[name], 3, 10) for name in names)}
 
-    return _with_kit("matrix", {"out/report": "append"}, _stamped(["build", *names], files), 0.8, 4)
+    return with_kit("matrix", {"out/report": "append"}, with_stamps(["build", *names], files), 0.8, 4)
 
 
 def secret(random: Random) -> Workload:
@@ -285,7 +289,7 @@ def secret(random: Random) -> Workload:
     def files(stamps: dict[str, str]) -> dict[str, bytes]:
         return {"out/artifact": emitted("build", stamps["build"], 8, 1) + sha256([key]) + b"\n"}
 
-    workload = _with_kit("secret", {"out/artifact": "write"}, _stamped(["build"], files), 0.9, 2)
+    workload = with_kit("secret", {"out/artifact": "write"}, with_stamps(["build"], files), 0.9, 2)
     workload.inputs[SECRET_FILE] = key
     workload.arguments.append(f"key=file:{SECRET_FILE}")
     return workload
@@ -301,7 +305,7 @@ def caught(_: Random) -> Workload:
         }
 
     sinks = {"out/log": "append", "out/kept": "write_files", "out/verdict": "write"}
-    return _with_kit("caught", sinks, _stamped(["build"], files), 0.7, 3)
+    return with_kit("caught", sinks, with_stamps(["build"], files), 0.7, 3)
 
 
 def onward(_: Random) -> Workload:
@@ -313,7 +317,7 @@ def onward(_: Random) -> Workload:
         return logs | {"out/artifact": emitted("build", stamps["build"], 3, 1000)}
 
     sinks = dict.fromkeys(["out/artifact", *names], "write")
-    workload = _with_kit("onward", sinks, _stamped(["build", *names.values()], files), 0.9, 2)
+    workload = with_kit("onward", sinks, with_stamps(["build", *names.values()], files), 0.9, 2)
     workload.traits = ["keep_going"]
     return workload
 
@@ -349,7 +353,7 @@ def library(_: Random) -> Workload:
 
     sinks = dict.fromkeys([*names, "out/first", "out/numbers"], "write")
     sinks |= dict.fromkeys(["out/second", "out/sizes"], "append")
-    workload = _with_kit("library", sinks, _stamped(["first", "second", *names.values()], files), 0.9, 8)
+    workload = with_kit("library", sinks, with_stamps(["first", "second", *names.values()], files), 0.9, 8)
     # For a copy of the program that is moved here.
     workload.inputs["jobs.flow"] = (FLOWS / "jobs.flow").read_bytes()
     return workload
@@ -367,7 +371,7 @@ def long(random: Random) -> Workload:
 def generated(random: Random) -> Workload:
     data, from_stdin = _noise(random, MIB // 2, 2 * MIB), random.random() < 0.7
     graph = Graph(random, data, from_stdin)
-    workload = _with_kit("generated", graph.sinks, _stamped(graph.commands, graph.files), 0.8, 64)
+    workload = with_kit("generated", graph.sinks, with_stamps(graph.commands, graph.files), 0.8, 64)
     workload.program = Path("generated.flow")
     workload.inputs["generated.flow"] = graph.text().encode()
     workload.small_spool = 64 * MIB
@@ -380,8 +384,8 @@ def generated(random: Random) -> Workload:
 
 
 def _one_command(name: str, sink: str, batches: int, lines: int, engines: int) -> Workload:
-    oracle = _stamped(["build"], lambda stamps: {"out/artifact": emitted("build", stamps["build"], batches, lines)})
-    workload = _with_kit(name, {"out/artifact": sink}, oracle, max(0.7, batches * 0.03), engines)
+    oracle = with_stamps(["build"], lambda stamps: {"out/artifact": emitted("build", stamps["build"], batches, lines)})
+    workload = with_kit(name, {"out/artifact": sink}, oracle, max(0.7, batches * 0.03), engines)
     workload.traits = [name]
     return workload
 

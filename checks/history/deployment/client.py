@@ -163,7 +163,7 @@ class Client(ABC):
         inputs = [Path(name) for name in workload.inputs]
         sync(*inputs, *{path.parent for path in inputs}, Path(), Path(".."))
         options = [*draw_options(random, workload, settings), f"--deadline={DEADLINE_SECONDS}s"]
-        return History(name, settings, workload.sinks, traits, program + options)
+        return History(name, settings, workload.sinks, traits, program + options, workload.rules)
 
     def _end_root(self, exit_code: int | None) -> None:
         root, now = self.history.roots[-1], time.time()

@@ -18,5 +18,26 @@ emit() {
     done
 }
 
+# Prints $1 stamped lines, no two alike. 40,000 are over a megabyte.
+numbered() {
+    seq "$1" | sed "s|^|$NAME $stamp |"
+}
+
+# Reads an input that must have $1 lines into the file `input`, and prints its first line and its digest.
+take_in() {
+    cat > input
+    lines=$(wc -l < input)
+    [ "$lines" = "$1" ] || note truncated
+    head -n 1 input
+    sha256sum < input | cut -d' ' -f1
+}
+
+# Notes whether the outputs that it names have appeared.
+rely_on() {
+    for output in "$@"; do
+        [ -e "$here/out/$output" ] || note missing
+    done
+}
+
 trap 'note stopped; exit 143' TERM
 note start
