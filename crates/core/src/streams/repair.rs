@@ -193,7 +193,9 @@ impl Streams {
         }
         let stream = &mut self.streams[id];
         if stream.nondeterministic {
-            let (offset, rank) = (to.offset.max(stream.ever_settled), to.rank().max(stream.ever_settled * 2));
+            // A producer on another engine may not know, and would refuse a reader that stayed ahead.
+            let firm = if stream.inbound.is_some() { 0 } else { stream.ever_settled };
+            let (offset, rank) = (to.offset.max(firm), to.rank().max(firm * 2));
             (stream.fresh_from, stream.produced, stream.served) = (Some(offset), rank, stream.served.min(rank));
             self.roll_back_readers(id, offset);
         }
