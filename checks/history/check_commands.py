@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check_engines import CLOCK_SKEW_SECONDS_MAX, KILL_SLACK_SECONDS
 from kinds import CANCELS, HARMFUL, MOVES, REWINDS
-from oracle import REPEATED_STAMP
+from oracle import REPEATED_STAMP, UNSEEN_STAMP
 from record import History, Trace
 
 
@@ -72,6 +72,21 @@ def width_is_kept(history: History) -> Iterator[str]:
             yield f"{beside} ran at once on one engine at {first.time:.3f}, with {rules.slots} slots"
         if rules.width and len(running) > rules.width and _is_calm(history):
             yield f"{[other.name for other in running]} ran at once at {first.time:.3f}, with a width of {rules.width}"
+
+
+def endings_are_reported(history: History) -> Iterator[str]:
+    """In a success with no loss or move, no saved command is reported as stopped, and the log has its last line."""
+    log = history.remains[-1].log if history.remains else None
+    if log is None or not history.succeeded or not _is_calm(history):
+        return
+    outcomes = {event["name"]: event["outcome"] for event in history.events("command_finished")}
+    ended = {name for name, outcome in outcomes.items() if outcome in ("succeeded", "failed", "cached")}
+    saved = {name: stamp for name, stamp in history.expected.stamps.items() if stamp != UNSEEN_STAMP}
+    if len(ended) < len(saved):
+        yield f"{len(saved)} commands were saved, {len(ended)} reported, and not {sorted(outcomes.keys() - ended)}"
+    for name, stamp in saved.items():
+        if not any(f"{name} {stamp} end" in line for line in log):
+            yield f"the log lacks the last line of {name}"
 
 
 def finally_waits(history: History) -> Iterator[str]:

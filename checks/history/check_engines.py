@@ -100,6 +100,9 @@ def items_fail_alone(history: History) -> Iterator[str]:
     victims = {engine for fault in history.faults_of(ENGINE_LOSSES) for engine in fault.engines}
     victims |= {event["engine"] for event in history.events("engine_lost")}
     hit = {event["subgraph"].split("/")[0] for event in history.events("engine_started") if event["engine"] in victims}
+    # An engine that is cut off may start an item that was queued on it, and no event tells of that.
+    pids = {event["pid"] for event in history.events("engine_started") if event["engine"] in victims}
+    hit |= {trace.name for trace in history.traces if trace.engine in pids}
     if "build" not in hit:
         for name in sorted(set(restarted(history)) - hit):
             yield f"{name} restarted, though only the engines of {sorted(hit)} were lost"

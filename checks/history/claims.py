@@ -38,6 +38,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_commands.unread_work_runs,
     check_commands.retries_are_exact,
     check_commands.width_is_kept,
+    check_commands.endings_are_reported,
     check_commands.finally_waits,
     check_commands.cache_is_kept,
     check_engines.memory_bounded,

@@ -9,7 +9,7 @@ from record import Settings
 from workloads import MIB, Workload
 
 _ENGINE_FAULTS = ["kill", "kill", "kill", "wave", "kill_replacement", "freeze", "partition", "kill_guard"]
-_ENGINE_FAULTS += ["damaged_cache"] * 2
+_ENGINE_FAULTS += ["damaged_cache"]
 _ROOT_FAULTS = [
     *["kill_root", "kill_root", "power_loss", "power_loss", "torn_journal", "freeze_root"],
     *["cancel", "interrupt", "starve", "changed_source", *sorted(REWINDS)],
@@ -69,6 +69,8 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
     steps = [Step(random.choice(kinds), random.uniform(0, span), random.choice(_CUES)) for span in spans]
     for step in steps:
         step.at_holder = step.kind in _FOR_HOLDERS and random.random() < (0.6 if "holds" in workload.traits else 0.1)
+    if "damaged_cache" in kinds and random.random() < 0.5:
+        steps.insert(0, Step("damaged_cache", random.uniform(0, workload.seconds / 4), None))
     refuse = random.choice([0, 0, 0, 0, 0.2])
     starts_starved = theme == "root" and name != "poison" and random.random() < 0.1
     options = draw_options(random, workload, settings) + _local_options(random, settings)

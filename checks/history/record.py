@@ -148,7 +148,7 @@ class Remains:
     processes: list[str]
     scratch: list[str]
     lost_log_lines: list[str]
-    # After a cancel, the lines that `logs` gave.
+    # The lines that `logs` gave.
     log: list[str] | None = None
 
 

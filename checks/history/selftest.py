@@ -209,6 +209,14 @@ def _note(history: History, name: str, what: str, time: float = 0.7) -> None:
     history.traces.append(Trace(COMMAND_PID, time, name, OTHER, what, ENGINE_PID))
 
 
+def _report(history: History, outcome: str = "succeeded") -> None:
+    history.remains[0].log = [f"{trace.name} {trace.stamp} {trace.what}" for trace in history.traces]
+    fields = {"attempt": 1, "engine": 2, "outcome": outcome, "exit_code": 0, "seconds": 1}
+    history.roots[0].events[4:4] = [
+        _event("command_finished", 1, **fields) | {"name": name} for name in ("build", "test")
+    ]
+
+
 def _overlap(history: History) -> None:
     for name, start, end in (("work[0]", 0.2, 0.6), ("work[1]", 0.5, 0.9)):
         _note(history, name, "start", start)
@@ -225,6 +233,7 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _note(h, "finally", "start", 1.1)],
     [lambda h: h.rules.after.update({MASKED: [ARTIFACT]})],
     [lambda h: setattr(h, "repeat", Repeat(0, ["build"], True)), lambda h: _strike(h, "damaged_cache")],
+    [_report],
     [_take_over],
     [_take_over, lambda h: _restart(h, "build", 15.5)],
     [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
@@ -335,6 +344,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("retries_are_exact", [lambda h: h.rules.failures.update(build=1), *[lambda h: _note(h, "build", "failed")] * 2]),
     ("width_is_kept", [_overlap, lambda h: setattr(h.rules, "width", 1)]),
     ("width_is_kept", [_overlap, lambda h: setattr(h.rules, "slots", 1), lambda h: _strike(h, "kill")]),
+    ("endings_are_reported", [lambda h: _report(h, "stopped")]),
+    ("endings_are_reported", [_report, lambda h: (h.remains[0].log or []).pop()]),
     ("finally_waits", [lambda h: _note(h, "finally", "start", 0.5)]),
     ("cache_is_kept", [lambda h: setattr(h, "repeat", Repeat(0, ["build"], True))]),
     ("cache_is_kept", [lambda h: setattr(h, "repeat", Repeat(0, [], False)), lambda h: _strike(h, "damaged_cache")]),

@@ -123,13 +123,13 @@ class Session:
         root.stdout_offset = stdout_offset(Path(f"stderr.{index}").read_bytes())
         self.observer.look_for_secret(Path())
 
-    def record_remains(self, log_before: str | None = None) -> None:
+    def record_remains(self, log_before: str = "") -> None:
         until = time.monotonic() + self.plan.settings.lease + EXIT_SLACK_SECONDS
         while (live := self.observer.sample_processes()) and time.monotonic() < until:
             time.sleep(0.02)
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
-        log = self.observer.client("logs", self.history.state)[1].splitlines() if log_before is not None else None
-        lost = [line for line in (log_before or "").splitlines() if not any(line in kept for kept in log or [])]
+        log = self.observer.client("logs", self.history.state)[1].splitlines()
+        lost = [line for line in log_before.splitlines() if not any(line in kept for kept in log)]
         left = [f"{process.pid} {process.command[:100]}" for process in live]
         self.history.remains.append(Remains(len(self.history.roots) - 1, left, scratch, lost, log))
 
