@@ -181,6 +181,12 @@ impl Object {
         marked.map(drop).map_err(|error| self.cant("write", error))
     }
 
+    /// Whether its bucket says that it keeps versions, or once did. The keys may not be allowed to ask.
+    pub async fn is_in_versioned_bucket(&self) -> bool {
+        let answer = self.bucket.send(Request { query: &[("versioning", "")], ..Default::default() }).await;
+        answer.is_ok_and(|answer| String::from_utf8_lossy(answer.body()).contains("<Status>"))
+    }
+
     /// The metadata of that object, if it is there.
     pub async fn folder_marker(&self) -> Result<Option<Metadata>> {
         let request = Request { method: Method::HEAD, key: &self.prefix(), ..Default::default() };

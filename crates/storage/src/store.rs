@@ -5,6 +5,7 @@ use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::footprint;
 use crate::journal::{self, Entry, Header, Journal};
+use crate::locators::turns::Turns;
 use crate::remote::reach::Reach;
 use crate::remote::registrar::Line;
 use crate::remote::{self, Mirror, Tenure};
@@ -47,12 +48,17 @@ pub struct Store {
     root: Option<Root>,
     pub(crate) line: OnceLock<Line>,
     pub(crate) reach: Reach,
+    pub(crate) turns: Turns,
 }
 
 impl Store {
+    fn with(root: Option<Root>) -> Self {
+        Self { root, line: OnceLock::new(), reach: Reach::default(), turns: Turns::default() }
+    }
+
     /// A store with no folder, for checking programs and for engines other than the root.
     pub fn detached() -> Arc<Self> {
-        Arc::new(Self { root: None, line: OnceLock::new(), reach: Reach::default() })
+        Arc::new(Self::with(None))
     }
 
     /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
@@ -80,7 +86,7 @@ impl Store {
         // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
         let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
         let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
-        Ok(Arc::new(Self { root: Some(root), line: OnceLock::new(), reach: Reach::default() }))
+        Ok(Arc::new(Self::with(Some(root))))
     }
 
     /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
@@ -123,7 +129,7 @@ impl Store {
         })?;
         let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (*root.identities.lock(), *root.sinks.lock()) = (identities, sinks);
-        let store = Arc::new(Self { root: Some(root), line: OnceLock::new(), reach: Reach::default() });
+        let store = Arc::new(Self::with(Some(root)));
         let root = store.root()?;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;

@@ -30,11 +30,15 @@ const LIBRARY: &str = r#"
 fn bodies_are_fetched_late_and_staged_early() {
     let cases = [
         (r#"read_files("{s3}/*") | each(f => f.data | work() | file(f.path)) | write_files(s3)"#, "{[_fetch _stage]}"),
-        (r#"read("{s3}/a") | chunks(9) | each(f => f.data | work()) | write("{s3}/b")"#, "_ranges {[_fetch _stage]}"),
+        (
+            r#"read("{s3}/a") | chunks(1MiB) | each(f => f.data | work()) | write("{s3}/b")"#,
+            "_ranges {[_fetch _stage]}",
+        ),
         (r#"read_files("in/*") | each(f => f.data | work() | file(f.path)) | write_files("out")"#, "{[]}"),
         (r#"read_files("in/*") | filter(f => true) | each(f => f.data | work()) | write("o")"#, "filter _fetch {[]}"),
         (r#"read_files("{s3}/*") | map(f => f.path) | unlines() | write("{s3}/b")"#, ""),
         (r#"read("{s3}/a") | lines() | each(line => line | bytes() | work()) | gzip() | write("{s3}/b")"#, "{[]}"),
+        (r#"read("{s3}/a") | chunks(1KiB) | each(f => f.data | work()) | write("b")"#, "{[]}"),
         // Each call of a treatment is fitted to its own arguments.
         ("copy(\"{s3}/a\", \"b\")\ncopy(\"c\", \"{s3}/d\")", "[_fetch] [_stage]"),
         // A read stays in the hand-off that it was put in.

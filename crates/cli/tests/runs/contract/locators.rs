@@ -97,7 +97,7 @@ fn names_cost_no_bodies() {
         let program = r#"treatment main() {
             read_files("s3://test/names/in/*") | map(f => f.path) | unlines() | write("names")
             read_files("s3://test/names/in/*") | skip(3) | take(2) | write_files("two")
-            read_files("s3://test/names/in/t*") | each(f => f.data | chunks(2) | each(c => c.data | xor(1) on engine()))
+            read_files("s3://test/names/in/t*") | each(f => f.data | chunks(len(f.path) - 2) | each(c => c.data | xor(1) on engine()))
                 | write("tiny")
         }"#;
         run_through(&tap, &folder, program, "");

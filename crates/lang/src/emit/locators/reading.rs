@@ -7,6 +7,9 @@ use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A request for less than this costs more than sending the bytes along.
+const RANGE_BYTES_MIN: i64 = 64 << 10;
+
 /// Where the locators on a wire come from.
 #[derive(Clone)]
 struct Origin {
@@ -182,6 +185,7 @@ impl<'a> Search<'a> {
             (_, "count" | "fold" | "map", _) if is_files => Use::Ignores,
             (_, "filter" | "skip" | "take", _) if is_files => Use::Passes { to: onward(), drops: true, leaves: false },
             (_, "concat", _) if is_files && !self.mixers.contains(&step) => passes(onward()),
+            (_, "chunks", _) if matches!(node.args[0], Expr::Const(Value::Int(..RANGE_BYTES_MIN))) => Use::Opens,
             (_, "chunks" | "under", _) | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item)) => passes(onward()),
             // It fills holes in, which only local files have.
             (.., Some(Hidden::Content)) if !is_local => passes(onward()),

@@ -228,6 +228,9 @@ pub fn is_allowed(root: &Root, folder: &str, is_away: bool) -> Result<u64> {
 /// The keys may allow only writing, and a bucket that keeps versions would keep every staged byte for good.
 async fn trial(root: &Root, folder: &str) -> Result<bool> {
     let object = Object::parse(folder)?.below(&hidden_name(root.run_id, 0))?;
+    if object.is_in_versioned_bucket().await {
+        return Ok(false);
+    }
     object.write([Bytes::from_static(b"?")]).await?;
     let copies = async {
         let upload = object.begin_upload(&Default::default()).await?;
