@@ -18,12 +18,15 @@ use std::sync::Arc;
 /// One connection is slow, so several ranges are fetched at once.
 const RANGE_BYTES_MAX: usize = 4 << 20;
 const RANGES_AHEAD: usize = 4;
+const FIRST_RANGE_BYTES: u64 = 128 << 10;
 
 pub struct Download {
     pub object: Object,
     etag: Option<String>,
     pub len: u64,
     range_bytes: u64,
+    /// It grows to `range_bytes`.
+    next_range_bytes: u64,
     /// Whether it asks for only one range at a time, to leave the link to another.
     pub gives_way: bool,
     /// What `held` and `ahead` cover.
@@ -37,7 +40,17 @@ impl Download {
     pub fn new(object: Object, etag: Option<String>, len: u64, buffer_bytes_max: usize) -> Self {
         let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
         let (held, ahead) = Default::default();
-        Self { object, etag, len, range_bytes, gives_way: false, asked: 0..0, held, ahead }
+        Self {
+            object,
+            etag,
+            len,
+            range_bytes,
+            next_range_bytes: range_bytes,
+            gives_way: false,
+            asked: 0..0,
+            held,
+            ahead,
+        }
     }
 
     pub fn identity(&self) -> u64 {
@@ -73,7 +86,8 @@ impl Download {
 
     pub fn fetch_ahead(&mut self, ranges: usize) -> Result<()> {
         while self.ahead.len() < ranges && self.asked.end < self.len {
-            let range = self.asked.end..self.len.min(self.asked.end + self.range_bytes);
+            let range = self.asked.end..self.len.min(self.asked.end + self.next_range_bytes);
+            self.next_range_bytes = self.range_bytes.min(self.next_range_bytes * 3 / 2);
             self.asked.end = range.end;
             self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), range))?);
         }
@@ -88,7 +102,16 @@ impl Download {
         Ok(metadata)
     }
 
-    pub fn go_to(&mut self, offset: u64) {
+    /// Ranges of one size that share a link all end together, so a long download begins with short ones.
+    pub fn begin_at(&mut self, offset: u64) -> Result<()> {
+        self.go_to(offset);
+        if self.len - offset > 2 * self.range_bytes {
+            self.next_range_bytes = FIRST_RANGE_BYTES.min(self.range_bytes);
+        }
+        self.fetch_ahead(1)
+    }
+
+    fn go_to(&mut self, offset: u64) {
         if offset != self.asked.start {
             (self.asked, self.held, self.ahead) = (offset..offset, Bytes::new(), VecDeque::new());
         }

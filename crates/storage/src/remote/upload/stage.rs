@@ -23,6 +23,8 @@ use std::sync::Arc;
 
 /// A longer body is staged as several objects, so that the sink can copy one while the next is made.
 const OBJECT_BYTES_MAX: u64 = 256 << 20;
+/// From this length on, the questions that staging needs are asked while more of the body comes.
+const PREPARED_FROM_BYTES: usize = 256 << 10;
 /// Smaller pieces are joined, so that none holds a larger allocation.
 const SHARED_PIECE_BYTES_MIN: usize = 32 << 10;
 
@@ -101,6 +103,10 @@ impl Stager {
                 continue;
             }
             self.held.push(data.split_to((self.least_bytes - self.held.len).min(data.len())));
+            if self.held.len >= PREPARED_FROM_BYTES && self.may_stage.is_none() && self.may_stage()? {
+                // The answer is remembered, and matters only if the body proves long.
+                _ = self.reach_folder();
+            }
             if self.held.len == self.least_bytes {
                 if !self.has_holes && self.may_stage()? { self.begin()? } else { self.flush(out)? }
             }
@@ -116,13 +122,17 @@ impl Stager {
         Ok(self.may_stage == Some(true))
     }
 
+    fn reach_folder(&self) -> Result<Object> {
+        Ok(reach::object(&self.store, &format!("{}/{}", self.folder, hidden_name(0, 0)))?.parent())
+    }
+
     fn begin(&mut self) -> Result<()> {
-        let (any, number) = (format!("{}/{}", self.folder, hidden_name(0, 0)), fastrand::u64(..));
-        let folder = reach::object(&self.store, &any)?.parent();
+        let (folder, number) = (self.reach_folder()?, fastrand::u64(..));
         let state = SinkState::new(self.step, Kind::Uploads, Bytes::new());
         let mut uploader = Uploader::new(&self.store, folder, true, state, self.buffer_bytes_max, &self.scratch)?;
         uploader.open(&uploader.folder.below(&hidden_name(uploader.run_id, number))?, None);
         let staging = self.staging.insert(Staging { uploader, number, len: 0 });
+        staging.uploader.begun().map_err(|fault| staging.give_up(fault))?;
         self.held.take().try_for_each(|piece| staging.add(piece))
     }
 
