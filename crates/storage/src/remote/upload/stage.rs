@@ -9,7 +9,7 @@ use crate::error::Result;
 use crate::locators::{Locator, extra_argument, head_of_bytes};
 use crate::remote::leftovers::hidden_name;
 use crate::remote::registrar::{Question, ask};
-use crate::remote::{reach, wait};
+use crate::remote::{Fact, reach, wait};
 use crate::root::Root;
 use crate::sinks::{Kind, SinkState};
 use crate::store::Store;
@@ -241,6 +241,9 @@ async fn trial(root: &Root, folder: &str) -> Result<bool> {
     if object.is_in_versioned_bucket().await {
         return Ok(false);
     }
+    // A write that was sent twice may arrive after its removal, so the end of the run looks for it.
+    Fact::Folder(object.parent().to_string()).note_once(root)?;
+    root.leftovers.note_copy();
     object.write([Bytes::from_static(b"?")]).await?;
     let copies = async {
         let upload = object.begin_upload(&Default::default()).await?;

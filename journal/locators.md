@@ -1,0 +1,70 @@
+# Objects take the short way
+
+## The problem
+
+`objects.flow` and `one_object.flow` took 39 times their floor on capped links. Their source and sink stand on the root,
+so every byte crossed its link four times: from the store, to a worker, back, and to the store. The busiest link carried
+32 times a worker's share. Listing nine names also downloaded 256 MiB.
+
+## References, or moving the read in the plan
+
+| | References between engines, extended to a store | Moving the read and the write into the hand-off | Locators (built) |
+|---|---|---|---|
+| What crosses the root | A loan, with its bytes' CRC | Nothing | About 100 bytes a body, as ordinary data |
+| The catch | The root has no CRC for an object that it never read, so offsets, digests and marks would all need a second kind of position | The listing, `filter`, `chunks` and the order of items belong to the `each`, and a key may be chosen after the hand-off | The graph has to be rewritten, and the store copies each result once |
+| New rules of recovery | Many | None | None |
+
+Only the third was built, so the other two columns are reasoning. It is the second one done by halves: the source still
+lists, checks and registers on the root, and only the bodies move. A locator is plain data to the core, so digests,
+rewinds, marks and `resume` work as they did. The pass is in the compiler's `fit_to_arguments`, since only the arguments
+tell a bucket from a folder, and local programs should pay nothing. Runs of the first release don't go through it.
+
+A body is fetched at the first wire from which all of it is needed on the spot. Fetching as late as possible was
+rejected: `read_files | each(f => f.data)` would wait a round trip for each object, where the source had 32 under way.
+
+## Writing
+
+The worker doesn't know the final key: `file(item.path)` and `under` come after the hand-off. Nor does it know where
+its result starts in a joined object, or whether that is long enough to be a part. So it writes a hidden object, and the
+sink has the store copy ranges of that into its upload.
+
+Uploading straight to the final key would save the copy for whole files. It wasn't built, because a locator would then
+name an unfinished upload. Stores expire those, and a settled command whose only copy has expired has lost its output.
+
+The hidden name is random, so attempts never overwrite each other. But `_stage` has to be a function of its input, or
+the replay of a repeatable command would look like a divergence. So the root journals the first name that was finished
+for each step and content, and every attempt gives that one.
+
+## Engines that can't use the store
+
+The first idea was a relay through the root's registrar. That needs flow control of its own, and large messages beside
+the leases'. Sending bytes inline instead makes the output depend on which engine ran the step. What was built is one
+fault, `OnlyOnRoot`: the step's scope is handed to the root like any local source, and carries on from its checkpoint.
+
+## Measured
+
+All on a machine whose cores were saturated by other work, with the development build, so times are upper bounds.
+
+| Run | Busiest link | Root's share | Time over the floor |
+|---|---|---|---|
+| Either program before, `--mb 2000 --mbit 200` | 32.2 | | 39 |
+| `objects`, `--mb 400 --mbit 100 --workers 4` | 1.01 | 0.00 | 1.68, 1.75 |
+| `one_object`, the same | 1.01, 1.02 | 0.00 | 1.69, 1.98 |
+| `objects`, `--mb 250 --mbit 100 --workers 2` | 1.01 | 0.00 | 1.39 |
+| `one_object`, the same | 1.07 | 0.00 | 1.43 |
+
+With 16 workers, the store and the root on 8 cores, single runs at `--mb 500 --mbit 50` gave 2.07 and 2.35, with busiest
+links of 1.32 and 1.56. At `--mb 2000 --mbit 200` they gave 2.7 to 3.4, with the cores 90% busy. The target of 1.25 is not
+met. A killed worker added 6.4 s and a frozen one 7.1 s, with right answers.
+
+A worker's link is full both ways, so a run takes its download's time plus however far the upload lags. A trace of one
+worker showed what that lag is made of:
+
+- A queued item's fetch took half of the link from the running one. A later fetch now asks for one range at a time
+  while an earlier one waits, and gets about a fifth. By itself that gave 1.38 and 1.41, which is within the noise.
+- Four ranges of 1.6 MB that share a link end together. Ranges now start at 128 KiB, and the root is asked about staging
+  while the first part fills. The first part then left after 0.76 s at 100 Mbit/s, where its own bytes take 0.45 s. The
+  whole run's time showed no gain beyond the noise (1.37 with one worker, 1.53 and 1.58 beside a compile).
+- A part must be whole before it is sent, and can't be under 5 MiB. That is 4% of a share of 125 MB.
+- The copies of the last items start only when those end. A pool that deals one engine an extra item, or moves a queued
+  one that has already fetched, shows in the busiest link.
