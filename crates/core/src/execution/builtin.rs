@@ -478,6 +478,10 @@ impl Execution {
     fn on_started(&mut self, id: NodeId) {
         self.seek_inputs(id);
         self.keep_items_from_here(id);
+        if Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Digest) {
+            // Its other reader waits for the digest, so there is no need to find that out from a stall.
+            self.streams.set_eager(self.streams.stream_of(self.nodes[id].inputs()[0]), true);
+        }
         if self.nodes[id].is_sink() && self.on_sink_started(id) {
             // The sink has checked its staged data against its last checkpoint alone.
             let checkpoints = &mut self.nodes[id].checkpoints;
