@@ -1,13 +1,14 @@
 //! Takes the core's orders for errands, each of which has a thread, and watches the commands whose results are kept.
 
+use crate::reuse::{Earlier, Notebook};
 use crate::store::{Settings, Store};
 use bytes::Bytes;
-use offshoot_core::{CommandEnding, CommandOrder, Event};
+use offshoot_core::{CommandEnding, CommandOrder, Event, Finished};
 use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, item};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::path::PathBuf;
-use std::sync::{Arc, Once, mpsc};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Once, OnceLock, mpsc};
 
 /// Of a longer log, only the end is kept.
 const LOG_BYTES_MAX: usize = 1 << 20;
@@ -30,6 +31,9 @@ pub(crate) struct Shared {
     errands: Mutex<HashMap<u64, mpsc::Sender<CommandOrder>>>,
     /// The latest attempt at each command whose result is to be kept, by its name.
     pub watched: Mutex<HashMap<String, Watched>>,
+    notebook: Mutex<Notebook>,
+    /// It is read when it is first needed.
+    pub earlier: OnceLock<Earlier>,
     warned: Once,
 }
 
@@ -54,10 +58,11 @@ pub(crate) struct Errand {
 pub(crate) struct Stopped;
 
 impl Desk {
-    /// Nothing is read or made before the first errand. `scratch` is a local folder.
-    pub fn new(settings: Settings, scratch: PathBuf, hooks: Hooks) -> Self {
+    /// The cache isn't touched before the first errand. `state` and `scratch` are local folders.
+    pub fn new(settings: Settings, state: &Path, scratch: PathBuf, hooks: Hooks) -> Self {
+        let (notebook, earlier) = (Notebook::new(state, settings.reuses.clone()).into(), OnceLock::new());
         let (store, errands, watched) = (Arc::new(Store::new(settings)), Mutex::default(), Mutex::default());
-        Self(Arc::new(Shared { store, hooks, scratch, errands, watched, warned: Once::new() }))
+        Self(Arc::new(Shared { store, hooks, scratch, errands, watched, notebook, earlier, warned: Once::new() }))
     }
 
     /// Gives the order back, unless it is for an errand. An error means that the system has no thread for one.
@@ -102,8 +107,13 @@ impl Desk {
         *is_cut |= log.drain(..log.len().saturating_sub(LOG_BYTES_MAX)).len() > 0;
     }
 
-    /// Stops the errands, and brings the cache within its limit.
-    pub fn close(&self) {
+    pub fn remember(&self, finished: Box<Finished>) {
+        self.0.notebook.lock().add(finished);
+    }
+
+    /// Stops the errands, and brings the cache within its limit. A run that `may_be_reused` keeps its notes.
+    pub fn close(&self, may_be_reused: bool) {
+        self.0.notebook.lock().close(may_be_reused);
         self.0.errands.lock().clear();
         if let Err(error) = self.0.store.briefly(Store::trim) {
             self.0.warn(&error);
@@ -133,6 +143,7 @@ impl Errand {
     fn run(mut self) {
         let outcome = match self.about.task {
             CacheTask::Fetch => self.fetch(),
+            CacheTask::Reuse => self.reuse(),
             CacheTask::Keep => self.keep(),
         };
         self.shared.errands.lock().remove(&self.id);

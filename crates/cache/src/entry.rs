@@ -22,12 +22,23 @@ const FRAME_BYTES_MAX: usize = 64 << 20;
 const SUMMARY: u8 = u8::MAX;
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Summary {
+struct Summary {
     nonce: Digest,
     /// Every time that one of its files or folders had, in order.
-    pub times: Vec<FileTime>,
+    times: Vec<FileTime>,
     /// For each step.
-    pub logs: Vec<Bytes>,
+    logs: Vec<Bytes>,
+}
+
+/// A command's outputs. An error may come in place of any piece, or of the end.
+pub struct Outputs {
+    pub times: Vec<FileTime>,
+    pub pieces: Box<dyn Iterator<Item = io::Result<(u8, Piece)>> + Send>,
+}
+
+pub fn times_of(piece: &Piece) -> impl Iterator<Item = FileTime> + use<> {
+    let notes = if let Piece::FileStart(header) = piece { Some(FileHeader::decode(header).notes) } else { None };
+    notes.into_iter().flat_map(|notes| notes.folder_times.into_iter().chain([notes.time]).flatten())
 }
 
 fn seal(key: &Digest, offset: u64, fields: &[u8], content: &[u8]) -> blake3::Hash {
@@ -59,10 +70,7 @@ impl Writer {
 
     pub fn add(&mut self, output: u8, piece: &Piece) -> io::Result<()> {
         let (kind, content) = piece.parts();
-        if let Piece::FileStart(header) = piece {
-            let notes = FileHeader::decode(header).notes;
-            self.times.extend(notes.folder_times.into_iter().chain([notes.time]).flatten());
-        }
+        self.times.extend(times_of(piece));
         match piece {
             Piece::Data(data) => data.chunks(DATA_BYTES_MAX).try_for_each(|data| self.frame(output, kind, data)),
             _ => self.frame(output, kind, content),
@@ -91,7 +99,7 @@ impl Writer {
 pub struct Reader {
     source: Opened,
     key: Digest,
-    pub summary: Summary,
+    summary: Summary,
     offset: u64,
     /// Where the frames that are being read end.
     end: u64,
@@ -110,8 +118,14 @@ impl Reader {
         Ok(Self { key: summary.nonce, summary, offset: 0, end: start, ahead: Bytes::new(), ..reader })
     }
 
+    /// With the log of each step.
+    pub fn into_outputs(mut self) -> (Outputs, Vec<Bytes>) {
+        let Summary { times, logs, .. } = std::mem::take(&mut self.summary);
+        (Outputs { times, pieces: Box::new(std::iter::from_fn(move || self.next().transpose())) }, logs)
+    }
+
     /// The next piece, and the number of its output.
-    pub fn next(&mut self) -> io::Result<Option<(u8, Piece)>> {
+    fn next(&mut self) -> io::Result<Option<(u8, Piece)>> {
         if self.offset == self.end {
             return Ok(None);
         }

@@ -1,8 +1,10 @@
 //! Looks a command up, and on a hit plays its part.
 
 use crate::desk::{Errand, Stopped};
-use crate::entry::Reader;
+use crate::entry::{Outputs, Reader};
+use crate::reuse::Earlier;
 use crate::store::Store;
+use bytes::Bytes;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
     CacheErrand, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, FileTime, Piece,
@@ -17,7 +19,7 @@ const TIME_STEP_NS: i64 = 100;
 const UNREADABLE: &str = "its entry is damaged, or went away while it was read";
 
 enum Found {
-    Hit { name: String, reader: Box<Reader> },
+    Hit { name: String, result: (Outputs, Vec<Bytes>) },
     Miss(String),
 }
 
@@ -31,8 +33,8 @@ fn look_up(store: &Store, spec: &CommandSpec, errand: &CacheErrand, inputs: &[St
         return Ok(Found::Miss(UNREADABLE.into()));
     }
     if let Some(opened) = store.shelf()?.open(&name)? {
-        let reader = Reader::new(opened, key.digest()).map(Box::new);
-        return Ok(reader.map_or_else(|_| Found::Miss(UNREADABLE.into()), |reader| Found::Hit { name, reader }));
+        let reader = Reader::new(opened, key.digest()).map(Reader::into_outputs);
+        return Ok(reader.map_or_else(|_| Found::Miss(UNREADABLE.into()), |result| Found::Hit { name, result }));
     }
     Ok(Found::Miss(match store.last_key(errand)? {
         None => "the cache has no earlier result of this step".into(),
@@ -69,28 +71,54 @@ impl Errand {
             None => Ok(Found::Miss("the run has --no-cache".into())),
             Some(_) => shared.store.briefly(move |store| look_up(store, &spec, &about, &inputs)),
         };
-        let why = match found {
-            Ok(Found::Hit { name, reader }) => {
-                if self.play(*reader)?.is_ok() {
+        self.conclude(found.unwrap_or_else(|error| {
+            shared.warn(&error);
+            Found::Miss(format!("the cache can't be read: {error}"))
+        }))
+    }
+
+    pub(crate) fn reuse(&mut self) -> Result<CommandOutcome, Stopped> {
+        let (shared, identity) = (self.shared.clone(), self.about.identity);
+        let earlier = shared
+            .earlier
+            .get_or_init(|| shared.store.settings.reuses.as_deref().map(Earlier::load).unwrap_or_default());
+        // A new command needn't wait for the ends of its inputs.
+        if !earlier.has_run(&identity) {
+            return self.conclude(Found::Miss("the earlier run didn't finish this command".into()));
+        }
+        let inputs = self.digests()?;
+        let name = format!("{identity:?}{inputs:?}");
+        let found = match earlier.outputs(&identity, &inputs) {
+            Ok(_) if shared.store.spoilt.lock().contains(&name) => Found::Miss(UNREADABLE.into()),
+            Ok(outputs) => {
+                let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
+                Found::Hit { name, result: (outputs, logs) }
+            }
+            Err(why) => Found::Miss(why.into()),
+        };
+        self.conclude(found)
+    }
+
+    fn conclude(&mut self, found: Found) -> Result<CommandOutcome, Stopped> {
+        match found {
+            Found::Miss(why) => {
+                (self.shared.hooks.missed)(self.about.name.clone(), why);
+                Ok(CommandOutcome::Accepted(CacheErrand::MISS))
+            }
+            Found::Hit { name, result: (outputs, logs) } => {
+                if self.play(outputs, logs)?.is_ok() {
                     return Ok(CommandOutcome::Accepted(0));
                 }
                 // The core takes back what was given, and the next attempt misses.
-                shared.store.spoilt.lock().insert(name);
-                return Ok(CommandOutcome::Lost);
+                self.shared.store.spoilt.lock().insert(name);
+                Ok(CommandOutcome::Lost)
             }
-            Ok(Found::Miss(why)) => why,
-            Err(error) => {
-                shared.warn(&error);
-                format!("the cache can't be read: {error}")
-            }
-        };
-        (shared.hooks.missed)(self.about.name.clone(), why);
-        Ok(CommandOutcome::Accepted(CacheErrand::MISS))
+        }
     }
 
-    fn play(&mut self, mut reader: Reader) -> Result<io::Result<()>, Stopped> {
+    fn play(&mut self, mut outputs: Outputs, logs: Vec<Bytes>) -> Result<io::Result<()>, Stopped> {
         self.tell(CommandEvent::Ready);
-        for (step, log) in std::mem::take(&mut reader.summary.logs).into_iter().enumerate() {
+        for (step, log) in logs.into_iter().enumerate() {
             if step > 0 {
                 self.tell(CommandEvent::NextStep(0));
             }
@@ -100,8 +128,8 @@ impl Errand {
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        let redating = Redating { times: std::mem::take(&mut reader.summary.times), now, origin: fastrand::u64(1..) };
-        let mut next = reader.next();
+        let redating = Redating { times: outputs.times, now, origin: fastrand::u64(1..) };
+        let mut next = outputs.pieces.next().transpose();
         while let Ok(Some((number, _))) = next {
             let Some(&output) = OUTPUTS.get(usize::from(number)).filter(|&&it| self.spec.read[it as usize]) else {
                 return Ok(Err(io::ErrorKind::InvalidData.into()));
@@ -118,7 +146,7 @@ impl Errand {
                     Piece::Data(data) if data.len() > room => Piece::Data(data.split_to(room)),
                     whole => {
                         let whole = redating.apply(whole.clone());
-                        next = reader.next();
+                        next = outputs.pieces.next().transpose();
                         whole
                     }
                 };

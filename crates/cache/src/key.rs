@@ -111,6 +111,7 @@ mod tests {
             steps: vec![],
             name: "a".into(),
             needs: None,
+            identity: [0; 32],
         };
         let inputs = ["1", "2", "3"].map(String::from).into();
         let mut case = Case { spec, errand, scope: "", platform: "linux-x86_64", inputs, salt: [0; 32] };

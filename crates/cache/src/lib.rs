@@ -1,15 +1,18 @@
 //! The results of `cache: true` commands, which runs share. Only a run's root uses it.
 //!
 //! The [`Desk`] takes the core's orders for errands, as the runner does for commands. An errand makes a `key`, and
-//! fetches or keeps the `entry` of that name on the `shelf`. No trouble here fails a run: it only costs a miss.
+//! fetches or keeps the `entry` of that name on the `shelf`. With `--reuse` it looks in an earlier run's state instead.
+//! No trouble here fails a run: it only costs a miss.
 
 mod desk;
 mod entry;
 mod fetch;
 mod keep;
 mod key;
+mod reuse;
 mod shelf;
 mod store;
 
 pub use desk::{Desk, Hooks};
+pub use reuse::FOLDER as FINISHED_FOLDER;
 pub use store::Settings;

@@ -36,6 +36,8 @@ pub struct Settings {
     pub program: String,
     /// Tells orchestrators apart, unless engines are started on this machine.
     pub fleet: Option<String>,
+    /// The state folder that `--reuse` names.
+    pub reuses: Option<PathBuf>,
 }
 
 pub struct Store {

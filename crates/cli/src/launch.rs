@@ -1,8 +1,8 @@
 //! What `run` and `resume` share: from options to a running root, and from its outcome to the user.
 
+use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::progress::Progress;
-use crate::{Treatments, shell_word};
 use offshoot_core::{Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root};
 use offshoot_graph::{Program, Value};
@@ -91,6 +91,9 @@ impl Ready {
         if options.keep_going {
             program.keep_going();
         }
+        if options.reuse.is_some() {
+            program.reuse();
+        }
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));
         let launch = Launch {
@@ -177,8 +180,7 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     {
         text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
     }
-    let advice = crate::error::advice(&message, format!(" To carry on: offshoot resume {}", shell_word(state)));
-    text += &format!("The run ended as `{}`.{}", status.name(), advice.unwrap_or_default());
+    text += &format!("The run ended as `{}`. {}", status.name(), crate::next_step::after(status, &message, state));
     Err(Error { status, text, coloured: None })
 }
 

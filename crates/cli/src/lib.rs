@@ -11,6 +11,7 @@ mod commands;
 mod describe;
 mod error;
 mod launch;
+mod next_step;
 mod progress;
 mod relative_names;
 mod state;

@@ -23,8 +23,18 @@ pub(crate) struct Kind {
     entries: &'static [&'static str],
 }
 
-const RUN: &[&str] =
-    &["journal*", "ledger", "lock", "data", "scratch", "control.*", "outcome.*", "commands.log*", "events.jsonl"];
+const RUN: &[&str] = &[
+    "journal*",
+    "ledger",
+    "lock",
+    "data",
+    "finished-1",
+    "scratch",
+    "control.*",
+    "outcome.*",
+    "commands.log*",
+    "events.jsonl",
+];
 
 const KINDS: [Kind; 6] = [
     Kind { signs: &[MARK], start: b"", entries: &["*"] },

@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Command, Expr, FileForm, NeedsExpr, OnFailure, Shape, Type};
+use crate::{Command, CommandOption, Expr, FileForm, NeedsExpr, OnFailure, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -24,6 +24,23 @@ pub struct Program {
 }
 
 impl Program {
+    /// Has each command that could be taken from an earlier run look there first.
+    pub fn reuse(&mut self) {
+        let ops = || self.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
+        let may_be_endless = ops().any(|op| match op {
+            Op::Command(command) => command.has(CommandOption::Live),
+            Op::Builtin { name, .. } => name == "stdin",
+            _ => false,
+        });
+        for node in self.graphs.iter_mut().flat_map(|graph| &mut graph.nodes) {
+            if let Op::Command(command) = &mut node.op {
+                // What it gives would be acknowledged only at its end.
+                command.is_reused =
+                    command.may_be_reused() && !(may_be_endless && command.has(CommandOption::Repeatable));
+            }
+        }
+    }
+
     /// Makes every failing command that would have ended the run stop only what depends on it.
     pub fn keep_going(&mut self) {
         for node in self.graphs.iter_mut().flat_map(|graph| &mut graph.nodes) {

@@ -126,6 +126,7 @@ pub fn results(program: &str, options: &Options, working_directory: &Path) -> of
         scope: options.cache_scope.clone(),
         bytes_max: options.cache_limit,
         program: Path::new(program).file_name().unwrap_or_default().to_string_lossy().into(),
+        reuses: options.reuse.clone(),
         fleet: (options.orchestrator != "local").then(|| host.into()),
     }
 }

@@ -16,7 +16,8 @@ pub(crate) const OUTCOME: &str = "outcome.json";
 /// The engines' scratch folders, unless the user puts them elsewhere.
 pub const SCRATCH: &str = "scratch";
 /// What a run overwrites or removes, its store's names first. The events are left out, as the user may name that file.
-const NAMES: [&str; 8] = ["journal", "ledger", "lock", "data", SCRATCH, OUTCOME, LOG, CONTROL];
+const NAMES: [&str; 9] =
+    ["journal", "ledger", "lock", "data", offshoot_cache::FINISHED_FOLDER, SCRATCH, OUTCOME, LOG, CONTROL];
 
 /// A name in the folder that a new run would need for itself.
 pub fn taken_name(state: &Path) -> Option<&'static str> {

@@ -110,6 +110,9 @@ pub struct Options {
     /// The most that the cache's results may take. The oldest are removed
     #[arg(long, value_name = "SIZE", default_value = "10GiB", value_parser = parse_size, help_heading = "Cache")]
     pub cache_limit: u64,
+    /// Take the commands that this earlier run finished, where they and their inputs are unchanged
+    #[arg(long, value_name = "DIR", value_hint = ValueHint::AnyPath, help_heading = "Cache")]
+    pub reuse: Option<PathBuf>,
     /// Neither read the cache nor write to it
     #[arg(long, switch(), help_heading = "Cache", group = SUBMITTABLE)]
     pub no_cache: bool,

@@ -54,7 +54,7 @@ pub fn simulate(seed: u64, options: &Options, tracer: Tracer<'_>) -> Verdict {
     let failure = Scenario::new(seed, options, tracer).and_then(|scenario| {
         let cache = Cache::default();
         let steps = World::new(&scenario, Weather::calm(), tracer, &mut tally).sharing(&cache).run()?;
-        if options.recipe.cached_percent > 0 {
+        if options.recipe.cached_percent > 0 || options.reuses {
             World::new(&scenario, Weather::calm(), tracer, &mut tally).sharing(&cache).run()?;
         }
         let storm = Weather::stormy(&scenario, &options.hazards, steps);

@@ -45,6 +45,9 @@ struct Arguments {
     /// Give this share of the commands `cache: true`, and let each seed's runs share a cache
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     cached: u64,
+    /// Let each of a seed's runs reuse the commands that those before it finished
+    #[arg(long)]
+    reuse: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -79,7 +82,7 @@ impl Arguments {
         let mut options =
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
-        options.recipe.cached_percent = self.cached;
+        (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));
         options

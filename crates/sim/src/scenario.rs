@@ -96,6 +96,8 @@ pub struct Options {
     /// Each seed meets some of these.
     pub hazards: BTreeSet<Hazard>,
     pub plant: Option<Plant>,
+    /// Whether its runs have `--reuse`.
+    pub reuses: bool,
     /// Whether any stream data may arrive out of order. Simulated messages are too small for the core to allow that.
     pub overtaking: bool,
     /// How often the stormy run is repeated with one of its messages mangled.
@@ -109,6 +111,7 @@ impl Default for Options {
             program: None,
             hazards: Hazard::value_variants().iter().copied().collect(),
             plant: None,
+            reuses: false,
             overtaking: false,
             mangled_runs: 0,
         }
@@ -141,6 +144,8 @@ pub struct Scenario {
     pub settings: Settings,
     pub timing: Timing,
     pub plant: Option<Plant>,
+    /// Whether its runs have `--reuse`.
+    pub reuses: bool,
 }
 
 impl Scenario {
@@ -179,7 +184,20 @@ impl Scenario {
         if keep_going {
             program.keep_going();
         }
-        Ok(Self { seed, program, arguments, inputs, lets, settings, timing, plant: options.plant })
+        if options.reuses {
+            program.reuse();
+        }
+        Ok(Self {
+            seed,
+            program,
+            arguments,
+            inputs,
+            lets,
+            settings,
+            timing,
+            plant: options.plant,
+            reuses: options.reuses,
+        })
     }
 }
 

@@ -47,6 +47,17 @@ fn they_hold_with_a_cache_that_hits_and_loses_entries() {
 }
 
 #[test]
+fn they_hold_when_runs_reuse_earlier_ones() {
+    let (options, mut hits) = (Options { reuses: true, ..Options::default() }, 0);
+    for seed in 0..SEEDS / 4 {
+        let verdict = simulate(seed, &options, None);
+        assert_eq!(verdict.failure, None, "replay with --seed {seed} --reuse");
+        hits += verdict.tally.get("cache hits").unwrap_or(&0);
+    }
+    assert!(hits > 0);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
         let lines = RefCell::new(Vec::new());

@@ -31,6 +31,7 @@ pub use builtins::register;
 pub use error::Error;
 pub use leftovers::{discard_staging, is_unborn};
 pub use remote::{LOCAL_STATE_VARIABLE, Tenure, local_folder};
+pub use sinks::stored::StoredStream;
 pub use sinks::{OWN_STDOUT_VARIABLE, mend_own_stdout};
 pub use status::{OutputStatus, outputs, recorded_run, stdout_offset};
 pub use store::{Observer, OutputEvent, Recovered, Store};

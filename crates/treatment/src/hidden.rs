@@ -28,6 +28,7 @@ hidden! {
     Digest "_digest"
     Enter "_enter"
     Evaluate "_evaluate"
+    Extent "_extent"
     Fail "_fail"
     Failure "_failure"
     Failures "_failures"

@@ -21,6 +21,29 @@ pub const DIGEST: Entry = Entry {
     },
 };
 
+pub const EXTENT: Entry = Entry {
+    signature: "_extent<T>(data: Stream<T>) -> Block<String>",
+    doc: "Reads to the end. The engine then gives the length and digest that it has tracked.",
+    start: |_| Ok(Box::new(Swallow { has_ended: false })),
+    cost: Cost::Light,
+    ..DIGEST
+};
+
+struct Swallow {
+    has_ended: bool,
+}
+
+impl Treatment for Swallow {
+    fn wants(&self) -> Want {
+        if self.has_ended { Want::Nothing } else { Want::Input(0) }
+    }
+
+    fn step(&mut self, input: Input, _: &mut Output) -> Result<(), Fault> {
+        self.has_ended = input == Input::End;
+        Ok(())
+    }
+}
+
 /// A file's origin, numbered as they first appear, then its time, and its place in the stream.
 type Dated = (u32, FileTime, u32);
 

@@ -14,6 +14,7 @@ pub(crate) const ALL: &[crate::Entry] = &[
     decompress::GUNZIP,
     decompress::UNZSTD,
     digest::DIGEST,
+    digest::EXTENT,
     sha256::SHA256,
     trial::RANDOM_BYTES,
     trial::XOR,

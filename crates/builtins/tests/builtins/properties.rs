@@ -10,8 +10,8 @@ use offshoot_treatment::Fails;
 use std::collections::{BTreeMap, BTreeSet};
 
 const SEEDS: u64 = 40;
-const UNSAVED: [&str; 9] =
-    ["_digest", "_evaluate", "_fail", "_failure", "_starts", "fold_by", "group_by", "join_by", "sort_by"];
+const UNSAVED: [&str; 10] =
+    ["_digest", "_evaluate", "_extent", "_fail", "_failure", "_starts", "fold_by", "group_by", "join_by", "sort_by"];
 
 fn some_noise(random: &mut Rng, bits_max: u32) -> Vec<u8> {
     let bits = random.u32(0..=bits_max);
@@ -112,6 +112,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("_refile", [&data], FILES).arg(FileHeader::plain("a").to_record()),
         builtin("under", [&files], FILES).arg(text("./to/here")),
         builtin("_item", [&files], FILES),
+        builtin("_extent", [&files], Shape::Block(Type::String)),
         builtin("_digest", [&files], Shape::Block(Type::String)),
         builtin("_digest", [&data], Shape::Block(Type::String)),
         builtin("_content", [&sparse_file(random)], BYTES),

@@ -74,6 +74,9 @@ pub fn resume(
     if options.keep_going != record.options.parse()?.keep_going {
         return Err(Error::invalid("`resume` can't change --keep-going, which decides what a run stores"));
     }
+    if options.reuse.is_some() != record.options.parse()?.reuse.is_some() {
+        return Err(Error::invalid("`resume` can't add --reuse. That is for a new run"));
+    }
     let prepared = Prepared {
         arguments: record.bind_arguments(&program)?,
         record: record.clone(),
@@ -87,6 +90,12 @@ pub fn resume(
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
+    let refused = |Outcome { status, mut message, .. }| {
+        if crate::error::needs_new_run(&message) {
+            message += &format!("\n{}", crate::next_step::after(status, &message, state));
+        }
+        Error { status, ..Error::invalid(message) }
+    };
     let root = successor.take_over(turn.as_ref());
-    ready.run(root.map_err(|ended| Error { status: ended.status, ..Error::invalid(ended.message) })?, state, treatments)
+    ready.run(root.map_err(refused)?, state, treatments)
 }

@@ -49,6 +49,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 
 fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {
     let briefing = args.served.briefing()?;
+    options.reuse.as_deref().map(Record::require).transpose()?;
     let (sources, program) = Sources::read(&args.program, &treatments.detached())?;
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;

@@ -35,6 +35,7 @@ mod contract {
     mod programs;
     mod refusals;
     mod rejections;
+    mod reuse;
     mod rights;
     mod secrets;
     mod steps;

@@ -207,7 +207,8 @@ impl Coordinator {
                 self.tell(from, FromRoot::Secrets { id, values });
             }
             ToRoot::CommandStarted { name, begun } => self.on_command_started(from.id, &name, begun),
-            ToRoot::CommandFinished { id, outcome, exit_code } => {
+            ToRoot::CommandFinished { id, outcome, exit_code, finished } => {
+                finished.into_iter().for_each(|finished| self.outbox.act(Action::Remember(finished)));
                 self.on_command_finished(from.id, id, outcome, exit_code)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),

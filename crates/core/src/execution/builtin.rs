@@ -292,6 +292,10 @@ impl Execution {
     }
 
     fn finish_builtin(&mut self, id: NodeId) {
+        if Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Extent) {
+            let extent = crate::Extent::at(self.streams.pos(self.nodes[id].inputs()[0])).as_input();
+            self.streams.produce(self.nodes[id].outs[0], [Piece::Data(item::to_bytes(&Value::string(extent)))]);
+        }
         let is_sink = self.nodes[id].is_sink();
         let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");
         match treatment.failing() {
@@ -478,7 +482,7 @@ impl Execution {
     fn on_started(&mut self, id: NodeId) {
         self.seek_inputs(id);
         self.keep_items_from_here(id);
-        if Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Digest) {
+        if matches!(Hidden::of(&self.nodes[id].step().node.op), Some(Hidden::Digest | Hidden::Extent)) {
             // Its other reader waits for the digest, so there is no need to find that out from a stall.
             self.streams.set_eager(self.streams.stream_of(self.nodes[id].inputs()[0]), true);
         }

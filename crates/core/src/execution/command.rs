@@ -2,6 +2,7 @@
 
 use super::evaluator::Evaluator;
 use super::recovery::Going;
+use super::remembering::{Memento, identity};
 use super::{NodeId, State};
 use crate::checkpoints::{Cut, End, Pos};
 use crate::execution::Execution;
@@ -74,6 +75,7 @@ pub(crate) struct CommandRun {
     errand: Option<CacheTask>,
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
+    memento: Option<Box<Memento>>,
 }
 
 impl CommandRun {
@@ -126,8 +128,13 @@ impl Execution {
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
         spec.held = spec.once || spec.live || !self.has_turn(id);
         spec.reports_exit = self.is_in_lane(id);
-        if let Some(errand) = &mut spec.errand {
+        let memento = command.may_be_reused().then(|| Memento::new(identity(&spec, &self.needs_around(id))));
+        if let Some(mut errand) = spec.errand.take() {
             (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
+            if errand.task == CacheTask::Reuse {
+                errand.identity = identity(&spec, &errand.needs);
+            }
+            spec.errand = Some(errand);
         }
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
@@ -137,6 +144,7 @@ impl Execution {
             piped,
             errand: spec.errand.as_ref().map(|errand| errand.task),
             is_announced: false,
+            memento,
             id: self.outbox.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
@@ -238,8 +246,11 @@ impl Execution {
             }
         };
         if std::mem::take(&mut run.is_announced) {
-            let id = run.id;
-            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, exit_code });
+            let is_success = outcome == CommandEnding::Succeeded && exit_code == Some(0);
+            let memento =
+                run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
+            let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento)));
+            self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, exit_code, finished });
         }
     }
 
@@ -307,7 +318,12 @@ impl Execution {
     /// It is remembered until it is gone, since `finally` waits for that. Without a name, what it prints is dropped.
     fn stop_command(&mut self, id: u64, name: Option<String>) {
         self.stopped_commands.insert(id, name);
-        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome: CommandEnding::Stopped, exit_code: None });
+        self.outbox.tell_root(ToRoot::CommandFinished {
+            id,
+            outcome: CommandEnding::Stopped,
+            exit_code: None,
+            finished: None,
+        });
         self.outbox.act(Action::Command { id, order: CommandOrder::Stop });
     }
 
@@ -491,6 +507,8 @@ impl Execution {
                     self.report_milestone(id, Milestone::Delivered);
                 }
                 self.command(id).reading[output as usize] = false;
+                let offset = self.streams.head(out).offset;
+                self.command(id).memento.iter_mut().for_each(|it| it.add(output as usize, offset, &pieces));
                 let out = self.nodes[id].outs[output as usize];
                 if self.is_live(id) {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);

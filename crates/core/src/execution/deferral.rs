@@ -19,9 +19,9 @@ impl Execution {
         self.enclosing(id).find(|&node| self.nodes[node].step().contents.has(Contents::DEFERS))
     }
 
-    /// What the nearest hand-off asks for, if the node holds a cached command, whose key covers that.
+    /// What the nearest hand-off asks for, if the node holds a command, whose result may depend on that.
     pub(super) fn needs_around(&self, id: NodeId) -> Option<Needs> {
-        if self.single || !self.nodes[id].step().contents.has(Contents::CACHED) {
+        if self.single || !self.nodes[id].step().contents.has(Contents::COMMAND) {
             return None;
         }
         for node in self.enclosing(id) {

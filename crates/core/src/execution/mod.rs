@@ -28,6 +28,7 @@ mod names;
 mod node;
 mod queueing;
 mod recovery;
+mod remembering;
 mod routing;
 mod scope;
 mod settled;
@@ -140,6 +141,8 @@ pub(crate) struct Execution {
     askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
     has_worked: bool,
+    /// How much more it may tell the root for `--reuse`.
+    allowance_bytes: u64,
 
     /// Root only: the frame of `main`, and later of `finally`.
     main: FrameId,
@@ -187,6 +190,7 @@ impl Execution {
             flush: Flush::default(),
             askers: demand::Askers::default(),
             has_worked: false,
+            allowance_bytes: remembering::FIRST_ALLOWANCE_BYTES,
             main: FrameId::default(),
             staged: BTreeMap::new(),
             unjournalled: Vec::new(),

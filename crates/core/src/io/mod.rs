@@ -1,11 +1,13 @@
 //! Everything that passes between an engine's core and whatever drives it: real sockets and disks, or the simulator.
 
 mod archive;
+mod finished;
 mod job;
 mod report;
 mod settings;
 
 pub use archive::{Archive, Record};
+pub use finished::{Extent, Finished};
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use report::{CommandEnding, EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
@@ -115,6 +117,8 @@ pub enum Action {
     Journal(JournalOrder),
     /// Root only.
     Event(Event),
+    /// Root only: note it in the run's state. It needn't be synced.
+    Remember(Box<Finished>),
     /// Root only: tell the user.
     Advise(String),
     /// Root only: add to the log of this attempt at a command. Attempts count from 1 in each incarnation.

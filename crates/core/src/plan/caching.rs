@@ -8,6 +8,8 @@
 //!
 //! The verdict and the data are outputs of one attempt, so neither is ever committed without the other. The inputs are
 //! digested a second time beside the command, so an entry is filed under what the command was given.
+//!
+//! With `--reuse`, other commands get the same steps, with extents for digests and nothing to keep.
 
 use super::rewrite::{Draft, node};
 use offshoot_graph::{
@@ -29,12 +31,35 @@ struct Cached<'a> {
     add_graph: &'a mut dyn FnMut(Graph) -> GraphId,
 }
 
-/// A command that misses runs at `place`.
-pub(super) fn expand(draft: &mut Draft, variables: u32, place: &Place, add_graph: &mut dyn FnMut(Graph) -> GraphId) {
+/// For each wire, whether it is made from a sink's result.
+pub(super) fn follow_sinks(graph: &Graph, has_sink: impl Fn(&Op) -> bool) -> Vec<bool> {
+    let mut follows = vec![false; graph.wires.len()];
+    for node in &graph.nodes {
+        let does = has_sink(&node.op) || super::reads(node).any(|wire| follows[wire as usize]);
+        node.outputs.iter().for_each(|&wire| follows[wire as usize] = does);
+    }
+    follows
+}
+
+/// Whether what a step waits for may have changed the world outside, so that nothing in it is reused.
+pub(super) fn waits_for_effects(node: &Node, follows_sink: impl Fn(WireId) -> bool) -> bool {
+    !node.blocks.is_empty() || node.inputs.iter().any(|&wire| follows_sink(wire))
+}
+
+/// A command that misses runs at `place`. `may_reuse` is asked about each that [`Command::is_reused`].
+pub(super) fn expand(
+    draft: &mut Draft,
+    variables: u32,
+    place: &Place,
+    may_reuse: impl Fn(&Node) -> bool,
+    add_graph: &mut dyn FnMut(Graph) -> GraphId,
+) {
     let (counts, graph) = (draft.reader_counts(), &mut draft.graph);
     for step in std::mem::take(&mut graph.nodes) {
         let mut command = match &step.op {
-            Op::Command(command) if command.has(CommandOption::Cache) => (**command).clone(),
+            Op::Command(command) if command.has(CommandOption::Cache) || (command.is_reused && may_reuse(&step)) => {
+                Command { is_reused: false, ..(**command).clone() }
+            }
             _ => {
                 graph.nodes.push(step);
                 continue;
@@ -81,7 +106,13 @@ impl Cached<'_> {
     fn add_steps(&mut self, graph: &mut Graph, step: &Node, args: Vec<Expr>, variables: u32, place: &Place) {
         let digests = self.add_digests(graph, &step.inputs);
         let hit = add_wires(graph, &self.outputs[..=STATUS]);
-        let fetch = self.scope(graph, self.errand(CacheTask::Fetch), Place::Root, &digests, &hit);
+        let fetch = self.scope(
+            graph,
+            self.errand(if self.is_cached() { CacheTask::Fetch } else { CacheTask::Reuse }),
+            Place::Root,
+            &digests,
+            &hit,
+        );
         graph.nodes.push(Node { blocks: step.blocks.clone(), args: args.clone(), ..fetch });
 
         let (mut ran, mut joins) = (step.outputs.clone(), Vec::new());
@@ -95,6 +126,11 @@ impl Cached<'_> {
         let blocks = [&step.blocks[..], &[hit[STATUS]]].concat();
         graph.nodes.push(Node { blocks, args, ..node("", choice, &step.inputs, &ran) });
         graph.nodes.extend(joins);
+    }
+
+    /// Otherwise it is reused.
+    fn is_cached(&self) -> bool {
+        self.command.has(CommandOption::Cache)
     }
 
     /// The only status that is cached.
@@ -119,18 +155,20 @@ impl Cached<'_> {
         let outputs = add_wires(&mut graph, &self.outputs);
         let run = self.scope(&graph, self.command.clone(), place.clone(), &inputs, &outputs);
         graph.nodes.push(run);
-        let mut kept = self.add_digests(&mut graph, &inputs);
-        kept.extend((0..=STATUS).filter(|&port| port == STATUS || self.read[port]).map(|port| outputs[port]));
-        let unread = add_wires(&mut graph, &self.outputs[..=STATUS]);
-        let keep = self.scope(&graph, self.errand(CacheTask::Keep), Place::Root, &kept, &unread);
-        graph.nodes.push(keep);
+        if self.is_cached() {
+            let mut kept = self.add_digests(&mut graph, &inputs);
+            kept.extend((0..=STATUS).filter(|&port| port == STATUS || self.read[port]).map(|port| outputs[port]));
+            let unread = add_wires(&mut graph, &self.outputs[..=STATUS]);
+            let keep = self.scope(&graph, self.errand(CacheTask::Keep), Place::Root, &kept, &unread);
+            graph.nodes.push(keep);
+        }
         (self.add_graph)(Graph { outputs, ..graph })
     }
 
     fn add_digests(&self, graph: &mut Graph, inputs: &[WireId]) -> Vec<WireId> {
         let digests = add_wires(graph, &vec![Shape::Block(Type::String); inputs.len()]);
-        let digest =
-            |(&input, &digest): (&WireId, &WireId)| node(&self.label, Hidden::Digest.op(), &[input], &[digest]);
+        let op = if self.is_cached() { Hidden::Digest } else { Hidden::Extent };
+        let digest = |(&input, &digest): (&WireId, &WireId)| node(&self.label, op.op(), &[input], &[digest]);
         graph.nodes.extend(inputs.iter().zip(&digests).map(digest));
         digests
     }
@@ -138,7 +176,8 @@ impl Cached<'_> {
     fn errand(&self, task: CacheTask) -> Command {
         let (mut command, steps) = (self.command.clone(), self.command.steps.clone());
         command.options.retain(|option, _| option.row().keyed);
-        let errand = CacheErrand { task, outputs: self.read, steps, name: String::new(), needs: None };
+        let errand =
+            CacheErrand { task, outputs: self.read, steps, name: String::new(), needs: None, identity: [0; 32] };
         Command { errand: Some(errand), on_failure: OnFailure::EndRun, ..command }
     }
 

@@ -152,7 +152,7 @@ impl<'a> Inventory<'a> {
                 // Its failure is then part of its output, and one attempt may fail where the next doesn't.
                 .with(Contents::UNREPEATABLE, command.on_failure == OnFailure::KeepGoing)
                 // A hit may be followed by a miss.
-                .with(Contents::UNREPEATABLE.with(Contents::CACHED, true), command.is_cached())
+                .with(Contents::UNREPEATABLE.with(Contents::CACHED, true), command.is_cached() || command.is_reused)
                 .with(Contents::ONCE, command.has(Once))
                 .with(Contents::CLAIMED_ON_INPUT, command.has(Once) && !self.is_interactive)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)

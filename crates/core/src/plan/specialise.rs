@@ -27,6 +27,8 @@ struct Context {
     is_copier: bool,
     /// Whether the nearest hand-off around it waits for a miss.
     is_deferred: bool,
+    /// Whether no command in it is reused, because of what it waits for or what chose it.
+    runs_afresh: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +50,7 @@ struct Demand {
     stays: bool,
     setback: Setback,
     nondeterministic_outside: bool,
+    follows_sink: bool,
     /// Whether a command or a sink depends on it, and not only a `try` that watches it for a failure.
     heeded: bool,
 }
@@ -213,7 +216,10 @@ impl Planner<'_> {
         draft.drop_unread_guards();
         if !self.cache_graphs.contains(&id) {
             let place = if context.is_deferred { Place::Deferred } else { Place::Here };
-            caching::expand(&mut draft, variables, &place, &mut |graph| self.add_cache_graph(graph));
+            let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
+            let may_reuse =
+                |node: &Node| !context.runs_afresh && !caching::waits_for_effects(node, |wire| follows[wire as usize]);
+            caching::expand(&mut draft, variables, &place, may_reuse, &mut |graph| self.add_cache_graph(graph));
         }
         draft.separate_ports();
         let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
@@ -261,6 +267,8 @@ impl Planner<'_> {
         {
             demand.setback = setback;
         }
+        let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
+        demands.iter_mut().zip(follows).for_each(|(demand, follows)| demand.follows_sink = follows);
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
@@ -345,6 +353,10 @@ impl Planner<'_> {
                 outputs: uses,
                 is_copier: false,
                 is_deferred: defers.unwrap_or(outer.is_deferred),
+                runs_afresh: contents.has(Contents::CACHED)
+                    && (outer.runs_afresh
+                        || (blanket && matches!(node.op, Op::If { .. }))
+                        || caching::waits_for_effects(&node, |wire| demands[wire as usize].follows_sink)),
             };
             self.plan_bodies(&mut node, context, wires);
         }

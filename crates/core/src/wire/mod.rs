@@ -244,7 +244,7 @@ pub(crate) struct Place {
     pub name: String,
     /// The numbers of the enclosing items, outermost first.
     pub items: Vec<u64>,
-    /// What the nearest hand-off asks for, if the graph holds a cached command.
+    /// What the nearest hand-off asks for, if the graph holds a command.
     pub needs: Option<Needs>,
 }
 
@@ -424,6 +424,7 @@ pub(crate) enum ToRoot {
         id: u64,
         outcome: CommandEnding,
         exit_code: Option<i64>,
+        finished: Option<Box<crate::Finished>>,
     },
     Log {
         id: u64,

@@ -1,7 +1,7 @@
 //! Puts a root together, and takes it apart in the order that leaves nothing behind.
 
 use super::control::Control;
-use super::events::{EventFile, Events, Line};
+use super::events::{EventFile, Line};
 use super::logs::{LogWriter, Printed};
 use super::records::Records;
 use super::tenure::{Loss, Watch};
@@ -36,6 +36,8 @@ pub struct Live {
     secrets: Vec<bytes::Bytes>,
     is_served: bool,
     has_finally: bool,
+    /// Commands' outputs may then hold one, so a success leaves none in the state.
+    has_secrets: bool,
     past: Option<PastFile>,
 }
 
@@ -73,7 +75,7 @@ impl Live {
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let past = launch.past.filter(|_| forecast.can_learn());
         past.iter().for_each(|past| forecast.recall(past.load()));
-        let cache = open_cache(launch.cache, &folder, &driver, &root.events);
+        let cache = open_cache(launch.cache, &folder, &driver, root);
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup {
             me,
@@ -85,7 +87,7 @@ impl Live {
         };
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
         let secrets = Vec::from_iter(launch.secrets.values().cloned());
-        let has_finally = program.finally.is_some();
+        let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
         let run = Run {
             program,
             arguments,
@@ -108,13 +110,24 @@ impl Live {
         offshoot_run::Ending::forget(&root.state);
         let ports = Ports::new(cache, client, root.events.clone(), journal, log);
         Ok((
-            Self { driver, local, control, writers, tenure, secrets, is_served: launch.is_served, has_finally, past },
+            Self {
+                driver,
+                local,
+                control,
+                writers,
+                tenure,
+                secrets,
+                is_served: launch.is_served,
+                has_finally,
+                has_secrets,
+                past,
+            },
             Wiring { core, network, runner, root: Some(ports) },
         ))
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers, tenure, secrets, is_served, has_finally, past } = self;
+        let Self { driver, local, control, writers, tenure, secrets, is_served, has_finally, has_secrets, past } = self;
         let (signalled, store) = (driver.clone(), root.store());
         root.process.on_stop_signal(move |stop| {
             if signalled.has_ended() {
@@ -145,7 +158,7 @@ impl Live {
             .runtime()
             .block_on(async { tokio::join!(runner.shutdown(loss.is_none()), engines, control.close()) });
         drop(local);
-        cache.close();
+        cache.close(outcome.status != Status::Succeeded || !has_secrets);
         let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
         if let Some(Err(error)) = past.zip(core.experience(is_whole)).map(|(file, past)| file.save(past)) {
             crate::warn(format!("cannot keep this run's durations in the cache: {error}"));
@@ -231,14 +244,14 @@ fn conclude(driver: &Driver, store: &Arc<Store>, tenure: &Watch, id: u64, health
     }
 }
 
-fn open_cache(settings: offshoot_cache::Settings, scratch: &Path, driver: &Driver, events: &Events) -> Desk {
-    let (driver, events) = (driver.clone(), events.clone());
+fn open_cache(settings: offshoot_cache::Settings, scratch: &Path, driver: &Driver, root: &Root) -> Desk {
+    let (driver, events) = (driver.clone(), root.events.clone());
     let hooks = Hooks {
         event: Box::new(move |id, event| driver.hand_in([Input::Command { id, event }])),
         missed: Box::new(move |name, reason| events.add(Line::CacheMissed { name, reason })),
         warn: crate::warn,
     };
-    Desk::new(settings, scratch.into(), hooks)
+    Desk::new(settings, &root.state, scratch.into(), hooks)
 }
 
 /// Neither the client nor a local orchestrator does anything before the first order.

@@ -12,6 +12,8 @@ pub enum CacheTask {
     Fetch,
     /// Its inputs are those digests, then each output that is read, and last the status. It never fails.
     Keep,
+    /// Like `Fetch`, from the run that `--reuse` names. Its inputs are the extents of the command's.
+    Reuse,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,10 +23,12 @@ pub struct CacheErrand {
     pub outputs: [bool; 3],
     /// The names of the command's steps, if it has any.
     pub steps: Vec<String>,
-    /// The command's name. This and the next are known only when it starts.
+    /// The command's name. This and the rest are known only when it starts.
     pub name: String,
     /// What the nearest hand-off around it asks for.
     pub needs: Option<Needs>,
+    /// For `Reuse`: a digest of all that the program gives the command but its inputs.
+    pub identity: [u8; 32],
 }
 
 impl CacheErrand {

@@ -33,6 +33,8 @@ pub struct Command {
     pub kept_form: FileForm,
     /// Never written by the compiler: it only asks the cache about the command that the rest describes.
     pub errand: Option<CacheErrand>,
+    /// Nor is this: see [`crate::Program::reuse`].
+    pub is_reused: bool,
 }
 
 /// What becomes of a command that fails, after its retries.
@@ -60,6 +62,14 @@ impl Command {
     /// Whether it has `cache: true`, or is an errand for one that has.
     pub fn is_cached(&self) -> bool {
         self.has(CommandOption::Cache) || self.errand.is_some()
+    }
+
+    /// Whether `--reuse` could take its result. One with no input may depend on the outside, and a run's state has no
+    /// trace of a secret.
+    pub fn may_be_reused(&self) -> bool {
+        let has_input = self.options.keys().any(|option| option.row().kind.is_input());
+        let is_effect = self.has(CommandOption::Once) || self.has(CommandOption::Live);
+        has_input && !is_effect && !self.is_cached() && self.secrets.is_empty()
     }
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
@@ -145,6 +155,7 @@ mod tests {
             on_failure: OnFailure::EndRun,
             kept_form: FileForm::default(),
             errand: None,
+            is_reused: false,
         };
         command.specify(|expr| crate::eval(expr, &[], 1000))
     }

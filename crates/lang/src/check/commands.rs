@@ -41,6 +41,7 @@ impl Checker<'_> {
             on_failure: OnFailure::EndRun,
             kept_form: Default::default(),
             errand: None,
+            is_reused: false,
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
         let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());

@@ -7,7 +7,7 @@ use crate::check::{Check, Failure};
 use crate::oracle::History;
 use crate::script::Script;
 use bytes::Bytes;
-use offshoot_core::{CommandOrder, EngineId, Input, Time};
+use offshoot_core::{CommandOrder, EngineId, Finished, Input, Time};
 use offshoot_graph::{
     CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, Value, item,
 };
@@ -20,7 +20,7 @@ const EVICTED_PERCENT: u64 = 25;
 /// For each piece.
 const VANISHING_PERCENT: u64 = 3;
 
-/// A command's name, and the digests of its inputs.
+/// A command's name or identity, and the digests of its inputs.
 type Key = (String, Vec<Bytes>);
 type Pieces = VecDeque<(usize, Piece)>;
 
@@ -49,7 +49,12 @@ pub struct Errand {
 
 impl Errand {
     fn new(spec: &CommandSpec, about: CacheErrand) -> Self {
-        let key = (Script::parse(&spec.argv).name, vec![Bytes::new(); spec.inputs().len()]);
+        let name = if about.task == CacheTask::Reuse {
+            format!("{:?}", about.identity)
+        } else {
+            Script::parse(&spec.argv).name
+        };
+        let key = (name, vec![Bytes::new(); spec.inputs().len()]);
         let kept =
             if about.task == CacheTask::Keep { about.outputs.iter().filter(|read| **read).count() + 1 } else { 0 };
         let (open_inputs, (has_succeeded, pieces, is_hit, requests, events_at)) =
@@ -109,7 +114,7 @@ impl World<'_> {
         }
         if errand.open_inputs == 0 && events.is_empty() {
             let outcome = match errand.about.task {
-                CacheTask::Fetch => self.fetch(&mut errand, &mut events),
+                CacheTask::Fetch | CacheTask::Reuse => self.fetch(&mut errand, &mut events),
                 CacheTask::Keep => Some(self.keep(&mut errand)),
             };
             events.extend(outcome.map(CommandEvent::Finished));
@@ -148,6 +153,18 @@ impl World<'_> {
             events.push(event);
         }
         errand.pieces.is_empty().then_some(CommandOutcome::Accepted(0))
+    }
+
+    /// Only small outputs can be found again here.
+    pub(super) fn remember(&mut self, Finished { identity, inputs, outputs }: Finished) {
+        let key = (format!("{identity:?}"), inputs.into_iter().map(|it| item::to_bytes(&Value::string(it))).collect());
+        let outputs: Option<Vec<_>> = outputs.into_iter().map(|(_, small)| small).collect();
+        if let Some(outputs) = outputs.filter(|_| self.scenario.reuses) {
+            let pieces = (0..).zip(outputs).flat_map(|(output, pieces)| pieces.into_iter().map(move |it| (output, it)));
+            let mut content = self.cache.0.borrow_mut();
+            content.entries.insert(key, pieces.collect());
+            content.history.extend(self.history.clone().into_iter().filter(|(name, _)| !self.once.contains(name)));
+        }
     }
 
     fn keep(&mut self, errand: &mut Errand) -> CommandOutcome {

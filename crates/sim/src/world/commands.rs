@@ -34,6 +34,7 @@ impl World<'_> {
 
     fn spawn(&mut self, engine: EngineId, id: u64, spec: &CommandSpec) -> Checked {
         let script = Script::parse(&spec.argv);
+        self.once.extend((spec.once || spec.live).then(|| script.name.clone()));
         self.history.entry(script.name.clone()).or_default();
         let command = Command::new(spec, script, &mut self.dice);
         self.machine(engine).commands.insert(id, command);

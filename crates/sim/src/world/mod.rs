@@ -83,6 +83,8 @@ pub struct World<'a> {
     record: Record,
     effort: Effort,
     history: History,
+    /// The names of the `once` commands among those, which each run starts afresh.
+    once: BTreeSet<String>,
     leases: Leases,
     /// When data last moved or a fault last healed, which may be yet to come.
     progress_at: Time,
@@ -118,6 +120,7 @@ impl<'a> World<'a> {
             phase: Phase::Down,
             lingering: BTreeSet::new(),
             history: History::new(),
+            once: BTreeSet::new(),
             leases: Leases::new(scenario.settings.lease),
             progress_at: Time::ZERO,
             length: None,

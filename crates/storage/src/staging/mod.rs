@@ -7,5 +7,5 @@ mod staged;
 
 pub use area::{Areas, first_area, hidden_name, stem_of};
 pub use label::{GROWING, Label, Occupant, occupant};
-pub use segmented::{Segmented, Segments, trimmed_below};
+pub use segmented::{Segmented, Segments, read_segments, trimmed_below};
 pub use staged::{LockedFile, Staged};

@@ -39,6 +39,29 @@ pub fn trimmed_below(state_folder: &Path, sink: u64, len: u64) -> Result<u64> {
     Ok(if kept.is_empty() { whole_segments } else { kept.start.min(whole_segments) })
 }
 
+/// `open` is the segment that was last read, by its number.
+pub fn read_segments(path: &Path, open: &mut Option<(u64, File)>, offset: u64, length: usize) -> Result<Vec<u8>> {
+    let mut data = Vec::new();
+    for (index, range) in split(offset..offset + length as u64) {
+        if open.as_ref().is_none_or(|(known, _)| *known != index) {
+            *open = found(File::open(path.join(index.to_string()))).cant("read", path)?.map(|file| (index, file));
+        }
+        let Some((_, file)) = open else { break };
+        let wanted = (range.end - range.start) as usize;
+        let part = read_at(file, range.start, wanted).cant("read", path)?;
+        let is_short = part.len() < wanted;
+        if data.is_empty() {
+            data = part
+        } else {
+            data.extend(part)
+        }
+        if is_short {
+            break;
+        }
+    }
+    Ok(data)
+}
+
 /// Reads and trims the segments, which may be written at the same time.
 pub struct Segments {
     folder: Arc<Folder>,
@@ -58,25 +81,7 @@ impl Segments {
 
     /// Fewer bytes than `length` mean that the rest is missing.
     pub fn read(&mut self, offset: u64, length: usize) -> Result<Vec<u8>> {
-        let mut data = Vec::new();
-        for (index, range) in split(offset..offset + length as u64) {
-            if self.open.as_ref().is_none_or(|(open, _)| *open != index) {
-                self.open = found(File::open(self.segment(index))).cant("read", &self.path)?.map(|file| (index, file));
-            }
-            let Some((_, file)) = &self.open else { break };
-            let wanted = (range.end - range.start) as usize;
-            let part = read_at(file, range.start, wanted).cant("read", &self.path)?;
-            let is_short = part.len() < wanted;
-            if data.is_empty() {
-                data = part
-            } else {
-                data.extend(part)
-            }
-            if is_short {
-                break;
-            }
-        }
-        Ok(data)
+        read_segments(&self.path, &mut self.open, offset, length)
     }
 
     /// Removes the segments that publishing `range` has finished with.

@@ -1,0 +1,38 @@
+//! The one command that fits a run which hasn't succeeded.
+
+use crate::shell_word;
+use offshoot_core::Status;
+use offshoot_run::Record;
+use std::path::Path;
+
+pub fn after(status: Status, message: &str, state: &Path) -> String {
+    let resume = format!("To carry on: offshoot resume {}", shell_word(state));
+    let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`"));
+    match again {
+        Some((name, _)) => format!("{resume} --again {}", shell_word(name.as_ref())),
+        None if status == Status::Diverged || crate::error::needs_new_run(message) => {
+            new_run(state).map(|command| format!("To run what is left or has changed: {command}")).unwrap_or_default()
+        }
+        None => resume,
+    }
+}
+
+/// With the same program, parameters and options.
+fn new_run(state: &Path) -> Option<String> {
+    let record = Record::read(state).ok()??;
+    let (here, options) = (std::env::current_dir().ok()?, record.latest_options(state).ok()?);
+    let is_here = here == record.working_directory;
+    let earlier = if is_here || offshoot_run::folder::local(state) != state { state.into() } else { here.join(state) };
+    let word = |text: &String| shell_word(text.as_ref());
+    let pair = |pair: &String| {
+        pair.split_once('=').map_or(word(pair), |(name, value)| match value.strip_prefix('-') {
+            Some(_) => format!("{name}={}", word(&value.into()).replacen("./", "", 1)),
+            None => format!("{name}={}", word(&value.into())),
+        })
+    };
+    let options = options.words().filter(|option| !option.starts_with("--reuse="));
+    let pairs = record.arguments.iter().cloned().chain(options).map(|it| pair(&it));
+    let words: Vec<_> = [word(&record.sources.main)].into_iter().chain(pairs).collect();
+    let change = if is_here { String::new() } else { format!("cd {} && ", shell_word(&record.working_directory)) };
+    Some(format!("{change}offshoot run {} --reuse {}", words.join(" "), shell_word(&earlier)))
+}

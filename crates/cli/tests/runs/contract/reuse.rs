@@ -1,0 +1,122 @@
+//! `run --reuse`: only what failed or changed runs.
+
+use crate::support::*;
+use std::fs;
+
+/// The build's output is too large to be noted, and has time to be settled while the tests run.
+const BUILD_AND_TEST: &str = r#"treatment main() {
+    let build = sh('''tally build; sleep 1; date +%N >id; yes "$(cat src id)" | head -c 1000000 >app''',
+        files: read_files("src"), keep: ["app", "id"]) on engine()
+    build.files | write_files("built")
+    read_files("tests/*") | each(test => {
+        exec(["sh", test.path], files: concat(build.files, test)) on pool(size: 3) | write("reports/{test.path}")
+    }, width: 3, keep_going: true)
+}"#;
+
+/// Fails once the build is settled and the other tests have passed.
+fn first_run(folder: &Folder) -> Ended {
+    folder.write("src", "one");
+    ["a", "b"]
+        .iter()
+        .for_each(|name| folder.write(&format!("tests/{name}"), format!("tally {name} >&2; cat id; date +%N")));
+    folder.write("tests/c", "hold c; exit 1");
+    let mut run = folder.start(BUILD_AND_TEST, "");
+    run.until("two tests had passed", |events| events.is_complete("reports/a") && events.is_complete("reports/b"));
+    folder.release("c");
+    run.ends("failed")
+}
+
+fn tallies(folder: &Folder) -> [usize; 3] {
+    ["build", "a", "b"].map(|name| folder.tally(name))
+}
+
+#[test]
+fn a_mended_test_runs_alone_on_the_old_build_however_many_tries_it_takes() {
+    let folder = Folder::new();
+    let first = first_run(&folder);
+    let (id, report) = (folder.text("built/id"), folder.text("reports/a"));
+    folder.write("tests/c", "exit 2");
+    let second = folder.start(BUILD_AND_TEST, &format!("--reuse {}", first.state)).ends("failed");
+    ["built", "reports"].iter().for_each(|name| fs::remove_dir_all(folder.path(name)).unwrap());
+    folder.write("tests/c", "cat id");
+    let third = folder.run(BUILD_AND_TEST, &format!("--reuse {}", second.state));
+    assert_eq!((tallies(&folder), folder.text("reports/a"), folder.text("reports/c")), ([1, 1, 1], report, id));
+    assert_eq!(folder.read("built/app").len(), 1_000_000);
+    assert_eq!(folder.status(&third.state)["cache"]["hits"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn a_changed_source_or_a_damaged_copy_runs_the_build_and_all_that_reads_it() {
+    let damage_copies = |folder: &Folder, state: &str| {
+        let copies = folder.files(&format!("{state}/data")).into_iter().map(|name| format!("{state}/data/{name}"));
+        for name in copies.filter(|name| folder.read(name).len() > 500_000) {
+            let mut bytes = folder.read(&name);
+            bytes[400_000] ^= 1;
+            folder.write(&name, bytes);
+        }
+    };
+    for change in [|folder: &Folder, _: &str| folder.write("src", "two"), damage_copies] {
+        let folder = Folder::new();
+        let first = first_run(&folder);
+        folder.write("tests/c", "true");
+        change(&folder, &first.state);
+        folder.run(BUILD_AND_TEST, &format!("--reuse {}", first.state));
+        assert!(tallies(&folder) == [2, 2, 2] && folder.text("reports/a").starts_with(&folder.text("built/id")));
+    }
+}
+
+#[test]
+fn what_may_rest_on_the_outside_or_differs_runs_again() {
+    const CALL: &str = r#"sh('''cat; tally it'''"#;
+    let same = |body: &'static str| (body, body);
+    let cases = [
+        (1, same("x | CALL)")),
+        (1, ("x | CALL) on engine()", "let moved = { x | CALL, retries: 2) } on engine()")),
+        (1, same("sh('''echo same''') | CALL)")),
+        (2, same("sh('''date +%N''') | CALL)")),
+        (2, same("CALL)")),
+        (2, same("x | CALL, once: true)")),
+        (2, same("x | sh('''cat; tally it; exit 1''', check: false)")),
+        (2, same("x | CALL, after: [sh('''true''')]) on engine()")),
+        (2, same("let saved = x | write(\"out\")\n\"{saved}\" | bytes() | CALL)")),
+        (2, same("if sh('''true''').status == 0 { x | CALL) | write(\"out\") }")),
+        (2, same("sh('''echo y''') | lines() | each(y => if y == \"y\" { x | CALL) | write(\"out\") })")),
+        (2, ("x | CALL)", "x | xor(1) | CALL)")),
+        (2, ("x | CALL, env: { A: 1 })", "x | CALL, env: { A: 2 })")),
+        (2, ("x | CALL) on engine(cpus: 1)", "x | CALL) on engine()")),
+        (2, ("x | CALL)", "x | CALL) | write(\"out\")")),
+    ];
+    for (runs, (first, second)) in cases {
+        let folder = Folder::new();
+        let body = |body: &str| format!("let x = \"x\" | bytes()\n{}", body.replace("CALL", CALL));
+        let earlier = folder.start_body(&body(first), "").succeeds();
+        folder.start_body(&body(second), &format!("--reuse {}", earlier.state)).succeeds();
+        assert_eq!(folder.tally("it"), runs, "{second}");
+    }
+}
+
+#[test]
+fn a_folder_that_holds_no_run_is_refused() {
+    Folder::new().start_body("", "--reuse nowhere").ends("invalid").assert_says("holds no run");
+}
+
+#[test]
+fn a_failed_run_prints_a_command_that_works() {
+    let follow = |folder: &Folder, stderr: &str| {
+        let (_, command) = stderr.trim_end().rsplit_once(": offshoot ").unwrap();
+        let script = format!("\"$0\" {command}");
+        assert!(
+            folder.command("sh").args(["-c", &script]).arg(crate::places::binary()).status().unwrap().success(),
+            "{stderr}"
+        );
+    };
+    let folder = Folder::new();
+    let failed =
+        folder.start_body("let deploy = sh('''test \"$(tally deploy)\" = 2''', once: true)", "").ends("failed");
+    follow(&folder, &failed.stderr);
+
+    let first = first_run(&folder);
+    folder.write("tests/c", "true");
+    follow(&folder, &folder.resume(&first.state, "").exits().stderr);
+    assert_eq!(tallies(&folder), [1, 1, 1]);
+}
