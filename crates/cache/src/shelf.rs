@@ -81,7 +81,12 @@ impl Shelf {
     /// A file to fill, and then to [`Self::put`]. `scratch` is a local folder.
     pub fn begin(&self, scratch: &Path) -> io::Result<NamedTempFile> {
         let Self::Folder(folder) = self else { return NamedTempFile::new_in(scratch) };
-        offshoot_filetree::mark_own(folder)?;
+        // It keeps the results out of the project's commits.
+        let ignore_file = folder.join(".gitignore");
+        if !ignore_file.exists() {
+            offshoot_filetree::mark_own(folder)?;
+            fs::write(ignore_file, "*\n")?;
+        }
         NamedTempFile::with_prefix_in(UNFINISHED, folder)
     }
 

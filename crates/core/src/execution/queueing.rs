@@ -10,8 +10,8 @@ impl Execution {
     pub(super) fn item_with_all_commands_in(&self, mut id: NodeId) -> Option<(NodeId, u64)> {
         let Op::Scope { body, .. } = self.nodes[id].step().node.op else { return None };
         let holds = |plan: &Plan, kind| plan.steps.iter().filter(|step| step.contents.has(kind)).count();
-        let defers = self.nodes[id].step().contents.has(Contents::DEFERS);
-        if defers
+        // A hit would give its output while it is queued.
+        if self.nodes[id].step().contents.has(Contents::CACHED)
             || holds(&self.plans[&body], Contents::HAND_OFF) > 0
             || holds(&self.plans[&body], Contents::COMMAND) == 0
         {
