@@ -31,7 +31,7 @@ enum Note {
 /// Writes on a thread of its own, which is started for the first note.
 pub struct Notebook {
     folder: PathBuf,
-    writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<io::Result<()>>)>,
+    writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<()>)>,
     bytes: usize,
 }
 
@@ -51,7 +51,8 @@ impl Notebook {
         self.bytes += encoded.len();
         if self.writer.is_none() {
             let (folder, (sender, notes)) = (self.folder.clone(), mpsc::channel());
-            self.writer = std::thread::Builder::new().spawn(move || write(&folder, notes)).ok().map(|it| (sender, it));
+            self.writer =
+                std::thread::Builder::new().spawn(move || _ = write(&folder, notes)).ok().map(|it| (sender, it));
         }
         _ = self.writer.as_ref().map(|(sender, _)| sender.send(encoded));
     }
