@@ -1,0 +1,54 @@
+# Keeping a pool's engines busy
+
+**Problem.** An engine fetched, worked and sent in turn. `busy.flow`, whose work takes as long as its transfer, took 3.0
+times its floor. Each item also cost three round trips: 200 tiny commands on a pool of four, 70 ms from the root, took 11.2 s.
+
+## Lanes
+
+The owner could have granted each start, and sent only the input ahead. That still costs a round trip for each item, or
+3.5 s for those 200. So the engine passes the turn itself: a *lane* is a slot with a queue, and the owner only hears
+afterwards. A pool has at most `slots` lanes on an engine and `width` in all, so neither limit needs a message.
+
+| Rule | Why |
+|---|---|
+| The turn passes when the process exits | A command's step ends only when its files have been read, which is at the link's pace. |
+| A queued item takes its input only when the one before has all of its own | Sharing the link would make the first item wait twice as long. |
+| 0.3 s of work is queued, from 1 to 16 items | It needs no measure of the round trip, and long items are never more than one deep. |
+| A lane's items are in rising order | A later item may be stuck until an earlier one is joined. |
+| Only the engine decides whether a recalled item is still queued | Its turn may have come, and it may be a `once` command. |
+| A command that is needed again after its turn goes back to the owner, and then has a lane to itself | Its slot may be held by a later item that waits for it. |
+| `each` begins items beyond its width only if all its commands are in one pool | Otherwise nothing would keep the others to `width`. |
+
+What failed: the first version recalled items freely, and the simulator found bytes made again in runs with no fault. A
+queued item's input had been let go once it was sent, and its checkpoints had reached the owner. Now its inputs are
+retained, it is recalled only if they are whole, and it gives no output or checkpoint until its turn. An input that goes
+round the owner can't be retained there, so such an item isn't queued. It still frees its slot early.
+
+| Case | Before | After |
+|---|---|---|
+| 200 commands of 5 ms, pool of four, 35 ms each way, on the simulator's clock | 12.0 to 12.7 s, when no item is begun beyond the width | 0.72 to 0.73 s |
+| `busy.flow`, 384 MB, 100 Mbit/s, four workers | 3.0 | 1.38, 1.38 and 1.42 |
+
+The first row is twelve seeds each. Its "before" is today's code with a second command in the body, which turns the rule
+off. So nearly all of that gain needs both the queue and the extra items. Wall times here are from a machine with a load of
+80 or more on 32 cores. Of the 10.6 s that `busy.flow` takes, 1.3 pass before the second items start, and the rest follow about
+0.75 s apart, against 0.64 at the link's rate. Why they fall behind wasn't found.
+
+## Workers
+
+200 items of 50 ms, by a program that takes 5 s to start, took 172 s on six engines. With `worker: true` they took 7.0 s
+twice, in a debug build. With one engine killed, 202 items were answered, in 11 s, since its replacement starts a worker too.
+
+A worker is all in the runner. To the core each item is an ordinary command, so attempts, logs, `try` and queueing need
+nothing new. A bare line each way was rejected: one stray `print` would shift every later answer to the wrong item, in
+silence. So an answer repeats a random `id`, and every other line is the log.
+
+## Stragglers
+
+With `duplicate: true`, `straggler.flow` took 7.3 s and ran 37 commands for 36 items, against 30 s. A frozen engine's item
+starts elsewhere within 3.5 s on the simulator's clock, against a lease of 10 s.
+
+The slow attempt is stopped when the second is queued, rather than raced. A race needs two sets of checkpoints and two
+senders for each input under one hand-off. Stopping is the move that a drain already makes. It costs an item that is merely
+large what it had run, about three times the mean, once. Holding an unrepeatable output back until its command ends was
+left out, since it could deadlock on a full spool. So a command that has read some of it starts again, as after a loss.
