@@ -35,6 +35,7 @@ mod contract {
     mod programs;
     mod refusals;
     mod rejections;
+    mod results;
     mod reuse;
     mod rights;
     mod secrets;
@@ -50,6 +51,7 @@ mod faults {
     mod cancel;
     mod commands;
     mod durability;
+    mod holders;
     mod loss;
     mod moving;
     mod network;

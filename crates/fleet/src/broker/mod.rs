@@ -268,6 +268,10 @@ impl Broker {
         let idle = |needs: &Needs| Some((needs.clone(), *self.stock.kinds.get(needs)?.at(Stage::Idle).first()?));
         let Some((needs, engine)) = self.claims.queued_kinds().find_map(idle) else { return false };
         let Some(want) = self.claims.bind(self.now, &needs, engine) else { return false };
+        // There is no lack of engines while those that come go to steps earlier in the program.
+        if self.shortage(&needs).is_none() {
+            self.stock.kind(&needs).excused_at = self.now;
+        }
         self.stock.advance(self.now, engine, Stage::Working);
         self.stock.decisions.push_back(Decision::Assign { want, engine });
         true

@@ -1,0 +1,53 @@
+//! Data that travels by reference, and the loss of engines that only hold it.
+
+use crate::support::*;
+
+/// The build ends at once. No shard reads it until `go` is released.
+const BUILD_AND_SHARDS: &str = r#"
+    let build = sh('''tally build > /dev/null; head -c 40000000 /dev/urandom | tee app | cksum >&2; cat app''') on engine()
+    let shards = range(3) | each(n => build.stdout | sh('''hold go; cksum''') on engine(), width: 3)
+    concat(build.stderr, shards) | write("sums")"#;
+
+fn assert_all_saw_one_build(folder: &Folder) {
+    let sums = folder.text("sums");
+    let first = sums.lines().next().unwrap();
+    assert!(first.ends_with(" 40000000"), "{sums}");
+    assert_eq!(sums, format!("{first}\n").repeat(4));
+}
+
+#[test]
+fn shards_that_wait_see_one_build_whichever_engine_dies() {
+    for victim in ["build/sh", "shards[0]/sh", "shards[2]/sh"] {
+        let folder = Folder::new();
+        let mut run = folder.start_body(BUILD_AND_SHARDS, "");
+        run.until_held("go", 3);
+        let engine = run.engine(victim, 1);
+        run.lose(&engine);
+        folder.release("go");
+        run.succeeds();
+
+        assert_all_saw_one_build(&folder);
+        assert!(victim == "build/sh" || folder.tally("build") == 1, "losing a shard ran the build again");
+    }
+}
+
+#[test]
+fn each_consumer_of_a_shuffle_gets_its_own_parts() {
+    let folder = Folder::new();
+    let body = r#"
+        let made = range(3) | each(n => sh('''
+            for to in 0 1 2; do mkdir $to; head -c 3000000 /dev/urandom > $to/$N; done
+            cksum */*
+        ''', env: { N: n }, keep: ["*/*"]) on engine(), width: 3)
+        made.stdout | write("made")
+        range(3) | each(n => {
+            sh('''cksum */*''', files: made.files | filter(part => parent(part.path) == "{n}")) on engine()
+        }, width: 3) | write("received")"#;
+    folder.start_body(body, "").succeeds();
+
+    let made = folder.text("made");
+    let mut by_path: Vec<&str> = made.lines().collect();
+    by_path.sort_by_key(|line| line.rsplit(' ').next());
+    assert_eq!(by_path.len(), 9);
+    assert_eq!(folder.text("received").lines().collect::<Vec<_>>(), by_path);
+}
