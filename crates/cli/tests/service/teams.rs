@@ -113,3 +113,17 @@ fn a_submitters_secret_reaches_its_commands_and_goes_once_the_run_succeeds() {
     let holders = || std::process::Command::new("grep").args(["-rl", SECRET]).arg(service.path(".offshoot")).output();
     eventually("the secret to go", || holders().unwrap().stdout.is_empty().then_some(()));
 }
+
+#[test]
+fn a_team_shares_cached_results_and_no_other_team_gets_them() {
+    const PROGRAM: &str = r#"treatment main() { sh('''date +%s%N''', cache: true) on engine() | write("made") }"#;
+    let service = start(&[]);
+    let made_for = |who| {
+        let submission = json!({ "program": "a.flow", "files": { "a.flow": PROGRAM }, "directory": service.path("") });
+        let request = service.anonymous(Method::POST, "/v1/runs").bearer_auth(format!("the-token-of-{who}"));
+        service.expect(id(&answer(request.json(&submission), 201)), "succeeded");
+        service.read("made")
+    };
+    let [ana, cleo, bob] = ["ana", "cleo", "bob"].map(made_for);
+    assert!(ana == bob && ana != cleo, "{ana} {bob} {cleo}");
+}

@@ -278,11 +278,16 @@ fn an_entry_that_goes_while_it_is_read_takes_its_readers_back() {
         folder.release("read");
         run(&folder, BULKY, "");
         fs::remove_file(folder.path("read.released")).unwrap();
-        let mut reading = start(&folder, BULKY, "--memory 64MiB");
+        // There is no room to read all of it ahead.
+        let mut reading = start(&folder, BULKY, "--memory 64MiB --spool 8MiB");
         reading.until_held("read", 2);
-        File::create(folder.path(&entries(&folder)[0])).unwrap();
+        let empty = || File::create(folder.path(&entries(&folder)[0])).unwrap();
         if kills_root {
-            reading = folder.resume(&reading.crash().0, "");
+            let (state, _) = reading.crash();
+            empty();
+            reading = folder.resume(&state, "");
+        } else {
+            empty();
         }
         folder.release("read");
         assert_one_attempt(&reading.succeeds());
