@@ -48,6 +48,8 @@ pub(crate) struct Each {
     stopping: bool,
     /// The head when it began to stop. The outputs hold nothing of later items.
     stopped_at: u64,
+    /// Where the items that it dropped then begin.
+    dropped_from: Option<Pos>,
     /// Where the head item's outputs begin.
     head_outs: Vec<Pos>,
     /// Readers that keep the outer connections whole for items that have yet to start.
@@ -138,6 +140,7 @@ impl Execution {
             exhausted: false,
             stopping: false,
             stopped_at: head,
+            dropped_from: None,
             head_outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
             keepers,
             sinks: Cut::new(),
@@ -373,7 +376,7 @@ impl Execution {
         each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
         (each.exhausted, each.ended_until, each.front) = (false, None, each.front.min(number));
         if !dropped.is_empty() {
-            (each.filling, each.cut_short) = (None, false);
+            (each.filling, each.cut_short, each.dropped_from) = (None, false, None);
         }
         if number == each.head {
             (each.head_is_needed, each.head_failure) = (false, None);

@@ -1,7 +1,7 @@
 //! What a step or a graph holds, at any depth.
 
 use super::risks::{self, UNCHECKED_COMMAND, Unending};
-use super::{Wire, bodies};
+use super::{Wire, bodies, setbacks};
 use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
@@ -27,8 +27,10 @@ impl Contents {
     pub const CLAIMED_ON_INPUT: Self = Self(1 << 14);
     /// A command without `duplicate`.
     pub const EXCLUSIVE: Self = Self(1 << 15);
+    /// A step that goes back on an input of its graph when another of its inputs is taken back.
+    pub const REREADS: Self = Self(1 << 23);
     /// Something that may read its input a second time while its engine lives on.
-    pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0);
+    pub const RESTARTS: Self = Self(Self::HAND_OFF.0 | Self::RETRIES.0 | Self::REREADS.0);
 
     pub const FAIL: Self = Self(1 << 16);
     /// What has an `each` run every item, however little is read.
@@ -89,6 +91,7 @@ impl<'a> Inventory<'a> {
         while let Some(id) = stale.pop_first() {
             let ops = graphs[id].nodes.iter().map(|node| inventory.of(&node.op).with(inventory.risks(node), true));
             let contents = ops.fold(Contents::default(), |all, one| all.with(one, true));
+            let contents = contents.with(Contents::REREADS, setbacks::rereads_an_input(&graphs[id], &inventory));
             let unending = risks::unending_outputs(&graphs[id], &inventory.unending);
             if (inventory.graphs[id], &inventory.unending[id]) != (contents, &unending) {
                 (inventory.graphs[id], inventory.unending[id]) = (contents, unending);

@@ -5,7 +5,7 @@
 
 use super::contents::Inventory;
 use super::{Contents, reads};
-use offshoot_graph::{Graph, Op};
+use offshoot_graph::{Graph, Op, Shape};
 
 /// What is known of one wire.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +32,19 @@ impl Setback {
     }
 }
 
+/// Whether something that happens inside the graph has one of its input streams read again.
+pub(super) fn rereads_an_input(graph: &Graph, inventory: &Inventory<'_>) -> bool {
+    let wires = find(graph, inventory, &[]);
+    let mut is_fed: Vec<bool> = (0..wires.len()).map(|wire| wire < graph.inputs as usize).collect();
+    for node in &graph.nodes {
+        let has_input = node.inputs.iter().any(|&wire| is_fed[wire as usize]);
+        node.outputs.iter().for_each(|&wire| is_fed[wire as usize] = has_input);
+    }
+    // What comes from a command is kept where it is read again.
+    let is_made_again = |at: usize| is_fed[at] && wires[at].reread && !wires[at].from_command;
+    (0..wires.len()).any(|at| is_made_again(at) && matches!(graph.wires[at], Shape::Stream(_)))
+}
+
 /// For each wire of a graph, given those of its inputs.
 pub(super) fn find(graph: &Graph, inventory: &Inventory<'_>, inputs: &[Setback]) -> Vec<Setback> {
     let mut wires = inputs.to_vec();
@@ -49,10 +62,10 @@ pub(super) fn find(graph: &Graph, inventory: &Inventory<'_>, inputs: &[Setback])
         // A built-in with one input goes back only as far as that does. A command goes back to its start.
         let goes_back = retried && (read().count() > 1 || own.has(Contents::COMMAND));
         // `each` keeps what its items may need again.
-        let retries = own.has(Contents::RETRIES) && !matches!(node.op, Op::Each { .. });
+        let rereads = own.has(Contents::RETRIES.with(Contents::REREADS, true)) && !matches!(node.op, Op::Each { .. });
         for &wire in &node.inputs {
             let wire = &mut wires[wire as usize];
-            wire.reread |= retries || goes_back || taken_back > usize::from(wire.taken_back);
+            wire.reread |= rereads || goes_back || taken_back > usize::from(wire.taken_back);
         }
         node.outputs.iter().for_each(|&wire| wires[wire as usize] = output);
     }

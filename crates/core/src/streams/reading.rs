@@ -199,11 +199,14 @@ impl Streams {
     pub fn look(&mut self, id: ReaderId, bytes_max: u64, reading: Reading) -> Next<Part> {
         let reader = &mut self.readers[id];
         let (stream_id, pos) = (reader.stream, reader.pos);
-        let stream = &self.streams[stream_id];
         // The room that a reader had before it waited for the disk is still its own: the page itself may have used it
         // up.
         let bytes_max = bytes_max.max(matches!(reader.waiting, Waiting::Disk | Waiting::Chunk).into());
-        reader.abandoned &= bytes_max == 0;
+        if bytes_max > 0 && std::mem::take(&mut reader.abandoned) {
+            // What was dropped must be made again, even if it was already waiting for data.
+            self.touch(stream_id);
+        }
+        let (reader, stream) = (&mut self.readers[id], &self.streams[stream_id]);
         if reader.mode == Mode::Active && stream.fails_before(pos) {
             (reader.check, reader.barrier) = (Check::Good, u64::MAX);
             self.advance(id, stream.head);

@@ -76,3 +76,45 @@ fn a_retry_leaves_alone_what_came_before_its_output_and_is_acknowledged() {
         assert_eq!(["flaky", "other"].map(|command| run.starts(command)), [2, 1]);
     });
 }
+
+#[test]
+fn output_that_is_taken_back_inside_an_item_does_not_cost_the_later_items() {
+    story(
+        r#"
+        random_bytes(400) | chunks(200) | each(part => {
+            let caught = try {
+                exec(["source-{part.path}", "prelude=100", "failures=1000"]) | exec(["filter-{part.path}", "prelude=50", "differs_from=0"])
+            }
+            concat(part.data, caught.stdout) | gzip(1) | sha256()
+        }, width: 2) | unlines() | write("digests")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("source-00000000");
+        run.keep_running("source-00000001");
+        run.wait_ms(500);
+        run.let_exit("source-00000000");
+        run.wait_ms(500);
+        run.finish();
+
+        assert_eq!(run.most_starts(), 1);
+    });
+}
+
+#[test]
+fn a_search_whose_reader_had_stopped_keeps_the_item_that_is_being_retried() {
+    story(
+        r#"
+        let flaky = range(9) | each(n => exec(["flaky{n}", "prelude=100", "differs_from=0", "failures=2"], retries: 2) on engine(), width: 1, stop_early: true)
+        flaky | take(5) | write("start")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("flaky0");
+        run.until(|run| run.staged("start") == 5);
+        run.wait_ms(100);
+        run.finish();
+
+        assert_eq!((run.starts("flaky0"), run.starts("flaky1")), (3, 0));
+    });
+}

@@ -66,9 +66,12 @@ impl Execution {
             self.streams.live_readers(out).into_iter().flatten().any(|it| self.streams.is_drained(it))
         };
         let is_awaited = self.results(id).iter().any(waits);
-        let (has_all_items, each) = (self.runs_every_item(id), self.each(id));
-        if each.head == each.stopped_at && has_all_items {
-            each.stopping = false;
+        let (has_all_items, reader, each) = (self.runs_every_item(id), self.items_reader(id), self.each(id));
+        if each.head == each.stopped_at {
+            // The item that is under way goes on, with its count of retries.
+            (each.stopping, each.exhausted) = (false, each.exhausted && has_all_items);
+            each.dropped_from.take().into_iter().for_each(|start| self.streams.seek(reader, start));
+            self.limit_pools(id);
         } else if is_awaited {
             self.go_back(id, Going::ToReplay, |_| true);
             return false;
@@ -88,8 +91,8 @@ impl Execution {
         let dropped = each.items.split_off(kept);
         each.running -= dropped.iter().filter(|item| item.done.is_none()).count() as u64;
         each.front = each.front.min(each.head + kept as u64);
-        if !dropped.is_empty() {
-            (each.filling, each.cut_short) = (None, false);
+        if let Some(first) = dropped.front() {
+            (each.filling, each.cut_short, each.dropped_from) = (None, false, Some(first.start));
         }
         dropped.into_iter().rev().for_each(|item| self.drop_item(id, item));
     }
