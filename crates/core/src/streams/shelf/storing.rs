@@ -261,7 +261,8 @@ impl Shelf {
         let memory_max = self.limits.buffer_bytes / 4 * 3;
         let has_room = |storage: &Storage| storage.loading < LOADS_MAX && storage.memory < memory_max;
         let is_stuck = |storage: &Storage| storage.loading == 0 && !storage.load_queue.is_empty() && !has_room(storage);
-        while is_stuck(&self.storage) && self.unload_one(Time::ZERO) {}
+        // What has only just come stays until its reader has had a turn, or two readers would undo each other for ever.
+        while is_stuck(&self.storage) && self.unload_one(Time::from_nanos(1)) {}
         while (self.storage.loading == 0 || has_room(&self.storage))
             && let Some(id) = self.storage.load_queue.pop_front()
         {
