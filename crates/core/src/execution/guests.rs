@@ -2,7 +2,7 @@
 
 use super::frame::Guest;
 use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer};
-use crate::checkpoints::{Checkpoint, Update};
+use crate::checkpoints::{Checkpoint, End, Update};
 use crate::streams::StreamId;
 use crate::wire::{Start, ToDelegate, ToOwner};
 use crate::{EngineId, Peer};
@@ -96,7 +96,9 @@ impl Execution {
         if !done && self.keeps_checkpoints(id) {
             return;
         }
-        if done && !self.flush.has_void() {
+        // An input that was stopped may yet be rolled back by a retry, and the scope then starts again.
+        let may_reopen = checkpoint.ins.iter().any(|pos| pos.end == End::Short);
+        if done && !self.flush.has_void() && !may_reopen {
             self.pass_updates(id, false);
             self.report_redone();
         } else {
