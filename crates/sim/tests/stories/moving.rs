@@ -71,6 +71,20 @@ fn a_move_whose_new_engine_dies_is_made_to_another() {
     });
 }
 
+#[test]
+fn work_does_not_move_to_an_engine_that_has_been_drained_meanwhile() {
+    story(ONCE).tell(|run| {
+        begin_a_move_during_the_deployment(run);
+        let drained = run.engines()[1];
+        run.strike(Hazard::Drain, drained);
+        run.wait_ms(100);
+        run.let_exit("deploy");
+        run.wait_ms(500);
+
+        assert_eq!((moves(run), run.hosts("work").contains(&drained)), (vec![MoveReason::HandOff], false));
+    });
+}
+
 const ONCE: &str = r#"
     let work = {
         let deployed = exec(["deploy", "prelude=10", "differs_from=0", "once=1"], once: true)
