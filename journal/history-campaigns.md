@@ -60,3 +60,22 @@ Earlier commits showed two more, which still apply:
 - The last case in [Standbys](../docs/service.md#standbys) breaks `taken_runs_are_given_up`. It came up once in 1,447 runs.
 - `no_hang` assumes fast links. With 15 to 25 ms of delay each way, 1% loss and 200 Mbit/s, 4 of 361 runs had a 600 MB
   stream that was still moving but gave no event for 120 s.
+
+## Holders, sinks' results and the cache
+
+The old programs passed 60 runs of 60 on the new design, which showed little: most of their commands print well under a
+megabyte, and `emit` repeats one line, so a chunk in the wrong place could look right. Sixteen programs were added, with
+numbered lines, and faults that wait for an engine whose commands have all finished.
+
+| Finding | How it showed | What it taught |
+|---|---|---|
+| A run hung when the root couldn't dial holders two levels down, which then handed over to their parent and left. | `no_hang` in 2 of about 150 runs of `grid`, both with a partition. Blocking new connections for 3.5 s was enough. | Only `grid` has holders whose parent isn't the root. Kills alone never showed it. |
+| A command two levels down that had succeeded was reported as `stopped`, and its last log lines were lost. | Once in 400 runs, by chance, through `last_lines_are_logged`. A two-line program with `--relay` then gave it in 7 runs of 60, with no fault. | Logs had been checked only after a cancel. `endings_are_reported` checks them after a success. |
+
+Two alarms were the check's own. An item that is queued on an engine can start there after that engine is cut off, with
+no event, so `items_fail_alone` now asks the trace where it ran. And a lost `live` command isn't always called `live` in
+the message.
+
+Where it could, a new claim uses cause and not time, so that load can't break it. The `live` command ends only once its
+output has appeared, the `emit` command only once a file has been read, and a command that runs after a sink looks for
+the file itself.

@@ -33,6 +33,9 @@ def no_false_death(history: History) -> Iterator[str]:
             given_back |= before.subtree(event["engine"])
             for start in before.took(event["engine"]):
                 may_restart |= {_command_of(start["subgraph"]), start["subgraph"].rpartition("/")[0]}
+    if "duplicated" in history.traits and (moves := history.events("subgraph_moved")):
+        # The command that had read a straggler's output starts again too.
+        may_restart |= {"sum", *(_command_of(move["subgraph"]) for move in moves)}
     if not kinds & MOVES and "flaky" not in history.traits:
         for name in sorted(set(restarted(history)) - may_restart):
             yield f"{name} restarted under only {sorted(kinds)}"

@@ -219,7 +219,7 @@ class History:
     # Each sink's path, and its built-in: write, write_files, append or stdout.
     sinks: dict[str, str]
     # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
-    # Also live, which goes with once, cached, and holds if its outputs are large enough to wait on their engines.
+    # Also live (beside once), cached, duplicated, and holds, for outputs large enough to wait on their engines.
     # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)

@@ -54,15 +54,25 @@ def shuffle(_: Random) -> Workload:
     return holding("shuffle", {"out/sums": "write_files"}, with_stamps(mappers + reducers, files), 1.4, 2)
 
 
-def gathered(random: Random) -> Workload:
-    names = [f"work[{n}]" for n in range(6)]
+def _joined(program: str, count: int) -> Workload:
+    names = [f"work[{n}]" for n in range(count)]
 
     def files(stamps: dict[str, str]) -> dict[str, bytes]:
         joined = b"".join(numbered(name, stamps[name], LINES) for name in names)
         return {"out/all": joined, "out/sum": taken_in(joined) + emitted("sum", stamps["sum"], 1, 1)}
 
     sinks = {"out/all": "append", "out/sum": "write"}
-    workload = holding("gathered", sinks, with_stamps([*names, "sum"], files), 1.3, 3)
+    return holding(program, sinks, with_stamps([*names, "sum"], files), 1.3, 3)
+
+
+def straggling(_: Random) -> Workload:
+    workload = _joined("straggling", 12)
+    workload.traits.append("duplicated")
+    return workload
+
+
+def gathered(random: Random) -> Workload:
+    workload = _joined("gathered", 6)
     workload.arguments.append(f"pooled={random.choice(['true', 'false'])}")
     workload.rules = Rules(width=3, slots=1)
     return workload
@@ -101,4 +111,4 @@ def queued(random: Random) -> Workload:
     return workload
 
 
-WORKLOADS = {make.__name__: (make, 14.0) for make in (broadcast, chain, shuffle, gathered, grid, queued)}
+WORKLOADS = {make.__name__: (make, 14.0) for make in (broadcast, chain, shuffle, gathered, straggling, grid, queued)}
