@@ -75,8 +75,9 @@ impl Prepared {
             usable.map_err(cannot(format!("make `{}`", scratch.display())))?;
         }
         let copy = options.events.as_deref().filter(|path| !is_same_file(path, &Root::events_path(state)));
-        let open =
-            |path| EventFile::open(path, resumed).map_err(cannot(format!("write events to `{}`", Path::display(path))));
+        let open = |path| {
+            EventFile::open_copy(path, resumed).map_err(cannot(format!("write events to `{}`", Path::display(path))))
+        };
         let (orchestrator, events) = (orchestrator(options)?, copy.map(open).transpose()?);
         Ok(Ready { prepared: self, secrets, orchestrator, events })
     }
@@ -146,7 +147,7 @@ fn orchestrator(options: &Options) -> Result<Orchestrator> {
 
 /// Ends the events of a run that never began, unless a live run is writing them.
 pub fn reject(events: Option<&Path>, append: bool, error: Error) -> Error {
-    _ = events.map(|path| EventFile::open(path, append)?.finish(error.outcome()));
+    _ = events.map(|path| EventFile::open_copy(path, append)?.finish(error.outcome()));
     error
 }
 

@@ -70,7 +70,7 @@ fn an_invalid_run_says_why_in_its_events_and_leaves_nothing_else() {
         for state in ["", " --state deep/state"] {
             let folder = Folder::new();
             folder.write("wrong.flow", "treatment main() { range(3) | write(\"copy\") }\n");
-            folder.write("events", "from an earlier run\n");
+            folder.write("events", "{\"time\":1.5,\"event\":\"engine_finished\",\"engine\":1}\n");
             let (out, error) = folder.offshoot(&format!("run {words} --events events{state}"), 2);
             assert!(out.is_empty() && error.contains(cause), "{words}: {error}");
             let event: Value = serde_json::from_str(&folder.read("events")).unwrap();
@@ -79,6 +79,15 @@ fn an_invalid_run_says_why_in_its_events_and_leaves_nothing_else() {
             assert_eq!(folder.names("."), ["copy.flow", "events", "wrong.flow"], "{words}");
         }
     }
+}
+
+#[test]
+fn events_never_replace_a_file_of_the_users() {
+    let folder = Folder::new();
+    folder.write("a", "precious\n");
+    assert!(folder.offshoot("run copy.flow source=a --events a", 2).1.contains("other than events"));
+    folder.offshoot("run copy.flow --no-such-option --events a", 2);
+    assert_eq!(folder.read("a"), "precious\n");
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         Ending::last(state).filter(|ending| ending.outcome.status == Status::Succeeded)
     {
         say!("the run has already succeeded");
-        let finish = |path: &Path| EventFile::open(path, true)?.finish(outcome);
+        let finish = |path: &Path| EventFile::open_copy(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
     let outcome = args

@@ -2,22 +2,37 @@
 
 use super::Line;
 use offshoot_core::Outcome;
+use serde::de::IgnoredAny;
 use std::fs::{File, TryLockError};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::Path;
 
 const SCAN_BYTES: usize = 256 << 10;
+/// More than any event takes.
+const LINE_BYTES_MAX: u64 = 16 << 20;
 
 /// A file that events are written to. One run at a time may hold it.
 pub struct EventFile(File);
 
 impl EventFile {
-    /// With `append`, what a crash left unfinished is removed. Without, the file is emptied.
-    pub fn open(path: &Path, append: bool) -> io::Result<Self> {
+    /// Opens a file that the user named, unless it holds something other than events.
+    pub fn open_copy(path: &Path, append: bool) -> io::Result<Self> {
         // In `run --events main.flow`, the option has taken the program for its value.
         if path.extension().is_some_and(|extension| extension == "flow") {
             return Err(io::Error::other("it is named like a program"));
         }
+        // The shell may have led it to a log, which is only added to.
+        if ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|descriptor| path.starts_with(descriptor)) {
+            return File::options().append(true).open(path).map(Self);
+        }
+        if path.is_file() && !holds_only_events(path, append)? {
+            return Err(io::Error::other("it holds something other than events. Name another file, or remove it"));
+        }
+        Self::open(path, append)
+    }
+
+    /// With `append`, what a crash left unfinished is removed. Without, the file is emptied.
+    pub(crate) fn open(path: &Path, append: bool) -> io::Result<Self> {
         path.parent().map_or(Ok(()), offshoot_os::create_dir)?;
         // On NFS, only a file that is open for reading takes a shared lock. A pipe must not be opened for that.
         let is_special = path.metadata().is_ok_and(|file| !file.is_file());
@@ -50,6 +65,28 @@ impl EventFile {
         // No later root will repair the file of a run that has ended.
         if are_last && self.0.metadata()?.is_file() { self.0.sync_data() } else { Ok(()) }
     }
+}
+
+/// Goes by the first line. With `may_be_torn`, a crash may have cut that short, or put zeros in its place.
+fn holds_only_events(path: &Path, may_be_torn: bool) -> io::Result<bool> {
+    let mut file = BufReader::with_capacity(SCAN_BYTES, File::open(path)?);
+    let mut next_line = || {
+        let mut line = Vec::new();
+        file.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).map(|_| line)
+    };
+    let first = next_line()?;
+    if first.is_empty() || Line::is_encoded_in(&first) {
+        return Ok(true);
+    }
+    let intact = &first[..memchr::memchr(0, &first).unwrap_or(first.len())];
+    let began_as_event = intact.iter().zip(br#"{"time":"#).all(|(found, wanted)| found == wanted);
+    let is_cut_short = serde_json::from_slice::<IgnoredAny>(intact).is_err_and(|error| error.is_eof());
+    if !(may_be_torn && began_as_event && is_cut_short) {
+        return Ok(false);
+    }
+    // Videos and disk images start with zeros too.
+    let second = next_line()?;
+    Ok(Line::is_encoded_in(&second) || second.is_empty() && (!intact.is_empty() || first.iter().all(|&byte| byte == 0)))
 }
 
 /// The length of a file's whole lines, as far as the first zero byte. A power loss can leave zeros anywhere.

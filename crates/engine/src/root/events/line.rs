@@ -1,11 +1,11 @@
 //! The events' format.
 
 use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Outcome, Status};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
 /// An event's fields, as users see them.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Line {
     EngineRequested {
@@ -96,6 +96,10 @@ impl From<Outcome> for Line {
 }
 
 impl Line {
+    pub(super) fn is_encoded_in(line: &[u8]) -> bool {
+        serde_json::from_slice::<Self>(line).is_ok()
+    }
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         #[derive(Serialize)]
         struct Timed<'a> {

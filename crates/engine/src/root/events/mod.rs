@@ -103,8 +103,47 @@ mod tests {
     fn a_program_is_never_emptied() {
         let program = tempfile::NamedTempFile::with_suffix(".flow").unwrap();
         std::fs::write(&program, "treatment main() {}").unwrap();
-        assert!(EventFile::open(program.path(), false).is_err());
+        assert!(EventFile::open_copy(program.path(), false).is_err());
         assert_eq!(std::fs::read_to_string(&program).unwrap(), "treatment main() {}");
+    }
+
+    #[test]
+    fn only_events_are_emptied_or_added_to() {
+        let event = "{\"time\":1.5,\"event\":\"engine_finished\",\"engine\":1}\n";
+        // Each with whether `run` takes it, and whether `resume` does.
+        let cases = [
+            ("", true, true),
+            (event, true, true),
+            (&event[..4], false, true),
+            (&event[..20], false, true),
+            ("\0\0\0\0", false, true),
+            (&format!("\0\0\0:1}}\n{event}"), false, true),
+            ("a,b\n1,2\n", false, false),
+            ("no line end", false, false),
+            ("\n\nnotes\n", false, false),
+            ("{\"time\":1.5,\"event\":\"click\"}\n", false, false),
+            ("{\"time\":1.5,\"event\":\"click\"}", false, false),
+            ("\0\0\0\x18ftypmp42", false, false),
+            ("\0\0\0\x18ftyp\nmp42", false, false),
+        ];
+        for (content, by_run, by_resume) in cases {
+            for (append, is_taken) in [(false, by_run), (true, by_resume)] {
+                let file = tempfile::NamedTempFile::new().unwrap();
+                std::fs::write(&file, content).unwrap();
+                assert_eq!(EventFile::open_copy(file.path(), append).is_ok(), is_taken, "{content:?}, {append}");
+                assert!(is_taken || std::fs::read_to_string(&file).unwrap() == content, "{content:?}");
+            }
+        }
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn a_log_behind_a_descriptor_is_added_to() {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&log, "earlier\n").unwrap();
+        let path = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&log));
+        EventFile::open_copy(path.as_ref(), false).unwrap().finish(Outcome::new(Status::NoEngine, "")).unwrap();
+        assert!(std::fs::read_to_string(&log).unwrap().starts_with("earlier\n{\"time\":"));
     }
 
     #[test]
