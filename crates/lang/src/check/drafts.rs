@@ -101,6 +101,16 @@ impl Checker<'_> {
         })
     }
 
+    /// Has the values that could fail computed although nothing reads them, as those of a `let` are.
+    pub fn compute_unread(&mut self, operand: Operand) -> Operand {
+        operand.map_leaves(&mut |leaf| match &leaf {
+            Operand::Value(_, expr) if expr.can_fail() && self.edition >= crate::Edition::Third => {
+                self.define(leaf, "value")
+            }
+            _ => leaf,
+        })
+    }
+
     /// Makes each leaf an output of the graph being built.
     pub fn export(&mut self, operand: Operand) -> Operand {
         operand.map_leaves(&mut |leaf| {

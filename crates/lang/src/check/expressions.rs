@@ -31,6 +31,7 @@ impl Checker<'_> {
             return self.fail(Diagnostic::at(expr.span, format!("this is nested more than {NESTING_MAX} levels deep")));
         }
         let context = Context { depth: self.context.depth + 1, ..self.context };
+        let is_used = piped.used;
         let operand = self.within(context, |checker| match &expr.kind {
             ExprKind::Call(call) => checker.call(call, piped),
             ExprKind::On(moved, place) => checker.hand_off(moved, place, piped),
@@ -47,7 +48,9 @@ impl Checker<'_> {
             _ => checker.plain(expr, piped.used),
         })?;
         self.bound(&operand.ty(), expr.span)?;
-        Some(operand)
+        // The parts that a call gives have been computed by it.
+        let is_written = matches!(operand, Operand::Value(..)) || matches!(expr.kind, ExprKind::Bundle(_));
+        Some(if is_written && !is_used { self.compute_unread(operand) } else { operand })
     }
 
     fn not_a_call(&mut self, expr: &ast::Expr) -> Option<Operand> {

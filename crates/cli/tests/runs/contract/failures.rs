@@ -18,6 +18,27 @@ fn try_gives_a_failure_as_a_value() {
 }
 
 #[test]
+fn an_expression_fails_although_nothing_reads_it() {
+    let word = r#"let word = exec(["printf", "six"]) | text()"#;
+    let statements = [
+        r#"to_int("six")"#,
+        "to_int(word)",
+        "word | to_int()",
+        "{ to_int(word) } on engine()",
+        r#"if word != "" { to_int(word) }"#,
+        r#"word != "" && to_int(word) > 0"#,
+        "items([word]) | each(item => to_int(item))",
+    ];
+    for statement in statements {
+        Folder::new().start_body(&format!("{word}\n{statement}"), "").ends("failed").assert_says("six");
+    }
+    let tries = statements.map(|statement| format!("(try {{ {statement}; 1 }}).ok")).join(" || ");
+    let untaken = r#"if word == "" { to_int(word) }; word == "" && to_int(word) > 0"#;
+    let body = format!("{word}\n{untaken}\nto_string({tries}) | bytes() | stdout()");
+    assert_eq!(printed(&body), "false");
+}
+
+#[test]
 fn a_try_catches_only_what_fails_inside_it() {
     let body = r#"
         let outer = try {
