@@ -395,6 +395,8 @@ impl Execution {
 
     fn drain(&mut self, id: NodeId, input: usize) {
         let reader = self.nodes[id].inputs()[input];
+        // What it was last fed is no longer on its way, and would hold the rest back.
+        self.streams.unpin(reader);
         while self.must_drain(id, input) {
             let from = self.streams.pos(reader);
             match self.streams.peek(reader, u64::MAX) {
@@ -494,10 +496,7 @@ impl Execution {
                 self.streams.advance(reader, self.streams.pos(reader));
             }
             CommandEvent::Closed { input } => {
-                let reader = self.nodes[id].inputs()[input];
                 self.command(id).feeds[input] = Feed::Draining;
-                // What it was last fed is no longer on its way, and would hold the rest back.
-                self.streams.advance(reader, self.streams.pos(reader));
                 self.drain(id, input);
             }
             CommandEvent::Output { output, pieces } => {

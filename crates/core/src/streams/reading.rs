@@ -197,6 +197,10 @@ impl Streams {
 
     /// Like [`Self::peek`], but with references in the place of data if the reader can use them.
     pub fn look(&mut self, id: ReaderId, bytes_max: u64, reading: Reading) -> Next<Part> {
+        if self.readers[id].abandoned && self.readers[id].waiting == Waiting::Data {
+            // If it now asks for what was dropped, that has to be made again.
+            self.readers[id].waiting = Waiting::No;
+        }
         let reader = &mut self.readers[id];
         let (stream_id, pos) = (reader.stream, reader.pos);
         // The room that a reader had before it waited for the disk is still its own: the page itself may have used it
@@ -328,6 +332,14 @@ impl Streams {
         self.readers[id].pin = pos.offset;
         self.advance_pinned(id, pos);
         self.touch(self.readers[id].stream);
+    }
+
+    /// What the reader has moved past is no longer in use.
+    pub fn unpin(&mut self, id: ReaderId) {
+        let Reader { pos, pin, .. } = self.readers[id];
+        if pin < pos.offset {
+            self.advance(id, pos);
+        }
     }
 
     /// Moves past data, and has the stream let go of it now if nothing else needs it.
