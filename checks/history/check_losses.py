@@ -32,7 +32,7 @@ def no_false_death(history: History) -> Iterator[str]:
                 yield f"engine {event['engine']} was lost ({event['reason']}) under only {sorted(kinds)}: {objection}"
             given_back |= before.subtree(event["engine"])
             for start in before.took(event["engine"]):
-                may_restart |= {_command_of(start["subgraph"]), start["subgraph"].rpartition("/")[0]}
+                may_restart |= {_command_of(start["subgraph"]), re.sub(r"^lowered/|/block|/sh$", "", start["subgraph"])}
     if "duplicated" in history.traits and (moves := history.events("subgraph_moved")):
         # The command that had read a straggler's output starts again too.
         may_restart |= {"sum", *(_command_of(move["subgraph"]) for move in moves)}
