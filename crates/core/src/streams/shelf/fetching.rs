@@ -15,7 +15,7 @@ const SILENCE_MAX: Time = Time::from_secs(1);
 const COMING_MAX: Time = Time::from_secs(8);
 const SHUNNING: Time = Time::from_secs(10);
 const REVIEW_INTERVAL: Time = Time::from_millis(250);
-/// How often a lender is asked about a chunk that its holder doesn't have.
+/// How often a lender is asked about a chunk that its holder doesn't have, or doesn't send.
 const LOST_INTERVAL: Time = Time::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,9 +161,7 @@ impl Shelf {
         let supplier = self.fetches.suppliers.entry(from.id).or_insert_with(fresh);
         supplier.asked.insert(name);
         supplier.bytes += entry.span.length;
-        if other.is_some() {
-            self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
-        }
+        self.fetches.review_at.get_or_insert(self.now + REVIEW_INTERVAL);
         self.tell(from, Note::Fetch { name, may_redirect });
     }
 
@@ -231,26 +229,30 @@ impl Shelf {
             return;
         }
         self.fetches.shunned.retain(|_, until| now < *until);
-        let (mut late, mut in_line) = (Vec::new(), false);
+        // A holder that is silent may have left. Word of that can overtake the loan, and is then lost.
+        let (mut late, mut doubtful) = (Vec::new(), Vec::from_iter(self.fetches.lost.iter().copied()));
         for (&engine, supplier) in &self.fetches.suppliers {
-            let redirected = supplier.asked.iter().filter(|name| self.entries[name].holder.id != engine);
             if now >= (supplier.heard_at + SILENCE_MAX).min(supplier.served_at + COMING_MAX) {
-                late.extend(redirected.map(|&name| (engine, name)));
-            } else {
-                in_line |= redirected.count() > 0;
+                for &name in &supplier.asked {
+                    if self.entries[&name].holder.id == engine {
+                        doubtful.push(name)
+                    } else {
+                        late.push((engine, name))
+                    }
+                }
             }
         }
         for (engine, name) in late {
             self.fetches.shunned.insert(engine, now + SHUNNING);
             self.ask(name, None, false);
         }
-        if !self.fetches.lost.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL {
+        if !doubtful.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL {
             self.fetches.lost_at = now;
-            for name in self.fetches.lost.clone() {
+            for name in doubtful {
                 self.entries[&name].lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
             }
         }
-        if in_line || !self.fetches.lost.is_empty() {
+        if !self.fetches.suppliers.is_empty() || !self.fetches.lost.is_empty() {
             self.fetches.review_at = Some(now + REVIEW_INTERVAL);
         }
     }
