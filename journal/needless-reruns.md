@@ -16,6 +16,11 @@ second start. That check failed on 21 of 30,000 seeds.
 | A repeatable command is retried on unrepeatable input | Its readers stayed ahead of the replay, and were rolled back later, when the start was gone | A retry rolls its readers back at once |
 | A command in a `try` started 129 times after three freezes | A delegate that ended before its next flush never said which stored checkpoints it had found void. Every new one offered a dead attempt's failure, its readers stopped on that, and the true output had to be made again. | It flushes before it ends, if it has voided any |
 | `resume` ran every item twice | The new root stood in for finished items whose sinks it had never checked. It found out when the last commit was refused, and started the whole `each` again. | Replaying the journal drops such checkpoints |
+| A retry reads a command's output that came through another hand-off | Such a wire counted as cheap, but both engines had ended by then | The plan keeps whatever is read again and has a command anywhere upstream (`plan/setbacks.rs`) |
+| Output is taken back inside an item, or an item starts from checkpoints | Its file was read again, which started the later items, or the command before them | Its body is retained |
+| `concat(header, flaky)`, with part of the header acknowledged | `concat` had no checkpoint, so it took the header back too, and all of `main` started again | A rollback spares what is settled |
+| A search's reader stops on output that a retry takes back | The search started again, with no failures counted | It goes on with the item that it has |
+| `concat(build, flaky) \| take(n)` | Going back, `concat` ran ahead into the end of `build`, which had been stopped | A kept stream that was stopped is made again only once it has been missed for a second |
 
 The livelock showed in 8 of 100,000 seeds of its own program, and none of six that were replayed has it now. A script for it
 passed without the fix four times: it needs relayed data, and so little of it that no flush is urgent.
@@ -23,6 +28,8 @@ passed without the fix four times: it needs relayed data, and so little of it th
 ## Options that were dropped
 
 - **Keeping every reader of a retried step from stopping.** It would hold back endless producers that wait to be stopped.
+- **Never dropping a stopped command's output while a retry is possible.** Only some streams are known to end. So if readers
+  stop on the strength of output that is then taken back, and truly need more the next time, its command still runs again.
 - **Retaining all costly streams in a frame that starts from checkpoints.** It would spool a whole live stream after each
   `resume`. So a command that was under way at a `resume` can still start twice, as it did in 17 of 30,000 seeds: it starts
   before every reader has said how far back it needs.

@@ -26,6 +26,8 @@ endless input, so `stop_early` asks for the old behaviour, with failures counted
 - After a lost engine, a reader may be ahead of a producer that has failed earlier this time. It is taken back first.
 - A block has no channel until it exists, so nobody could be asked about it. A question now opens one. Doing that again at
   every look made an engine spin, in 13 of 300 seeds.
+- After `resume`, a `take` waited for its readers before it chose a checkpoint. They waited for the `try`, and that for the
+  search, whose question nobody answered. What reads a search now starts at once.
 
 **What is left.** A command such as `head` exits without saying how much it needed, so a failure just beyond that point counts
 only if it came first. Reading on would hang an endless input, and make a look at a large file cost all of it. `take` before the

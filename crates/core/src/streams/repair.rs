@@ -5,6 +5,7 @@ use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
 use offshoot_graph::Piece;
 use offshoot_graph::{Shape, Type};
+use std::time::Duration;
 
 /// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
 const RERUNS_FOR_ROOM_MAX: u32 = 4;
@@ -14,6 +15,9 @@ const REWINDS_FOR_ROOM_MAX: u32 = 64;
 
 /// More than faults would ever cause. It ends a loop that a spool too small to retain the data can't break.
 const NONDETERMINISTIC_REMAKES_MAX: u32 = 256;
+
+/// Once it has run out it is never given again: a scope that starts anew would finish from its checkpoints meanwhile.
+const RESTART_PATIENCE: Duration = Duration::from_secs(1);
 
 enum Verdict {
     Agrees,
@@ -133,7 +137,14 @@ impl Streams {
             };
             reader.mode == Mode::Active && gone && !reader.abandoned && !reader.pos.ended()
         });
-        let Some(reader) = lacking.min_by_key(|&reader| self.readers[reader].pos.offset) else { return };
+        let Some(reader) = lacking.min_by_key(|&reader| self.readers[reader].pos.offset) else {
+            self.streams[id].missed_since.take_if(|since| self.now < *since + RESTART_PATIENCE);
+            return;
+        };
+        if self.may_go_unneeded(id) {
+            return self.note_blocked(id);
+        }
+        let stream = &self.streams[id];
         let offset = self.readers[reader].pos.offset.min(stream.head.offset);
         let overflows_max = match stream.remaking {
             _ if stream.nondeterministic => 0,
@@ -153,6 +164,14 @@ impl Streams {
             (stream.retained, stream.remakes) = (stream.retained || stream.remakes > 0, stream.remakes + 1);
         }
         if self.is_inbound(id) { self.refetch(id) } else { self.events.push_back(Event::Missing(id, offset)) }
+    }
+
+    /// A step that goes back runs ahead again, past where its readers had stopped it. They are given time to do so once
+    /// more, before a command runs again for the rest of a stream that was stopped with them.
+    fn may_go_unneeded(&mut self, id: StreamId) -> bool {
+        let stream = &mut self.streams[id];
+        let is_costly_rest = stream.head.end == End::Short && stream.retained;
+        is_costly_rest && self.now < *stream.missed_since.get_or_insert(self.now) + RESTART_PATIENCE
     }
 
     /// Goes back to a position in the stream's own data. Readers beyond it are checked when it gets there again.

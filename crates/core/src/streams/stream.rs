@@ -73,6 +73,8 @@ pub(super) struct Stream {
     pub redone: u64,
     /// How often a reader has had nondeterministic data made again.
     pub remakes: u32,
+    /// Since when a reader has wanted more of it, although it was stopped short.
+    pub missed_since: Option<Time>,
     /// The starts of the saved pages that are in memory.
     pub loaded: Vec<u64>,
     /// When the last of them was read back.
@@ -181,6 +183,7 @@ impl Stream {
             furthest: 0,
             redone: 0,
             remakes: 0,
+            missed_since: None,
             loaded: Vec::new(),
             loaded_at: Time::ZERO,
             usage: Usage::default(),

@@ -118,3 +118,24 @@ fn a_search_whose_reader_had_stopped_keeps_the_item_that_is_being_retried() {
         assert_eq!((run.starts("flaky0"), run.starts("flaky1")), (3, 0));
     });
 }
+
+#[test]
+fn a_retry_does_not_start_a_command_again_for_output_that_is_never_read() {
+    for parts in ["build, flaky", "flaky, build"] {
+        story(&format!(
+            r#"
+        let build = {{ exec(["build", "prelude=400", "differs_from=0"]) | xor(1) }} on engine()
+        let flaky = exec(["flaky", "prelude=100", "differs_from=0", "failures=1"], retries: 1) | xor(1)
+        concat({parts}) | take(70) | write("start")
+        "#
+        ))
+        .tell(|run| {
+            run.keep_running("flaky");
+            run.until(|run| run.successes("build") == 1);
+            run.wait_ms(500);
+            run.finish();
+
+            assert_eq!(["build", "flaky"].map(|command| run.starts(command)), [1, 2]);
+        });
+    }
+}
