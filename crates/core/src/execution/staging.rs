@@ -9,8 +9,8 @@ use std::sync::Arc;
 pub(super) enum Staged {
     /// Once `checked`, it holds what the node's aligned checkpoints say.
     Running { node: NodeId, checked: bool },
-    /// With its last checkpoint.
-    Complete(Arc<Checkpoint>),
+    /// With its aligned checkpoints, since a cut at an earlier one than its last may still be on its way.
+    Complete(Vec<Arc<Checkpoint>>),
 }
 
 impl Execution {
@@ -56,7 +56,7 @@ impl Execution {
                 Some(&Staged::Running { node, checked }) => {
                     checked && self.nodes[node].checkpoints.iter().any(|own| own.aligned && own.ins[0] == pos)
                 }
-                Some(Staged::Complete(last)) => last.ins[0] == pos,
+                Some(Staged::Complete(aligned)) => aligned.iter().any(|own| own.ins[0] == pos),
                 None => false,
             },
         }
@@ -66,7 +66,7 @@ impl Execution {
     fn own_checkpoint(&self, path: &Path, checkpoint: &Checkpoint) -> Option<Arc<Checkpoint>> {
         let staged = match self.staged.get(&without_keys(path)) {
             Some(Staged::Running { node, .. }) => &self.nodes[*node].checkpoints[..],
-            Some(Staged::Complete(last)) => std::slice::from_ref(last),
+            Some(Staged::Complete(aligned)) => aligned,
             None => &[],
         };
         let is_same = |own: &&Arc<Checkpoint>| {
@@ -108,15 +108,13 @@ impl Execution {
 
     pub(super) fn on_sink_dropped(&mut self, id: NodeId) {
         let acknowledged = self.checkpoints.committed(&self.node_path(id)).is_some_and(|committed| committed.done);
-        let last = self.nodes[id]
-            .checkpoints
-            .last()
-            .filter(|checkpoint| checkpoint.done && checkpoint.sink.is_some() && !acknowledged)
-            .cloned();
+        let checkpoints = &self.nodes[id].checkpoints;
+        let is_complete = checkpoints.last().is_some_and(|last| last.done && last.sink.is_some() && !acknowledged);
+        let aligned = is_complete.then(|| checkpoints.iter().filter(|it| it.aligned).cloned().collect());
         let Some((staged, path)) = self.staged(id) else { return };
         if matches!(staged.get(&path), Some(&Staged::Running { node, .. }) if node == id) {
-            match last {
-                Some(last) => staged.insert(path, Staged::Complete(last)),
+            match aligned {
+                Some(aligned) => staged.insert(path, Staged::Complete(aligned)),
                 None => staged.remove(&path),
             };
         }
