@@ -80,6 +80,10 @@ pub enum RunStatus {
 }
 
 impl RunStatus {
+    fn all() -> impl Iterator<Item = Self> {
+        [Self::Queued, Self::Running, Self::Interrupted].into_iter().chain(Status::ALL.map(Self::Ended))
+    }
+
     pub fn is_over(self) -> bool {
         !matches!(self, Self::Queued | Self::Running)
     }
@@ -91,8 +95,7 @@ impl RunStatus {
 
 impl PartialSchema for RunStatus {
     fn schema() -> RefOr<Schema> {
-        let all = [Self::Queued, Self::Running, Self::Interrupted].into_iter().chain(Status::ALL.map(Self::Ended));
-        ObjectBuilder::new().schema_type(Type::String).enum_values(Some(all.map(Self::name))).into()
+        ObjectBuilder::new().schema_type(Type::String).enum_values(Some(Self::all().map(Self::name))).into()
     }
 }
 
@@ -123,6 +126,26 @@ pub struct Run {
     pub deaths: u32,
     /// Its state folder on the service's machine, or its `s3://` URL.
     pub state: String,
+}
+
+/// Which runs to list.
+#[derive(Default)]
+pub(crate) struct RunFilter {
+    pub status: Option<RunStatus>,
+    /// Only those that ended otherwise than by success or a cancel.
+    pub failed: bool,
+    pub search: String,
+}
+
+impl RunFilter {
+    /// The statuses that it lets through.
+    pub fn statuses(&self) -> Vec<RunStatus> {
+        let is_failure = |status: &RunStatus| {
+            status.is_over() && !matches!(status, RunStatus::Ended(Status::Succeeded | Status::Cancelled))
+        };
+        let asked = RunStatus::all().filter(|status| self.status.is_none_or(|asked| asked == *status));
+        asked.filter(|status| !self.failed || is_failure(status)).collect()
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

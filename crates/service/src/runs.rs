@@ -1,7 +1,7 @@
 //! The runs that the API shows: those of a queue, or the one in a state folder.
 
 use crate::folder::RunFolder;
-use crate::model::{Run, RunPage, RunStatus};
+use crate::model::{Run, RunFilter, RunPage, RunStatus};
 use crate::queue::Queue;
 use crate::{Error, Result, RunFile, blocking};
 use std::fs::File;
@@ -36,11 +36,12 @@ impl Runs {
         }
     }
 
-    pub async fn list(&self, status: Option<RunStatus>, before: Option<i64>, limit: u32) -> Result<RunPage> {
+    pub async fn list(&self, filter: RunFilter, before: Option<i64>, limit: u32) -> Result<RunPage> {
         if let Self::Queue(queue) = self {
-            return queue.list(status, before, limit).await;
+            return queue.list(filter, before, limit).await;
         }
-        let run = Some(self.find(ONLY_RUN).await?.0).filter(|run| status.is_none_or(|status| status == run.status));
+        let run = Some(self.find(ONLY_RUN).await?.0).filter(|run| filter.statuses().contains(&run.status));
+        let run = run.filter(|run| run.name.to_ascii_lowercase().contains(&filter.search.to_ascii_lowercase()));
         Ok(RunPage { runs: run.into_iter().collect(), next: None })
     }
 }

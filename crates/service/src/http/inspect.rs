@@ -1,7 +1,7 @@
 //! The requests that tell how things stand.
 
 use super::Shared;
-use crate::model::{About, Graph, Problem, Run, RunPage, RunStatus};
+use crate::model::{About, Graph, Problem, Run, RunFilter, RunPage, RunStatus};
 use crate::runs::Runs;
 use crate::tokens::{Holder, Right};
 use crate::{Error, Result, blocking, queue};
@@ -21,6 +21,10 @@ const PAGE_RUNS_MAX: u32 = 1000;
 pub struct Paging {
     /// Only runs with this status.
     status: Option<RunStatus>,
+    /// Only runs that went wrong in any way, such as `failed`, `no_engine` or `over_limit`.
+    failed: Option<bool>,
+    /// Only runs whose name, id, owner, team or message holds this text, in either ASCII case.
+    search: Option<String>,
     /// The `next` of the page before.
     before: Option<i64>,
     #[param(minimum = 1, maximum = 1000, default = 50)]
@@ -39,8 +43,10 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
 /// List runs
 #[utoipa::path(get, path = "/v1/runs", params(Paging), responses((status = 200, description = "A page", body = RunPage)))]
 pub async fn list(State(app): Shared, Query(paging): Query<Paging>) -> Result<Json<RunPage>> {
-    match paging.limit.unwrap_or(PAGE_RUNS_DEFAULT) {
-        limit @ 1..=PAGE_RUNS_MAX => app.runs.list(paging.status, paging.before, limit).await.map(Json),
+    let Paging { status, failed, search, before, limit } = paging;
+    let filter = RunFilter { status, failed: failed.unwrap_or_default(), search: search.unwrap_or_default() };
+    match limit.unwrap_or(PAGE_RUNS_DEFAULT) {
+        limit @ 1..=PAGE_RUNS_MAX => app.runs.list(filter, before, limit).await.map(Json),
         _ => Err(Error::Invalid(format!("`limit` is from 1 to {PAGE_RUNS_MAX}"))),
     }
 }

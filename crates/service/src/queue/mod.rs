@@ -19,7 +19,7 @@ use crate::changes::{FileWatcher, Signals};
 use crate::engines::Engines;
 use crate::folder::RunFolder;
 use crate::metrics::Metrics;
-use crate::model::{Run, RunPage, RunStatus, Submission, TakeOver};
+use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;
@@ -94,7 +94,7 @@ impl Queue {
         });
         succession::start(&queue)?;
         let adoption = Arc::new(queue.adopting.clone().write_owned().await);
-        for row in queue.database.run(|db| rows::list(db, Some(RunStatus::Running), i64::MAX, u32::MAX)).await? {
+        for row in queue.database.run(rows::running).await? {
             tokio::spawn(supervisor::supervise(queue.clone(), row, Some(adoption.clone())));
         }
         tokio::spawn(queue.clone().keep_dispatching());
@@ -200,9 +200,9 @@ impl Queue {
         self.database.run(move |db| rows::submission(db, &id)).await
     }
 
-    pub async fn list(&self, status: Option<RunStatus>, before: Option<i64>, limit: u32) -> Result<RunPage> {
+    pub(crate) async fn list(&self, filter: RunFilter, before: Option<i64>, limit: u32) -> Result<RunPage> {
         let before = before.unwrap_or(i64::MAX);
-        let mut found = self.database.run(move |db| rows::list(db, status, before, limit + 1)).await?;
+        let mut found = self.database.run(move |db| rows::list(db, &filter, before, limit + 1)).await?;
         let has_more = found.len() > limit as usize;
         found.truncate(limit as usize);
         let next = found.last().filter(|_| has_more).map(|row| row.number);

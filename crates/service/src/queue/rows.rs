@@ -4,7 +4,7 @@
 //! to `queued`.
 
 use super::shares;
-use crate::model::{Run, RunStatus, Submission};
+use crate::model::{Run, RunFilter, RunStatus, Submission};
 use crate::{Error, Result, now};
 use offshoot_core::Status;
 use offshoot_run::secrets::Sent;
@@ -104,13 +104,20 @@ pub fn used_parts(db: &Connection) -> Result<HashSet<String>> {
 }
 
 /// Newest first.
-pub fn list(db: &Connection, status: Option<RunStatus>, before: i64, limit: u32) -> Result<Vec<Row>> {
-    const ANY: &str = "SELECT * FROM runs WHERE number < ? ORDER BY number DESC LIMIT ?";
-    const SOME: &str = "SELECT * FROM runs WHERE status = ? AND number < ? ORDER BY number DESC LIMIT ?";
-    match status {
-        None => all(db, ANY, params![before, limit]),
-        Some(status) => all(db, SOME, params![status.name(), before, limit]),
-    }
+pub fn list(db: &Connection, filter: &RunFilter, before: i64, limit: u32) -> Result<Vec<Row>> {
+    // Only a single status gains from the index: with several, all their runs would be sorted.
+    let status = if filter.status.is_some() { "status = ?5" } else { "?5 IS NULL" };
+    let query = format!(
+        "SELECT * FROM runs WHERE {status} AND number < ?1 AND +status IN (SELECT value FROM json_each(?2))
+         AND instr(lower(concat_ws(char(10), name, id, owner, team, message)), lower(?3))
+         ORDER BY number DESC LIMIT ?4"
+    );
+    let statuses = json!(filter.statuses()).to_string();
+    all(db, &query, params![before, statuses, filter.search, limit, filter.status.map(RunStatus::name)])
+}
+
+pub fn running(db: &Connection) -> Result<Vec<Row>> {
+    all(db, "SELECT * FROM runs WHERE status = 'running' ORDER BY number DESC", [])
 }
 
 pub fn count(db: &Connection, status: RunStatus) -> Result<u32> {

@@ -7,7 +7,7 @@
 
 use super::rows::{self, Owner, Row};
 use super::{Queue, Request, check_holds_run};
-use crate::model::{RunStatus, TakeOver};
+use crate::model::TakeOver;
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, blocking};
 use offshoot_run::turn::{BY_HAND, NO_HEIR, TAKEN_OVER, Turn};
@@ -107,8 +107,7 @@ impl Succession {
 
     /// `number` is the last that this process has used.
     async fn publish(&self, number: &mut u64) -> Result {
-        let running =
-            self.queue.database.run(|db| rows::list(db, Some(RunStatus::Running), i64::MAX, u32::MAX)).await?;
+        let running = self.queue.database.run(rows::running).await?;
         let listed = |row: &Row| {
             let owner = Owner { name: row.run.owner.clone(), team: row.run.team.clone() };
             Some(Listed { turn: turn_of(row)?, owner })

@@ -1,9 +1,9 @@
-// The service's API. The token stays in this tab's storage and goes in a header, so no other site can use it.
+// The service's API. The token stays in this site's storage in the browser and goes in a header, so no other site can use it.
 
 /**
  * @typedef {{ has_queue: boolean, may_write: boolean }} About
  * @typedef {{
- *   id: string, name: string, status: string, message: string | null, cancelling: boolean, deaths: number,
+ *   id: string, name: string, owner: string, status: string, message: string | null, cancelling: boolean, deaths: number,
  *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
  * }} Run
  * @typedef {{ runs: Run[], next: number | null }} RunPage
@@ -19,6 +19,9 @@
  *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number }
  *   | { event: "engine_lost", engine: number, reason: string }
  *   | { event: "engine_finished", engine: number }
+ *   | { event: "command_started", name: string, attempt: number, engine: number }
+ *   | { event: "command_finished", name: string, attempt: number, engine: number, outcome: string,
+ *       exit_code: number | null, seconds: number }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
  *   | { event: "run_finished", status: string, subgraph?: string, engine_seconds: number, bytes_redone: number }
  * )} RunEvent
@@ -38,19 +41,25 @@ export class Refusal extends Error {
 
 /** @param {string} token */
 export function keepToken(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
+  localStorage.setItem(TOKEN_KEY, token);
+}
+
+export function forgetToken() {
+  localStorage.removeItem(TOKEN_KEY);
 }
 
 export function hasToken() {
-  return Boolean(sessionStorage.getItem(TOKEN_KEY));
+  return Boolean(localStorage.getItem(TOKEN_KEY));
 }
 
 /** @param {string} path @param {AbortSignal} signal */
-async function request(path, signal, method = "GET") {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
+export async function request(path, signal, method = "GET") {
+  const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
   const response = await fetch(`v1/${path}`, { method, headers, signal });
-  if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
-  return response;
+  if (response.ok) return response;
+  // A proxy's answer may not be JSON.
+  const problem = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, problem.error ?? `the answer had status ${response.status}`);
 }
 
 /** @template T @param {string} path @param {AbortSignal} signal @returns {Promise<T>} */

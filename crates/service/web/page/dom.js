@@ -2,6 +2,8 @@
 
 /** @typedef {Record<string, string | number>} Attributes */
 
+const SAVE_MS_MAX = 60_000;
+
 /** @template {Element} E @param {E} element @param {Attributes} attributes @param {(Node | string)[]} children */
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
@@ -26,15 +28,62 @@ export function svg(tag, attributes = {}, ...children) {
 }
 
 /**
- * Replaces an element's content unless that would change nothing, so that focus and selections last.
+ * Gives an element this content by changing only what differs, so that focus, selections and clicks last. A child with
+ * a `data-key` is matched by that, and any other by its position.
  * @param {Element} element @param {...(Node | string)} children
  */
 export function show(element, ...children) {
-  const nodes = children.map((child) => (typeof child === "string" ? new Text(child) : child));
-  const old = element.childNodes;
-  if (old.length !== nodes.length || !nodes.every((node, index) => node.isEqualNode(old[index]))) {
-    element.replaceChildren(...nodes);
+  const keyOf = (/** @type {Node} */ node, /** @type {number} */ index) =>
+    (node instanceof Element && node.getAttribute("data-key")) || index;
+  const unused = new Map([...element.childNodes].map((node, index) => [keyOf(node, index), node]));
+  const nodes = children.map((child, index) => {
+    const node = typeof child === "string" ? new Text(child) : child;
+    const old = unused.get(keyOf(node, index));
+    if (!old || !update(old, node)) return node;
+    unused.delete(keyOf(node, index));
+    return old;
+  });
+  unused.forEach((node) => node.remove());
+  /** @type {Node | null} */
+  let next = element.firstChild;
+  for (const node of nodes) {
+    if (node === next) next = node.nextSibling;
+    else element.insertBefore(node, next);
   }
+}
+
+/** Says whether `old` could be made like `node`. A button that differs may act otherwise. @param {Node} old @param {Node} node */
+function update(old, node) {
+  if (old.isEqualNode(node)) return true;
+  if (!(old instanceof Element) || old.localName === "button" || !old.cloneNode().isEqualNode(node.cloneNode()))
+    return false;
+  show(old, ...node.childNodes);
+  return true;
+}
+
+/**
+ * A button for a request. If that fails, `trouble` says so until the next try.
+ * @param {string} label @param {() => Promise<unknown>} act @param {Element} trouble
+ */
+export function action(label, act, trouble) {
+  return button(label, () => {
+    show(trouble);
+    act().catch((error) => show(trouble, `${label} failed: ${error.message}. Press it to try again.`));
+  });
+}
+
+/** @param {string} label @param {string | undefined} value @param {(text: string) => void} search */
+export function searchBox(label, value, search) {
+  const input = html("input", { type: "search", placeholder: label, "aria-label": label, value: value ?? "" });
+  input.addEventListener("input", () => search(input.value.trim()));
+  return input;
+}
+
+/** @param {Blob} content @param {string} name */
+export function save(content, name) {
+  const href = URL.createObjectURL(content);
+  html("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), SAVE_MS_MAX);
 }
 
 /** @param {string} label @param {() => void} act @param {Attributes} attributes */
@@ -56,10 +105,12 @@ export function legend(meanings) {
   return html("div", { class: "legend" }, ...keys);
 }
 
-/** @param {string[]} headings @param {(Node | string)[][]} rows */
-export function table(headings, rows) {
+/** @param {string[]} headings @param {(Node | string)[][]} rows @param {(index: number) => string} keyOf */
+export function table(headings, rows, keyOf) {
   const head = html("tr", {}, ...headings.map((heading) => html("th", {}, heading)));
-  const body = rows.map((cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell))));
+  const body = rows.map((cells, index) =>
+    html("tr", { "data-key": keyOf(index) }, ...cells.map((cell) => html("td", {}, cell))),
+  );
   return html("table", {}, html("thead", {}, head), html("tbody", {}, ...body));
 }
 

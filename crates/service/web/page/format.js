@@ -60,3 +60,5 @@ export function counted(count, noun) {
 export function withoutItems(name) {
   return name.replaceAll(/\[\d+\]/g, "");
 }
+
+export const byName = new Intl.Collator("en", { numeric: true }).compare;

@@ -14,7 +14,12 @@ import { withoutItems } from "./format.js";
  * @property {string} [loss] Why it was given up.
  * @property {string} [outcome] The status of a run that didn't succeed, on its root and on the engine at fault.
  * @property {Life[]} children
+ * @property {Attempt[]} commands Those that ran on it.
  * @typedef {{ life: Life, from: number, to: number }} Stretch
+ * @typedef {{
+ *   name: string, number: number, engine: number, started: number, outcome?: string, exitCode?: number | null,
+ *   seconds?: number,
+ * }} Attempt At a command. It has no outcome while it runs.
  */
 
 /** Each root of a run numbers its engines within a range of its own, and has the first number itself. */
@@ -29,6 +34,8 @@ export class History {
   engines = [];
   /** Requests that are unanswered, oldest first, by parent and place in the program. @type {Map<string, Life[]>} */
   requests = new Map();
+  /** By name, oldest first. @type {Map<string, Attempt[]>} */
+  commands = new Map();
   /** Bytes by path. @type {Map<string, number>} */
   received = new Map();
   /** @type {{ time: number, path: string, bytes: number }[]} */
@@ -58,6 +65,22 @@ export class History {
       case "engine_finished":
         end(this.#lives.get(event.engine), event.time);
         break;
+      case "command_started": {
+        const { name, attempt: number, engine, time: started } = event;
+        const [attempt, attempts] = [{ name, number, engine, started }, this.commands.get(name) ?? []];
+        attempts.push(attempt);
+        this.commands.set(name, attempts);
+        this.#lives.get(engine)?.commands.push(attempt);
+        break;
+      }
+      case "command_finished": {
+        const { name, attempt, engine, outcome, exit_code: exitCode, seconds } = event;
+        const begun = this.commands.get(name)?.findLast((one) => one.number === attempt && one.engine === engine);
+        if (begun) Object.assign(begun, { outcome, exitCode, seconds });
+        // Of two duplicates, the one that succeeded counts, although the other may have started later.
+        if (begun && outcome === "succeeded") this.commands.get(name)?.sort((a, b) => +(a === begun) - +(b === begun));
+        break;
+      }
       case "output_acknowledged":
         this.acknowledgements.push(event);
         break;
@@ -70,9 +93,26 @@ export class History {
     this.lastTime = event.time;
   }
 
+  /**
+   * No event says that a request was withdrawn, as a pool's are, so the status tells how many still wait.
+   * @param {(place: string) => number} waitingAt
+   */
+  openRequests(waitingAt) {
+    /** @type {Map<string, number>} */
+    const seen = new Map();
+    const isOpen = (/** @type {Life} */ { subgraph }) => {
+      const place = withoutItems(subgraph);
+      const later = seen.get(place) ?? 0;
+      seen.set(place, later + 1);
+      return later < waitingAt(place);
+    };
+    return [...this.requests.values()].flat().reverse().filter(isOpen).reverse();
+  }
+
   /** No event says that a root has started or died, but its successor's numbers do. @param {RunEvent} event */
   #rootOf(event) {
-    const id = "parent" in event ? event.parent - (event.parent % ENGINES_PER_ROOT) : undefined;
+    const engine = "parent" in event ? event.parent : event.event === "command_started" ? event.engine : undefined;
+    const id = engine === undefined ? undefined : engine - (engine % ENGINES_PER_ROOT);
     let root = this.roots.at(-1);
     if (!root || root.ended !== undefined || (id !== undefined && this.#lives.size > 0 && !this.#lives.has(id))) {
       end(root, event.time, "the root died");
@@ -88,6 +128,7 @@ export class History {
   /** @param {RunEvent & { event: "run_finished" }} event @param {Life} root */
   #finish(event, root) {
     this.result = event;
+    for (const life of this.#lives.values()) for (const command of life.commands) command.outcome ??= "stopped";
     end(root, event.time);
     if (event.status !== "no_engine") this.requests.clear();
     if (event.status === "succeeded") return;
@@ -125,13 +166,14 @@ function placeOf({ parent, subgraph }) {
 
 /** @param {string} subgraph @param {number} attempt @param {number} requested @returns {Life} */
 function newLife(subgraph, attempt, requested) {
-  return { subgraph, attempt, requested, taken: 1, children: [] };
+  return { subgraph, attempt, requested, taken: 1, children: [], commands: [] };
 }
 
 /** Children share their parent's fate. @param {Life | undefined} life @param {number} time @param {string} [loss] */
 function end(life, time, loss) {
   if (!life || life.ended !== undefined) return;
   [life.ended, life.loss] = [time, loss];
+  if (loss) for (const command of life.commands) command.outcome ??= "lost";
   for (const child of life.children) end(child, time, loss && "its parent was lost");
 }
 

@@ -1,47 +1,48 @@
 // The list of runs.
 
 /** @import { Run, RunPage } from "./api.js" */
+import { amend, here, linkTo, queryOf } from "./address.js";
 import { call, keepRefreshing, report } from "./api.js";
-import { badge, button, empty, html, show, table } from "./dom.js";
+import { badge, empty, html, searchBox, show, table } from "./dom.js";
 import { STATUS_TONES, moment, statusOf, timeTaken } from "./format.js";
 
-const MESSAGE_LETTERS_MAX = 60;
+const MESSAGE_LETTERS_MAX = 160;
 
 /** @param {HTMLElement} main @param {AbortSignal} signal */
 export async function showList(main, signal) {
-  /** The `before` of each page on the way to this one. @type {number[]} */
-  const trail = [];
-  /** @type {number | null} */
-  let next = null;
   const options = Object.keys(STATUS_TONES).map((status) => html("option", {}, status));
-  const filter = html("select", { class: "end", "aria-label": "Status" }, html("option", { value: "" }, "any status"));
-  const body = html("section", { class: "card", "aria-label": "Runs" });
-  const newer = button("Newer", () => turn(() => trail.pop()), { hidden: "" });
-  const older = button("Older", () => turn(() => next && trail.push(next)), { hidden: "" });
-  const query = () =>
-    [filter.value && `status=${filter.value}`, trail.length && `before=${trail.at(-1)}`].filter(Boolean);
+  const filter = html("select", { "aria-label": "Status" }, html("option", { value: "" }, "any status"), ...options);
+  const search = searchBox("Search runs", here().search, (search) => narrow({ search }));
+  const body = html("section", { class: "card runs", "aria-label": "Runs" });
+  const pages = html("div", { class: "bar pages" });
 
   async function refresh() {
-    const asked = query().join("&");
+    const [asked, { status, search, before }] = [location.hash, here()];
+    const which = status === "failed" ? { failed: "true" } : { status };
     /** @type {RunPage} */
-    const page = await call(`runs?${asked}`, signal);
-    if (asked !== query().join("&")) return;
-    next = page.next;
-    [newer.hidden, older.hidden] = [trail.length === 0, next === null];
-    const headings = ["Run", "Status", "Submitted", "Took", "Id", "Result"];
-    show(body, page.runs.length ? table(headings, page.runs.map(row)) : empty("No runs. `offshoot submit` adds one."));
+    const { runs, next } = await call(`runs?${queryOf({ ...which, search, before })}`, signal);
+    if (asked !== location.hash) return;
+    const nothing = status || search || before ? "No runs match." : "No runs. `offshoot submit` adds one.";
+    const headings = ["Run", "Status", "Owner", "Submitted", "Took"];
+    show(body, runs.length ? table(headings, runs.map(row), (index) => runs[index].id) : empty(nothing));
+    show(
+      pages,
+      before ? html("a", { href: linkTo({ status, search }) }, "Newest") : "",
+      next ? html("a", { href: linkTo({ status, search, before: next }) }, "Older") : "",
+    );
   }
 
-  /** @param {() => void} change */
-  function turn(change) {
-    change();
-    refresh().catch(report);
+  /** @param {import("./address.js").Place} changes */
+  function narrow(changes) {
+    amend({ ...changes, before: null });
+    refresh().catch((error) => signal.aborted || report(error));
   }
 
-  filter.append(...options);
-  filter.addEventListener("change", () => turn(() => trail.splice(0)));
+  filter.value = here().status ?? "";
+  filter.addEventListener("change", () => narrow({ status: filter.value }));
   document.title = "Runs · Offshoot";
-  main.replaceChildren(html("div", { class: "bar" }, html("h1", {}, "Runs"), filter, newer, older), body);
+  const heading = html("div", { class: "bar" }, html("h1", {}, "Runs"), html("span", { class: "end" }), search, filter);
+  main.replaceChildren(heading, body, pages);
   await keepRefreshing(signal, refresh);
 }
 
@@ -50,11 +51,17 @@ function row(run) {
   const message = run.status === "succeeded" ? "" : (run.message ?? "");
   const short = message.length > MESSAGE_LETTERS_MAX ? `${message.slice(0, MESSAGE_LETTERS_MAX)}…` : message;
   return [
-    html("a", { href: `#${new URLSearchParams({ run: run.id })}` }, run.name || run.id),
+    html(
+      "div",
+      {},
+      html("a", { href: linkTo({ run: run.id }) }, run.name || run.id),
+      " ",
+      html("code", { class: "faint" }, run.id),
+      html("div", { class: "faint", title: message }, short),
+    ),
     badge(...statusOf(run)),
+    run.owner,
     moment(run.submitted_at),
     timeTaken(run),
-    html("code", { class: "faint" }, run.id),
-    html("span", { class: "faint", title: message }, short),
   ];
 }

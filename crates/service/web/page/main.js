@@ -1,35 +1,36 @@
-// Chooses the view by the address: `#run=ID` is a run, and anything else is the list.
+// Chooses the view by the address: `#run=ID` is a run, with `step=NAME` one of its logs, and anything else the list.
 
 /** @import { About, RunPage } from "./api.js" */
-import { Refusal, call, hasToken, keepRefreshing, keepToken, report } from "./api.js";
+import { amend, here } from "./address.js";
+import { Refusal, call, forgetToken, hasToken, keepRefreshing, keepToken, report } from "./api.js";
 import { html } from "./dom.js";
 import { showList } from "./list.js";
 import { showRun } from "./run.js";
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
+const signOut = /** @type {HTMLElement} */ (document.getElementById("sign-out"));
 let view = new AbortController();
 
 async function route() {
   view.abort();
   view = new AbortController();
-  const address = new URLSearchParams(location.hash.slice(1));
-  const token = address.get("token");
+  const { token, run } = here();
   if (token) {
     keepToken(token);
-    address.delete("token");
-    history.replaceState(null, "", `#${address}`);
+    amend({ token: null });
   }
+  signOut.hidden = !hasToken();
   if (!hasToken()) return askForToken();
   const { signal } = view;
   try {
-    await keepRefreshing(signal, () => open(address.get("run"), signal));
+    await keepRefreshing(signal, () => open(run, signal));
   } catch (error) {
     if (!(error instanceof Refusal)) throw error;
     askForToken(error);
   }
 }
 
-/** Lasts as long as the view. @param {string | null} id @param {AbortSignal} signal */
+/** Lasts as long as the view. @param {string | undefined} id @param {AbortSignal} signal */
 async function open(id, signal) {
   /** @type {About} */
   const about = await call("about", signal);
@@ -64,5 +65,11 @@ function askForToken(refusal) {
   input.focus();
 }
 
+signOut.addEventListener("click", () => {
+  forgetToken();
+  route();
+});
+// Another tab has signed in or out.
+addEventListener("storage", route);
 addEventListener("hashchange", route);
 route();

@@ -1,49 +1,49 @@
-// One run: its heading and its four panels.
+// One run: its heading, and its panels or one of its logs.
 
-/** @import { About, Graph, Run, RunEvent, Status } from "./api.js" */
+/** @import { About, Graph, LogLine, Run, RunEvent, Status } from "./api.js" */
 import { Activity } from "./activity.js";
-import { Refusal, call, keepRefreshing, readLines, report } from "./api.js";
-import { badge, button, card, empty, html, legend, show, table } from "./dom.js";
+import { amend, here, linkTo } from "./address.js";
+import { Refusal, call, keepRefreshing, readLines, request } from "./api.js";
+import { action, badge, button, card, empty, html, legend, save, searchBox, show, table } from "./dom.js";
 import { duration, moment, now, size, statusOf, timeTaken } from "./format.js";
 import { drawGraph } from "./graph.js";
 import { History } from "./history.js";
-import { LogPanel } from "./logs.js";
+import { LogView } from "./logs.js";
+import { inOrder, stepRow, tally } from "./steps.js";
 import { drawTimeline } from "./timeline.js";
 
-const OUTPUTS_SHOWN_MAX = 200;
+/** How many more rows of a table each click shows. */
+const ROWS_AT_ONCE = 200;
 
 /** @param {HTMLElement} main @param {string} id @param {About} about @param {AbortSignal} signal */
 export async function showRun(main, id, about, signal) {
   const view = new RunView(id, about, signal);
-  const { heading, facts, message, graph, timeline, outputs, logs } = view;
-  main.replaceChildren(
-    heading,
-    facts,
-    message,
-    card("Graph", graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
-    card(
-      "Timeline",
-      timeline,
-      legend({
-        wait: "waiting for an engine",
-        busy: "running",
-        good: "finished",
-        bad: "lost or failed",
-        critical: "critical path",
-      }),
-    ),
-    html("div", { class: "pair" }, logs.element, card("Outputs", outputs)),
-  );
+  const { heading, facts, message, logs } = view;
+  main.replaceChildren(heading, ...(logs ? [logs.element] : [facts, message, ...view.panels()]));
   await keepRefreshing(signal, () => view.refresh());
 }
 
 class RunView {
-  heading = html("div", { class: "bar" });
+  title = html("div", { class: "bar" });
+  trouble = html("span", { class: "end trouble", role: "alert" });
+  // Each order has a place of its own, so that a second click never gives the other.
+  resume = action("Resume", () => this.order("resume"), this.trouble);
+  cancel = action("Cancel", () => this.order("cancel"), this.trouble);
+  orders = html("div", { class: "bar", hidden: "" }, this.resume, this.cancel);
+  heading = html("div", { class: "bar heading" }, this.title, this.trouble, this.orders);
+  steps = html("div", { class: "scroll steps" });
+  tally = html("div", { class: "bar" });
+  rowsShown = { steps: ROWS_AT_ONCE, outputs: ROWS_AT_ONCE };
+  /** @type {Status | undefined} */
+  status;
+  isLive = false;
+  /** A cancel that gave an error may have stopped the run without being confirmed. */
+  isCancelUnconfirmed = false;
   facts = html("dl", { class: "facts" });
   message = html("div", { hidden: "" });
   graph = html("div", { class: "scroll" });
   timeline = html("div", { class: "scroll" });
-  outputs = html("div", { class: "scroll" });
+  outputs = html("div", { class: "scroll outputs" });
   history = new History();
   activity = new Activity();
   eventBytes = 0;
@@ -57,34 +57,82 @@ class RunView {
     this.path = `runs/${encodeURIComponent(id)}`;
     this.about = about;
     this.signal = signal;
-    this.logs = new LogPanel(this.path, signal);
+    this.id = id;
+    const { step } = here();
+    this.logs = step ? new LogView(this.path, step, signal) : undefined;
+  }
+
+  panels() {
+    const search = (/** @type {string} */ what) =>
+      searchBox(`Search ${what}`, here()[what], (text) => {
+        amend({ [what]: text });
+        this.drawTables();
+      });
+    const trouble = html("span", { class: "trouble", role: "alert" });
+    const download = this.about.has_queue ? [trouble, action("Download", () => this.download(trouble), trouble)] : [];
+    const fates = { busy: "running", good: "finished", stopped: "stopped", bad: "lost or failed" };
+    return [
+      card("Steps", this.steps, this.tally, search("steps")),
+      card("Outputs", this.outputs, search("outputs"), ...download),
+      card("Timeline", this.timeline, legend({ wait: "waiting for an engine", ...fates, critical: "critical path" })),
+      card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
+    ];
+  }
+
+  /** @param {"cancel" | "resume"} what */
+  async order(what) {
+    this.isCancelUnconfirmed = what === "cancel";
+    /** @type {Run} */
+    const run = await call(`${this.path}/${what}`, this.signal, "POST");
+    this.isCancelUnconfirmed = false;
+    this.drawHeading(run);
+  }
+
+  /** @param {Element} notice */
+  async download(notice) {
+    const response = await request(`${this.path}/outputs`, this.signal);
+    save(await response.blob(), `${this.id}.tar`);
+    const elsewhere = Number(response.headers.get("offshoot-outputs-elsewhere"));
+    if (elsewhere) show(notice, `Left out, since they aren't in the run's own folder: ${elsewhere}`);
   }
 
   async refresh() {
     /** @type {Run} */
     const run = await call(this.path, this.signal);
     this.drawHeading(run);
-    this.logs.follow(run);
-    if (run.finished_at !== null && run.finished_at === this.drawnEnd) return;
-    await readLines(
-      `${this.path}/events?offset=${this.eventBytes}`,
-      this.signal,
-      (/** @type {RunEvent} */ event, bytes) => {
-        this.eventBytes += bytes;
-        this.history.add(event);
-      },
-    );
-    this.drawFacts(run);
-    const end = run.status === "running" ? now() : run.finished_at;
-    show(this.timeline, drawTimeline(this.history, run, end));
-    this.program ??= await this.ifSaved("graph");
-    /** @type {Status | undefined} */
-    const status = run.status === "queued" ? undefined : await this.ifSaved("status");
-    const steps = this.activity.update(status?.engines ?? [], performance.now() / 1000);
-    show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
-    this.drawOutputs(status);
-    this.logs.prefer(status?.subgraph);
+    const isDrawn = run.finished_at !== null && run.finished_at === this.drawnEnd;
+    if (!isDrawn) await this.readEvents();
+    if (this.logs) this.logs.update(run, this.history.commands);
+    else if (!isDrawn) await this.drawPanels(run);
     this.drawnEnd = run.finished_at;
+  }
+
+  readEvents() {
+    const path = `${this.path}/events?offset=${this.eventBytes}`;
+    return readLines(path, this.signal, (/** @type {RunEvent} */ event, bytes) => {
+      this.eventBytes += bytes;
+      this.history.add(event);
+    });
+  }
+
+  /** @param {Run} run */
+  async drawPanels(run) {
+    const { history } = this;
+    this.isLive = run.status === "running";
+    // A run from an earlier version has logs, but no events about commands.
+    if (history.commands.size === 0 && run.finished_at !== null) {
+      const add = (/** @type {LogLine} */ { name }) => history.commands.set(name, []);
+      await readLines(`${this.path}/logs`, this.signal, add);
+    }
+    this.drawFacts(run);
+    this.drawSteps();
+    this.program ??= await this.ifSaved("graph");
+    this.status = run.status === "queued" ? undefined : await this.ifSaved("status");
+    this.drawOutputs();
+    const steps = this.activity.update(this.status?.engines ?? [], performance.now() / 1000);
+    const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
+    show(this.timeline, drawTimeline(history, run, this.isLive ? now() : run.finished_at, requests));
+    show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
   }
 
   /** Gives nothing while the run has saved nothing. @template T @param {string} what @returns {Promise<T | undefined>} */
@@ -99,15 +147,16 @@ class RunView {
   /** @param {Run} run */
   drawHeading(run) {
     const [status, tone] = statusOf(run);
-    const order = ["queued", "running"].includes(run.status) ? "Cancel" : "Resume";
-    const send = () => call(`${this.path}/${order.toLowerCase()}`, this.signal, "POST").catch(report);
-    const mayOrder = this.about.may_write && run.status !== "succeeded" && !run.cancelling;
+    const isOver = !["queued", "running"].includes(run.status);
+    this.orders.hidden = !this.about.may_write || run.status === "succeeded";
+    this.cancel.disabled = (isOver || run.cancelling) && !this.isCancelUnconfirmed;
+    this.resume.disabled = !isOver;
     const place = html("code", { class: "faint" }, this.about.has_queue ? run.id : "");
-    const orders = mayOrder ? [button(order, send, { class: "end" })] : [];
-    show(this.heading, html("h1", {}, run.name), badge(status, tone), place, ...orders);
+    const name = this.logs ? html("a", { href: linkTo({ run: this.id }) }, `← ${run.name}`) : run.name;
+    show(this.title, html("h1", {}, name), badge(status, tone), place);
     show(this.message, html("p", { class: `card message ${tone}` }, run.message ?? ""));
     this.message.hidden = !run.message || run.status === "succeeded";
-    document.title = `${run.name} · ${status} · Offshoot`;
+    document.title = [this.logs?.name, run.name, status, "Offshoot"].filter(Boolean).join(" · ");
   }
 
   /** @param {Run} run */
@@ -117,6 +166,7 @@ class RunView {
     const totals = run.finished_at === null ? undefined : result;
     const facts = {
       [this.about.has_queue ? "Submitted" : "Started"]: moment(run.submitted_at),
+      Owner: run.owner,
       "In the queue": this.about.has_queue && run.started_at !== null && duration(run.started_at - run.queued_at),
       [run.status === "running" ? "Running for" : "Took"]: timeTaken(run),
       Engines: engines.length,
@@ -132,23 +182,62 @@ class RunView {
     );
   }
 
-  /** What is acknowledged comes from the journal, since a root may die before it says so. @param {Status} [status] */
-  drawOutputs(status) {
-    const outputs = status?.outputs ?? [];
-    const rows = outputs
-      .slice(0, OUTPUTS_SHOWN_MAX)
-      .map(({ path, acknowledged_bytes, complete }) => [
+  drawTables() {
+    this.drawSteps();
+    this.drawOutputs();
+  }
+
+  drawSteps() {
+    const steps = inOrder(this.history.commands, this.isLive);
+    show(this.tally, ...tally(steps));
+    const headings = ["Command", "Outcome", "Took", "Earlier attempts"];
+    this.drawTable(
+      "steps",
+      headings,
+      steps,
+      ({ name }) => name,
+      (step) => stepRow(this.id, step, this.isLive),
+    );
+  }
+
+  /** What is acknowledged comes from the journal, since a root may die before it says so. */
+  drawOutputs() {
+    const [headings, outputs] = [["Path", "Received", "Acknowledged"], this.status?.outputs ?? []];
+    this.drawTable(
+      "outputs",
+      headings,
+      outputs,
+      ({ path }) => path,
+      ({ path, acknowledged_bytes, complete }) => [
         html("code", {}, path),
         size(complete ? acknowledged_bytes : Math.max(acknowledged_bytes, this.history.received.get(path) ?? 0)),
         complete
           ? badge(`all ${size(acknowledged_bytes)}`, "good")
           : badge(acknowledged_bytes ? size(acknowledged_bytes) : "not yet", "wait"),
-      ]);
-    const more = outputs.length > rows.length ? [empty(`And ${outputs.length - rows.length} more.`)] : [];
+      ],
+    );
+  }
+
+  /**
+   * Shows the first items that match the panel's search, and offers the rest.
+   * @template T @param {"steps" | "outputs"} panel @param {string[]} headings @param {T[]} items
+   * @param {(item: T) => string} nameOf @param {(item: T) => (Node | string)[]} rowOf
+   */
+  drawTable(panel, headings, items, nameOf, rowOf) {
+    const text = here()[panel]?.toLowerCase() ?? "";
+    const found = items.filter((item) => nameOf(item).toLowerCase().includes(text));
+    const rows = found.slice(0, this.rowsShown[panel]).map(rowOf);
+    const showMore = () => {
+      this.rowsShown[panel] += ROWS_AT_ONCE;
+      this.drawTables();
+    };
+    const rest = found.length - rows.length;
     show(
-      this.outputs,
-      rows.length ? table(["Path", "Received", "Acknowledged"], rows) : empty("None so far."),
-      ...more,
+      this[panel],
+      rows.length
+        ? table(headings, rows, (index) => nameOf(found[index]))
+        : empty(text ? "None match." : "None so far."),
+      rest ? html("p", { class: "empty" }, `And ${rest} more. `, button("Show more", showMore)) : "",
     );
   }
 }

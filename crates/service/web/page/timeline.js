@@ -6,30 +6,31 @@
  * @typedef {{ life: Life, depth: number }} Row
  */
 import { empty, html, svg } from "./dom.js";
-import { STATUS_TONES, duration, size } from "./format.js";
+import { STATUS_TONES, byName, duration, size } from "./format.js";
 import { criticalPath } from "./history.js";
 
-/** Beyond these, only rows on the critical path and lost engines are drawn, and only so many of them. */
+/** Beyond these, only rows on the critical path and lost or failed engines are drawn, and only so many of them. */
 const ROWS_MAX = 300;
 const MARKS_MAX = 300;
 const TICKS_MAX = 10;
 const TICK_SECONDS = [0.001, 0.005, 0.02, 0.1, 0.2, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 900, 1800, 3600, 21600, 86400];
 
-/** @param {History} history @param {Run} run @param {number | null} end */
-export function drawTimeline(history, run, end) {
+/** @param {History} history @param {Run} run @param {number | null} end @param {Life[]} requests Those that are open. */
+export function drawTimeline(history, run, end, requests) {
   if (history.roots.length === 0)
     return empty(run.status === "queued" ? "It waits in the queue." : "No events so far.");
   const start = Math.min(history.roots[0].requested, run.started_at ?? Infinity);
   const axis = new Axis(start, Math.max(end ?? 0, history.lastTime, start + TICK_SECONDS[0]));
   // The first root was there before its first event.
   const roots = history.roots.with(0, { ...history.roots[0], requested: start, started: start });
-  const stretches = roots.flatMap((root) => criticalPath(root, root.ended ?? axis.end));
-  const critical = Map.groupBy(stretches, ({ life }) => life);
-  const rows = [...roots, ...[...history.requests.values()].flat()].flatMap((life) =>
-    rowsOf(life, life.started ? 0 : 1),
+  // Which branch ends last isn't known before the end.
+  const stretches = (run.status === "running" ? [] : roots).flatMap((root) =>
+    criticalPath(root, root.ended ?? axis.end),
   );
+  const critical = Map.groupBy(stretches, ({ life }) => life);
+  const rows = [...roots, ...requests].flatMap((life) => rowsOf(life, life.started ? 0 : 1));
   const matters = (/** @type {Row} */ { life }, /** @type {number} */ index) =>
-    index < ROWS_MAX || critical.has(life) || life.loss;
+    index < ROWS_MAX || critical.has(life) || fateOf(life, run)[0] === "bad";
   const shown = rows.filter(matters).slice(0, 2 * ROWS_MAX);
   const note = shown.length < rows.length ? `${rows.length - shown.length} engines not shown` : "";
   return html(
@@ -41,7 +42,7 @@ export function drawTimeline(history, run, end) {
       {},
       ...axis.ticks.map((time) => svg("text", { x: axis.x(time), y: 16 }, time > start ? duration(time - start) : "0")),
     ),
-    ...shown.flatMap((row) => [label(row), drawLife(row.life, critical.get(row.life) ?? [], axis, run)]),
+    ...shown.flatMap((row) => [label(row, run), drawLife(row.life, critical.get(row.life) ?? [], axis, run)]),
     html("div", { class: "faint" }, "acknowledged"),
     axis.lane(...drawAcknowledgements(history, axis)),
   );
@@ -77,15 +78,21 @@ class Axis {
 
 /** @param {Life} life @param {number} depth @returns {Row[]} */
 function rowsOf(life, depth) {
-  const byName = (/** @type {Life} */ a, /** @type {Life} */ b) =>
-    a.subgraph.localeCompare(b.subgraph, "en", { numeric: true });
-  return [{ life, depth }, ...life.children.toSorted(byName).flatMap((child) => rowsOf(child, depth + 1))];
+  const children = life.children.toSorted((a, b) => byName(a.subgraph, b.subgraph));
+  return [{ life, depth }, ...children.flatMap((child) => rowsOf(child, depth + 1))];
 }
 
-/** @param {Row} row */
-function label({ life: { subgraph, attempt, taken }, depth }) {
+/** A short bar is easily missed, so the name is red too. @param {Row} row @param {Run} run */
+function label({ life, depth }, run) {
+  const { subgraph, attempt, taken } = life;
+  const tone = life.started !== undefined && fateOf(life, run)[0] === "bad" ? "trouble" : "";
   const notes = [taken > 1 ? ` and ${taken - 1} more` : "", attempt > 1 ? ` attempt ${attempt}` : ""];
-  return html("div", { title: subgraph }, "  ".repeat(depth) + subgraph, html("span", { class: "faint" }, ...notes));
+  return html(
+    "div",
+    { title: subgraph, class: tone },
+    "  ".repeat(depth) + subgraph,
+    html("span", { class: "faint" }, ...notes),
+  );
 }
 
 /** @param {Life} life @param {Stretch[]} critical @param {Axis} axis @param {Run} run */
@@ -96,9 +103,12 @@ function drawLife(life, critical, axis, run) {
 }
 
 /** @param {Life} life @param {Run} run @returns {[tone: string, title: string]} */
-function fateOf({ ended, loss, outcome }, run) {
+function fateOf({ ended, loss, outcome, commands }, run) {
   if (loss) return ["bad", `Lost (${loss})`];
   if (outcome) return [STATUS_TONES[outcome] ?? "bad", `Ended as ${outcome}`];
+  const [failed, stopped] = ["failed", "stopped"].map((how) => commands.find((command) => command.outcome === how));
+  if (ended !== undefined && failed) return ["bad", `${failed.name} failed`];
+  if (ended !== undefined && stopped) return ["stopped", `${stopped.name} was stopped`];
   if (ended !== undefined) return ["good", "Finished"];
   return run.status === "running" ? ["busy", "Running"] : ["bad", "Lost (the root died)"];
 }

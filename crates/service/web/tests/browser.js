@@ -24,7 +24,17 @@ async function startServer(...words) {
   return String(await once(server.stdout, "data", { signal: AbortSignal.timeout(PATIENCE_MS) })).trim();
 }
 
-const service = await startServer("serve", "--listen", "127.0.0.1:0", "--delay", "0.3..1.5", "--seed", "1");
+const service = await startServer(
+  "serve",
+  "--listen",
+  "127.0.0.1:0",
+  "--delay",
+  "0.3..1.5",
+  "--seed",
+  "1",
+  "--warm",
+  "0",
+);
 const token = readFileSync(join(folder, ".offshoot/service/token"), "utf8").trim();
 const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 const browser = await chromium.launch({ executablePath });
@@ -43,7 +53,8 @@ function submit(...words) {
 /** Fails if the page throws, breaks its content policy or asks another server for anything.
  * @param {string} address @param {(page: Page) => Promise<void>} use */
 async function withPage(address, use) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 720 }, deviceScaleFactor: 1.5 });
+  const context = await browser.newContext({ viewport: { width: 1280, height: 720 }, deviceScaleFactor: 1.5 });
+  const page = await context.newPage();
   /** @type {string[]} */
   const faults = [];
   page.setDefaultTimeout(PATIENCE_MS);
@@ -52,7 +63,7 @@ async function withPage(address, use) {
   page.on("request", (request) => request.url().startsWith(new URL(address).origin) || faults.push(request.url()));
   await page.goto(address);
   await use(page).finally(() => assert.deepEqual(faults, []));
-  await page.close();
+  await context.close();
 }
 
 /** @param {Page} page @param {string} selector @param {string | RegExp} [hasText] */
@@ -85,24 +96,27 @@ test("a live run shows its cuts, rates, attempts, logs and outputs", async () =>
     await see(page, ".graph .cut", "3 engines");
     assert.ok(!page.url().includes(token));
     assert.equal(await page.locator(".graph .cut").count(), 3);
-    await page.getByRole("button", { name: "tests[1]/test/sh" }).click();
-    await see(page, ".logs pre", "shard_1::group_5 ");
+    await page.getByRole("link", { name: "tests[1]/test/sh" }).click();
+    await see(page, ".log", "shard_1::group_5 ");
     killEngineOf(id, "tests[1]/test");
-    await see(page, ".timeline rect.bad", "Lost");
-    await see(page, ".timeline div", /tests\[1\]\/test.* attempt 2/);
     await see(page, "button[aria-pressed=true]", "Attempt 2");
-    await see(page, ".logs pre", "shard_1::group_20 ");
-    await see(page, ".graph .step.busy", /zstd.*B\/s/);
-    await see(page, ".timeline rect.critical");
-    await see(page, "tr", /dist\/VERSION.*all 6 B/);
-    await see(page, "tr", /dist\/app.zst.*not yet/);
-    await photograph(page, "run");
-    const firstLine = async () => (await page.locator(".logs pre").innerText()).split("\n")[0];
+    await see(page, ".log", "shard_1::group_20 ");
+    const firstLine = async () => page.locator(".log > div").first().innerText();
     const second = await firstLine();
     await page.getByRole("button", { name: "Attempt 1" }).click();
     assert.notEqual(await firstLine(), second);
+    await page.goBack();
+    await see(page, ".steps tr", /tests\[1\]\/test\/sh.*running.*1 lost/);
+    await see(page, ".timeline rect.bad", "Lost");
+    await see(page, ".timeline div", /tests\[1\]\/test.* attempt 2/);
+    await see(page, ".graph .step.busy", /zstd.*B\/s/);
+    assert.equal(await page.locator(".timeline rect.critical").count(), 0);
+    await see(page, "tr", /dist\/VERSION.*all 6 B/);
+    await see(page, "tr", /dist\/app.zst.*not yet/);
+    await photograph(page, "run");
     rmSync(hold);
-    await see(page, ".badge", "succeeded");
+    await see(page, ".heading .badge", "succeeded");
+    await see(page, ".timeline rect.critical");
     await see(page, "tr", /dist\/report.txt.*all 45 B/);
   });
 });
@@ -124,14 +138,34 @@ test("users' text stays text, and a run can be cancelled and resumed after signi
       await (attempt === token ? see(page, "td a", MARKUP) : see(page, "#notice", "wrong"));
     }
     await page.getByRole("link", { name: MARKUP }).click();
-    await see(page, ".logs pre", MARKUP);
+    await page.locator(".steps a").click();
+    await see(page, ".log", MARKUP);
+    assert.equal(await page.locator("main img, main b").count(), 0);
+    await page.goBack();
     await see(page, ".graph .cut", MARKUP);
-    await page.getByRole("button", { name: "Cancel" }).click();
+    const cancel = page.getByRole("button", { name: "Cancel" });
+    await page.route("**/cancel", (route) => route.abort(), { times: 1 });
+    await cancel.click();
+    await see(page, ".trouble", "Cancel failed");
+    const place = await cancel.boundingBox();
+    assert.ok(place);
+    await cancel.click();
     await see(page, ".badge", "cancelled");
+    /** @type {string[]} */
+    const orders = [];
+    page.on("request", (request) => request.method() === "POST" && orders.push(request.url()));
+    await page.mouse.click(place.x + place.width / 2, place.y + place.height / 2);
+    await see(page, ".steps .badge", "stopped");
+    await see(page, ".timeline rect.stopped");
+    assert.equal(await page.locator(".timeline rect.good, .steps .good").count(), 0);
+    assert.deepEqual(orders, []);
     rmSync(hold);
     await page.getByRole("button", { name: "Resume" }).click();
     await see(page, ".message", "status 7");
-    await see(page, "button", "Attempt 2");
+    await page.locator(".steps a").click();
+    await see(page, "button[aria-pressed=true]", "Attempt 2");
+    await see(page, ".logs .badge", "failed, exit 7");
+    await page.goBack();
     await see(page, "td", "<b>out");
     await see(page, ".timeline rect.bad", "Ended as failed");
     assert.equal(await page.locator("main img, main b").count(), 0);
@@ -141,6 +175,95 @@ test("users' text stays text, and a run can be cancelled and resumed after signi
     await photograph(page, "list");
     await page.getByLabel("Status").selectOption("queued");
     await see(page, ".empty", "No runs");
+  });
+});
+
+test("every failed shard is red and first, and its whole log has an address", async () => {
+  const id = submit(join(import.meta.dirname, "shards.flow"), "--keep-going", "--name", "forty shards");
+  await withPage(`${service}/#token=${token}&run=${id}`, async (page) => {
+    await see(page, ".heading .badge", "failed");
+    await see(page, ".timeline rect.critical");
+    const failures = await page.locator(".steps tr:nth-child(-n+3):has(.bad) a").allInnerTexts();
+    assert.deepEqual(
+      failures.map((name) => /\d+/.exec(name)?.[0]),
+      ["7", "23", "31"],
+    );
+    await see(page, ".badge", "37 succeeded");
+    assert.equal(await page.locator(".timeline rect.bad").count(), 4, "three shards and the root");
+    await photograph(page, "shards");
+
+    await page.getByRole("link", { name: failures[1] }).click();
+    await see(page, ".extent", "Showing 2002 to 12001 of 12001 lines");
+    await see(page, ".log span[style]", "FAILED");
+    const lastLine = await page.locator(".log > div").last().boundingBox();
+    assert.ok(lastLine && lastLine.y + lastLine.height < 720, "the failing line is in sight");
+    await photograph(page, "log");
+    await page.getByRole("button", { name: "First" }).click();
+    await see(page, ".log > div:first-child", /^0+1$/);
+    const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Download").click()]);
+    assert.equal(
+      readFileSync(await download.path(), "utf8")
+        .trim()
+        .split("\n").length,
+      12001,
+    );
+    await page.getByLabel("Search the log").fill("000000123");
+    await see(page, ".extent", "11 matching lines");
+    await page.getByRole("link", { name: "Line 123", exact: true }).click();
+
+    const tab = await page.context().newPage();
+    await tab.goto(page.url());
+    await see(tab, ".log .marked", /^0+123$/);
+    const marked = await tab.locator(".marked").boundingBox();
+    assert.ok(marked && marked.y > 0 && marked.y < 720, "the linked line is in sight");
+    await tab.getByRole("button", { name: "Sign out" }).click();
+    await see(page, ".sign-in");
+  });
+});
+
+test("runs can be searched, Back keeps the filter, and a refresh keeps the focus", async () => {
+  writeFileSync(join(folder, "late.flow"), `treatment main() { sh("true") on engine() | stdout() }`);
+  writeFileSync(join(folder, "idle.flow"), `treatment main() { sh("sleep 600") | stdout() }`);
+  const idle = submit("idle.flow", "--name", "sought idle");
+  submit("late.flow", "--deadline", "100ms", "--name", "sought 100%");
+  await withPage(`${service}/#token=${token}`, async (page) => {
+    await page.setViewportSize({ width: 900, height: 720 });
+    await see(page, "tr", /sought idle.*running/);
+    const link = page.getByRole("link", { name: "sought idle" });
+    await link.focus();
+    submit("late.flow", "--name", "newcomer");
+    await see(page, "tr", "newcomer");
+    assert.equal(await page.locator(":focus").innerText(), "sought idle");
+    for (const width of [900, 400]) {
+      await page.setViewportSize({ width, height: 720 });
+      assert.ok(await page.locator(".runs").evaluate((list) => list.scrollWidth <= list.clientWidth));
+      await photograph(page, `list-${width}`);
+    }
+    await page.getByLabel("Search runs").fill("SOUGHT");
+    await page.getByLabel("Status").selectOption("failed");
+    await see(page, "tbody tr:only-child", /sought 100%.*no_engine/);
+    await page.getByRole("link", { name: "sought 100%" }).click();
+    await see(page, ".facts");
+    await page.goBack();
+    await see(page, "tbody tr:only-child", "sought 100%");
+    assert.equal(await page.getByLabel("Status").inputValue(), "failed");
+  }).finally(() => submit("--cancel", idle));
+});
+
+test("outputs past the first 200 can be seen, found and downloaded", async () => {
+  const program = `treatment main() { range(250) | each(n => { "{n}" | bytes() | write("out/{n}.txt") }, width: 8) }`;
+  writeFileSync(join(folder, "many.flow"), program);
+  submit("many.flow", "--upload", "many.flow", "--name", "many outputs");
+  await withPage(`${service}/#token=${token}`, async (page) => {
+    await see(page, "tr", /many outputs.*succeeded/);
+    await page.getByRole("link", { name: "many outputs" }).click();
+    const outputs = page.getByRole("region", { name: "Outputs" });
+    await outputs.getByRole("button", { name: "Show more" }).click();
+    assert.equal(await outputs.locator("tbody tr").count(), 250);
+    await page.getByLabel("Search outputs").fill("/249.");
+    assert.equal(await outputs.locator("tbody tr").count(), 1);
+    const [download] = await Promise.all([page.waitForEvent("download"), outputs.getByText("Download").click()]);
+    assert.equal(execFileSync("tar", ["-xOf", await download.path(), "out/249.txt"], { encoding: "utf8" }), "249");
   });
 });
 

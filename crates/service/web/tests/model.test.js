@@ -5,6 +5,7 @@ import test from "node:test";
 import { Activity } from "../page/activity.js";
 import { History, criticalPath } from "../page/history.js";
 import { layOut, within } from "../page/layout.js";
+import { Transcript, coloured, plain } from "../page/transcript.js";
 
 /** @param {string} story Lines of a time, a verb, an engine, its subgraph and its parent. */
 function historyOf(story) {
@@ -83,4 +84,26 @@ test("readers stand to the right of their producers, and steps inside their box"
   assert.ok(edges.every(({ from, to }) => right(from) < shapes[to].x));
   assert.ok(shapes[9].x < shapes[2].x && right(3) < right(9));
   assert.ok(shapes[9].y + shapes[9].height < shapes[4].y);
+});
+
+test("only as many requests are open as the status says are waiting", () => {
+  const history = historyOf(`
+    0 requested - t[0]
+    1 requested - t[1]
+    2 requested - docs`);
+  const open = history.openRequests((place) => (place === "t" ? 1 : 0));
+  assert.deepEqual(
+    open.map(({ subgraph }) => subgraph),
+    ["t[1]"],
+  );
+});
+
+test("a transcript joins pieces into lines, counts what it drops, and keeps only text and colours", () => {
+  const transcript = new Transcript();
+  ["a\nb", "c\nd\n", "e\n"].forEach((text) => transcript.add(text));
+  assert.deepEqual(transcript.lines, ["a", "bc", "d", "e"]);
+  transcript.halve();
+  assert.deepEqual([transcript.dropped, transcript.letters, transcript.lines], [2, 4, ["d", "e"]]);
+  const line = "\x1b]0;title\x07\x1b[2Kmake \x1b[31mred\x1b(B\x1b[0m\r";
+  assert.deepEqual([coloured(line), plain(line)], ["make \x1b[31mred\x1b[0m", "make red"]);
 });

@@ -1,0 +1,44 @@
+// What one attempt printed, as numbered lines.
+
+/** Sequences for a terminal other than colours: titles, links, character sets and cursor movements. */
+// eslint-disable-next-line no-control-regex
+const CONTROLS = /\x1b(?:\][^\x07\x1b]*(?:\x07|\x1b\\)|\[[0-?]*[ -/]*[@-ln-~]|[ -/]+[0-~]|(?!\[[0-?]*m))/g;
+// eslint-disable-next-line no-control-regex
+const COLOURS = /\x1b\[[0-?]*m/g;
+
+export class Transcript {
+  /** The last is still open. */
+  #lines = [""];
+  /** How many lines are no longer held. */
+  dropped = 0;
+  letters = 0;
+
+  /** @param {string} text */
+  add(text) {
+    const [first, ...rest] = text.split("\n");
+    this.#lines[this.#lines.length - 1] += first;
+    for (const line of rest) this.#lines.push(line);
+    this.letters += text.length;
+  }
+
+  /** Forgets the older half of its lines. */
+  halve() {
+    const gone = this.#lines.splice(0, Math.floor(this.#lines.length / 2));
+    this.dropped += gone.length;
+    this.letters -= gone.reduce((sum, line) => sum + line.length + 1, 0);
+  }
+
+  get lines() {
+    return this.#lines.at(-1) ? this.#lines : this.#lines.slice(0, -1);
+  }
+}
+
+/** Only text and colours, with each redrawing of a progress bar on a row of its own. @param {string} line */
+export function coloured(line) {
+  return line.replace(CONTROLS, "").split("\r").filter(Boolean).join("\n");
+}
+
+/** @param {string} line */
+export function plain(line) {
+  return line.includes("\x1b") ? coloured(line).replace(COLOURS, "") : line;
+}
