@@ -169,24 +169,25 @@ impl Streams {
 
     /// It must come after every call that may void a chunk, before any stream is read.
     pub(super) fn follow_shelf(&mut self) {
-        let (mut has_voided, mut has_taken) = (false, false);
+        let (mut has_voided, mut has_overflowed, mut has_taken) = (false, false, false);
         for news in self.shelf.take_news() {
             match news {
                 News::Arrived(stream) => self.touch(stream),
                 News::Voided => has_voided = true,
+                News::Overflowed => has_overflowed = true,
                 News::Taken => has_taken = true,
             }
         }
         if has_voided {
             let lending = self.streams.iter().filter(|(_, stream)| stream.buffer.has_references()).map(|(id, _)| id);
-            lending.collect::<Vec<_>>().into_iter().for_each(|id| self.drop_void(id));
+            lending.collect::<Vec<_>>().into_iter().for_each(|id| self.drop_void(id, has_overflowed));
         }
         self.events.extend(has_taken.then_some(Event::Fetched));
         self.account_shelf();
     }
 
     /// What is void leaves a gap. An inbound stream asks for it again at once, and keeps what came before.
-    fn drop_void(&mut self, id: StreamId) {
+    fn drop_void(&mut self, id: StreamId, has_overflowed: bool) {
         let pin = self.pin(id);
         let stream = &mut self.streams[id];
         let dropped = stream.buffer.drop_references(|name| !self.shelf.contains(name), &mut self.spool.dropped);
@@ -195,6 +196,7 @@ impl Streams {
         }
         let is_flowing = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
         let unread = dropped.into_iter().find(|&(_, end)| end > pin).map(|(start, _)| start);
+        stream.stall.overflows += u32::from(has_overflowed && unread.is_some());
         if let Some(start) = unread.filter(|_| is_flowing) {
             self.close_channel(id);
             self.truncate(id, start);

@@ -154,6 +154,7 @@ impl Shelf {
         for (name, lender) in lent.collect::<Vec<_>>() {
             self.tell(from, Note::Release { name, loans: lender.loans });
             self.lose_lender(name);
+            self.news.push(News::Overflowed);
         }
     }
 

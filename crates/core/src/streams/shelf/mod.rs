@@ -116,6 +116,8 @@ pub(super) enum News {
     Arrived(StreamId),
     /// Some chunks have become void.
     Voided,
+    /// That was for lack of room.
+    Overflowed,
     /// Some chunks that were unread no longer depend on another engine.
     Taken,
 }
