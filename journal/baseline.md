@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is `cf1abdb356e4`, the first commit that does the main job from start to finish. It already asks for
+The baseline is `cf1abdb`, the first commit that does the main job from start to finish. It already asks for
 engines ahead. `python3 bench ROW --against BINARY` compares a build with it.
 
 The figures are median / worst, on a virtual machine with 32 AMD EPYC cores and 125 GiB, with files in memory and every

@@ -55,9 +55,10 @@ The labs count only partitions that cut a machine off from all the others, and D
 | 1 in A | `taken_stdout_continues` | The first root died as it started, and the next then named no offset. So the first offset in the standby's `stderr` was a later root's. | Fixed in `a4d41f8` |
 | 1 each in A and B | `saved_work_stays_done` | The clocks were about 0.2 s apart, and the check needs 0.1 s. Each command started once. | Not the product |
 
-Earlier commits showed two more, which still apply:
+Earlier commits showed two more:
 
-- The last case in [Standbys](../docs/service.md#standbys) breaks `taken_runs_are_given_up`. It came up once in 1,447 runs.
+- A machine that stood still just as it started a root took its run back from the standby, which broke
+  `taken_runs_are_given_up` once in 1,447 runs. [Two roots](two-roots.md) has the fix.
 - `no_hang` assumes fast links. With 15 to 25 ms of delay each way, 1% loss and 200 Mbit/s, 4 of 361 runs had a 600 MB
   stream that was still moving but gave no event for 120 s.
 

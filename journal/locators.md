@@ -2,7 +2,7 @@
 
 ## The problem
 
-`objects.flow` and `one_object.flow` took 39 times their floor on capped links. Their source and sink stand on the root,
+Two programs, one on many objects and one on a single large one, took 39 times their floor on capped links. Their source and sink stand on the root,
 so every byte crossed its link four times: from the store, to a worker, back, and to the store. The busiest link carried
 32 times a worker's share. Listing nine names also downloaded 256 MiB.
 
@@ -47,14 +47,14 @@ All on a machine whose cores were saturated by other work, with the development 
 
 | Run | Busiest link | Root's share | Time over the floor |
 |---|---|---|---|
-| Either program before, `--mb 2000 --mbit 200` | 32.2 | | 39 |
-| `objects`, `--mb 400 --mbit 100 --workers 4` | 1.01 | 0.00 | 1.68, 1.75 |
-| `one_object`, the same | 1.01, 1.02 | 0.00 | 1.69, 1.98 |
-| `objects`, `--mb 250 --mbit 100 --workers 2` | 1.01 | 0.00 | 1.39 |
-| `one_object`, the same | 1.07 | 0.00 | 1.43 |
+| Either program before, 2,000 MB at 200 Mbit/s | 32.2 | | 39 |
+| Many objects, 400 MB at 100 Mbit/s, 4 workers | 1.01 | 0.00 | 1.68, 1.75 |
+| One object, the same | 1.01, 1.02 | 0.00 | 1.69, 1.98 |
+| Many objects, 250 MB at 100 Mbit/s, 2 workers | 1.01 | 0.00 | 1.39 |
+| One object, the same | 1.07 | 0.00 | 1.43 |
 
-With 16 workers, the store and the root on 8 cores, single runs at `--mb 500 --mbit 50` gave 2.07 and 2.35, with busiest
-links of 1.32 and 1.56. At `--mb 2000 --mbit 200` they gave 2.7 to 3.4, with the cores 90% busy. The target of 1.25 is not
+With 16 workers, the store and the root on 8 cores, single runs of 500 MB at 50 Mbit/s gave 2.07 and 2.35, with busiest
+links of 1.32 and 1.56. With 2,000 MB at 200 Mbit/s they gave 2.7 to 3.4, with the cores 90% busy. The target of 1.25 is not
 met. A killed worker added 6.4 s and a frozen one 7.1 s, with right answers.
 
 A worker's link is full both ways, so a run takes its download's time plus however far the upload lags. A trace of one

@@ -29,7 +29,7 @@ round the owner can't be retained there, so such an item isn't queued. It still 
 | 200 commands of 5 ms, pool of four, 35 ms each way, on the simulator's clock | 12.0 to 12.7 s, when no item is begun beyond the width | 0.72 to 0.73 s |
 | `busy.flow`, 384 MB, 100 Mbit/s, four workers | 3.0 | 1.38, 1.38 and 1.42 |
 
-The first row is twelve seeds each. Its "before" is today's code with a second command in the body, which turns the rule
+The first row is twelve seeds each. Its "before" is the same code with a second command in the body, which turns the rule
 off. So nearly all of that gain needs both the queue and the extra items. Wall times here are from a machine with a load of
 80 or more on 32 cores. Of the 10.6 s that `busy.flow` takes, 1.3 pass before the second items start, and the rest follow about
 0.75 s apart, against 0.64 at the link's rate. Why they fall behind wasn't found.
