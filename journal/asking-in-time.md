@@ -2,7 +2,7 @@
 
 ## The problem
 
-A hand-off that reads a build's files was given its engine at once. In `staged.flow` 48 engines idled through a build of
+A hand-off that reads a build's files was given its engine at once. In the benchmark's `staged.flow` 48 engines idled through a build of
 120 s, for 7,600 engine-seconds against 605 of work. Hand-offs behind `after:` or an `if` had the opposite fault: they
 weren't asked for until they were wanted.
 

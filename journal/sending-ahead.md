@@ -1,6 +1,6 @@
 # Keeping a pool's engines busy
 
-**Problem.** An engine fetched, worked and sent in turn. `busy.flow`, whose work takes as long as its transfer, took 3.0
+**Problem.** An engine fetched, worked and sent in turn. A job whose work takes as long as its transfer took 3.0
 times its floor. Each item also cost three round trips: 200 tiny commands on a pool of four, 70 ms from the root, took 11.2 s.
 
 ## Lanes
@@ -27,11 +27,11 @@ round the owner can't be retained there, so such an item isn't queued. It still 
 | Case | Before | After |
 |---|---|---|
 | 200 commands of 5 ms, pool of four, 35 ms each way, on the simulator's clock | 12.0 to 12.7 s, when no item is begun beyond the width | 0.72 to 0.73 s |
-| `busy.flow`, 384 MB, 100 Mbit/s, four workers | 3.0 | 1.38, 1.38 and 1.42 |
+| That job, in times its floor: 384 MB, 100 Mbit/s, four workers | 3.0 | 1.38, 1.38 and 1.42 |
 
 The first row is twelve seeds each. Its "before" is the same code with a second command in the body, which turns the rule
 off. So nearly all of that gain needs both the queue and the extra items. Wall times here are from a machine with a load of
-80 or more on 32 cores. Of the 10.6 s that `busy.flow` takes, 1.3 pass before the second items start, and the rest follow about
+80 or more on 32 cores. Of the 10.6 s that the second takes, 1.3 pass before the second items start, and the rest follow about
 0.75 s apart, against 0.64 at the link's rate. Why they fall behind wasn't found.
 
 ## Workers
@@ -45,7 +45,7 @@ silence. So an answer repeats a random `id`, and every other line is the log.
 
 ## Stragglers
 
-With `duplicate: true`, `straggler.flow` took 7.3 s and ran 37 commands for 36 items, against 30 s. A frozen engine's item
+With `duplicate: true`, a job with a straggler took 7.3 s and ran 37 commands for 36 items, against 30 s. A frozen engine's item
 starts elsewhere within 3.5 s on the simulator's clock, against a lease of 10 s.
 
 The slow attempt is stopped when the second is queued, rather than raced. A race needs two sets of checkpoints and two
