@@ -156,6 +156,16 @@ pub struct RunPage {
     pub next: Option<i64>,
 }
 
+/// What was run.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct RunProgram {
+    /// The name of the file that holds `main`.
+    pub program: String,
+    pub files: BTreeMap<String, String>,
+    /// Each is `NAME=VALUE`. Only a token that may submit gets them, since a URL among them may hold a password.
+    pub parameters: Option<Vec<String>>,
+}
+
 /// Something that one attempt at a command printed.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct LogLine {

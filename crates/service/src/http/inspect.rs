@@ -1,7 +1,7 @@
 //! The requests that tell how things stand.
 
-use super::Shared;
-use crate::model::{About, Graph, Problem, Run, RunFilter, RunPage, RunStatus};
+use super::{App, Shared};
+use crate::model::{About, Graph, Problem, Run, RunFilter, RunPage, RunProgram, RunStatus, Submission};
 use crate::runs::Runs;
 use crate::tokens::{Holder, Right};
 use crate::{Error, Result, blocking, queue};
@@ -78,22 +78,49 @@ pub async fn status(State(app): Shared, Path(id): Path<String>) -> Result<impl I
     Ok(([(CONTENT_TYPE, "application/json")], output.stdout))
 }
 
+/// Get the program's files and parameters
+#[utoipa::path(get, path = "/v1/runs/{id}/program", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "What was run", body = RunProgram),
+        (status = 409, description = "The run has saved nothing yet", body = Problem)))]
+pub async fn program(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    Path(id): Path<String>,
+) -> Result<Json<RunProgram>> {
+    let (run, _) = app.runs.find(&id).await?;
+    let (parameters, program, files) = match submission_of(&app, &id).await? {
+        Some(submission) => (submission.arguments(), submission.program, submission.files),
+        None => {
+            let _turn = app.inspections.acquire().await;
+            let record = blocking(move || record_of(&run).map_err(|error| Error::Conflict(error.to_string()))).await?;
+            (record.arguments, record.sources.main, record.sources.files)
+        }
+    };
+    Ok(Json(RunProgram { program, files, parameters: (holder.right == Right::Write).then_some(parameters) }))
+}
+
+/// A run that was started elsewhere has none.
+async fn submission_of(app: &App, id: &str) -> Result<Option<Submission>> {
+    match &app.runs {
+        Runs::Queue(queue) => queue.submission(id).await,
+        Runs::One { .. } => Ok(None),
+    }
+}
+
+fn record_of(run: &Run) -> Result<Record> {
+    Record::read(run.state.as_ref())?.ok_or(Error::Conflict("the run has saved nothing".into()))
+}
+
 /// Get the program's graph
 #[utoipa::path(get, path = "/v1/runs/{id}/graph", params(("id" = String, Path)),
     responses((status = 200, description = "The graph", body = Graph)))]
 pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Graph>> {
     let (run, _) = app.runs.find(&id).await?;
-    let submission = match &app.runs {
-        Runs::Queue(queue) => queue.submission(&id).await?,
-        Runs::One { .. } => None,
-    };
+    let submission = submission_of(&app, &id).await?;
     let (_turn, registry) = (app.inspections.acquire().await, app.registry.clone());
     blocking(move || {
-        let recorded = || {
-            let record =
-                Record::read(run.state.as_ref())?.ok_or(Error::Conflict("the run has saved nothing".into()))?;
-            Ok::<_, Error>(record.sources.compile(&registry)?)
-        };
+        let recorded = || Ok::<_, Error>(record_of(&run)?.sources.compile(&registry)?);
         let program = match submission {
             // A run from an earlier edition of the language may compile only as it was recorded.
             Some(submission) => {

@@ -84,6 +84,7 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/cancel", post(control::cancel))
         .route("/v1/runs/{id}/resume", post(control::resume))
         .route("/v1/runs/{id}/status", get(inspect::status))
+        .route("/v1/runs/{id}/program", get(inspect::program))
         .route("/v1/runs/{id}/graph", get(inspect::graph))
         .route("/v1/runs/{id}/events", get(follow::events))
         .route("/v1/runs/{id}/stdout", get(follow::stdout))

@@ -12,7 +12,8 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
     security(("token" = [])),
     paths(
         control::submit, control::take_over, control::cancel, control::resume,
-        inspect::about, inspect::list, inspect::run, inspect::status, inspect::graph, inspect::metrics,
+        inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
+        inspect::metrics,
         follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::outputs,
     )
 )]

@@ -13,6 +13,7 @@
  * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
+ * @typedef {{ program: string, files: Record<string, string>, parameters: string[] | null }} Program
  * @typedef {{ name: string, attempt: number, text: string }} LogLine
  * @typedef {{ time: number } & (
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }

@@ -149,10 +149,8 @@ export class LogView {
     const lines = [];
     let number = 0;
     for (const { name, attempt, transcript } of this.#sections()) {
-      const { dropped } = transcript;
       if (name !== this.name) lines.push({ number: ++number, text: `${name}, attempt ${attempt}`, heading: true });
-      number += dropped;
-      if (dropped) lines.push({ number, text: `${dropped} earlier lines are only in the download.`, heading: true });
+      number += transcript.dropped;
       for (const text of transcript.lines) lines.push({ number: ++number, text });
     }
     return lines;
@@ -187,6 +185,7 @@ export class LogView {
   /** @param {number} start @param {number} count @param {string} noun */
   #drawExtent(start, count, noun) {
     const end = Math.min(count, start + LINES_SHOWN_MAX);
+    const dropped = this.#sections().reduce((sum, { transcript }) => sum + transcript.dropped, 0);
     const turn = (/** @type {string} */ label, /** @type {number} */ to) => {
       const go = () => {
         this.#start = to;
@@ -198,6 +197,7 @@ export class LogView {
     show(
       this.#extent,
       html("span", {}, (end - start < count ? `Showing ${start + 1} to ${end} of ` : "") + counted(count, noun)),
+      dropped ? `${dropped} earlier lines are only in the download.` : "",
       ...(start > 0 ? [turn("First", 0), turn("Earlier", start - LINES_SHOWN_MAX)] : []),
       ...(end < count ? [turn("Later", end), turn("Last", Infinity)] : []),
     );

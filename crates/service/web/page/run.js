@@ -1,6 +1,6 @@
 // One run: its heading, and its panels or one of its logs.
 
-/** @import { About, Graph, LogLine, Run, RunEvent, Status } from "./api.js" */
+/** @import { About, Graph, LogLine, Program, Run, RunEvent, Status } from "./api.js" */
 import { Activity } from "./activity.js";
 import { amend, here, linkTo } from "./address.js";
 import { Refusal, call, keepRefreshing, readLines, request } from "./api.js";
@@ -44,6 +44,7 @@ class RunView {
   graph = html("div", { class: "scroll" });
   timeline = html("div", { class: "scroll" });
   outputs = html("div", { class: "scroll outputs" });
+  source = html("div", { class: "source" });
   history = new History();
   activity = new Activity();
   eventBytes = 0;
@@ -76,6 +77,7 @@ class RunView {
       card("Outputs", this.outputs, search("outputs"), ...download),
       card("Timeline", this.timeline, legend({ wait: "waiting for an engine", ...fates, critical: "critical path" })),
       card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
+      card("Program", this.source),
     ];
   }
 
@@ -133,6 +135,22 @@ class RunView {
     const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
     show(this.timeline, drawTimeline(history, run, this.isLive ? now() : run.finished_at, requests));
     show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
+    if (!this.source.hasChildNodes()) this.drawSource(await this.ifSaved("program"));
+  }
+
+  /** @param {Program} [source] */
+  drawSource(source) {
+    if (!source) return;
+    const { program, files, parameters } = source;
+    const file = (/** @type {string} */ name) =>
+      html("details", {}, html("summary", {}, name), html("pre", {}, files[name] ?? ""));
+    show(
+      this.source,
+      parameters
+        ? html("pre", {}, parameters.join("\n"))
+        : html("p", { class: "faint" }, "Parameters are shown only to a token that may submit."),
+      ...[...new Set([program, ...Object.keys(files)])].map(file),
+    );
   }
 
   /** Gives nothing while the run has saved nothing. @template T @param {string} what @returns {Promise<T | undefined>} */

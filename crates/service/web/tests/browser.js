@@ -143,6 +143,8 @@ test("users' text stays text, and a run can be cancelled and resumed after signi
     assert.equal(await page.locator("main img, main b").count(), 0);
     await page.goBack();
     await see(page, ".graph .cut", MARKUP);
+    await see(page, ".source > pre", `text=${MARKUP}`);
+    await see(page, ".source details", /markup.flow.*treatment main/);
     const cancel = page.getByRole("button", { name: "Cancel" });
     await page.route("**/cancel", (route) => route.abort(), { times: 1 });
     await cancel.click();
@@ -221,6 +223,27 @@ test("every failed shard is red and first, and its whole log has an address", as
   });
 });
 
+test("a command's steps are in one log, and a request for an engine shows while it waits", async () => {
+  const steps = `steps((fetch: "echo fetched >&2", build: "echo broken >&2; exit 2"))`;
+  writeFileSync(join(folder, "steps.flow"), `treatment main() { let ci = ${steps} on engine()\n ci | stdout() }`);
+  const id = submit("steps.flow");
+  await withPage(`${service}/#token=${token}&run=${id}`, async (page) => {
+    await page.locator(".steps tr:has(.bad) a").click();
+    await see(page, ".log", /fetch, attempt 1fetched.*build, attempt 1broken/);
+    await photograph(page, "steps");
+  });
+  const slow = await startServer("serve", "--listen", "127.0.0.1:0", "--data", "slow", "--delay", "600..601");
+  const access = ["submit", "--service", slow, "--token-file", "slow/token"];
+  const order = (/** @type {string[]} */ ...words) =>
+    execFileSync(binary, [...access, ...words], { cwd: folder, encoding: "utf8" }).trim();
+  const [waiting, slowToken] = [order("steps.flow"), readFileSync(join(folder, "slow/token"), "utf8").trim()];
+  await withPage(`${slow}/#token=${slowToken}&run=${waiting}`, async (page) => {
+    await see(page, ".timeline > div", /ci/);
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await see(page, ".heading .badge", "cancelled");
+  }).finally(() => order("--cancel", waiting));
+});
+
 test("runs can be searched, Back keeps the filter, and a refresh keeps the focus", async () => {
   writeFileSync(join(folder, "late.flow"), `treatment main() { sh("true") on engine() | stdout() }`);
   writeFileSync(join(folder, "idle.flow"), `treatment main() { sh("sleep 600") | stdout() }`);
@@ -279,6 +302,8 @@ test("view shows a state folder, and offers no orders", async () => {
     await page.emulateMedia({ colorScheme: "dark" });
     await see(page, ".badge", "succeeded");
     await see(page, ".graph .edge.recursion");
+    await see(page, ".source details", "treatment main");
+    assert.ok(!(await page.locator(".source").textContent())?.includes("depth=3"));
     await see(page, "tr", /nested.*all 4 B/);
     assert.ok((await page.locator(".timeline rect.good").count()) > 3);
     assert.equal(await page.getByRole("button", { name: /Cancel|Resume/ }).count(), 0);
