@@ -70,7 +70,7 @@ numbered lines, and faults that wait for an engine whose commands have all finis
 
 | Finding | How it showed | What it taught |
 |---|---|---|
-| A run hung when the root couldn't dial holders two levels down, which then handed over to their parent and left. | `no_hang` in 2 of about 150 runs of `grid`, both with a partition. Blocking new connections for 3.5 s was enough. | Only `grid` has holders whose parent isn't the root. Kills alone never showed it. |
+| A run hung when the root couldn't dial holders two levels down, which then handed over to their parent and left. | `no_hang` in 2 of about 150 runs of `grid`, both with a partition. Blocking new connections for 3.5 s was enough. | Only `grid` has holders whose parent isn't the root. Kills alone never showed it. So `lowered` now runs the others one level down. |
 | A command two levels down that had succeeded was reported as `stopped`, and its last log lines were lost. | Once in 400 runs, by chance, through `last_lines_are_logged`. A two-line program with `--relay` then gave it in 7 runs of 60, with no fault. | Logs had been checked only after a cancel. `endings_are_reported` checks them after a success. |
 
 Two alarms were the check's own. An item that is queued on an engine can start there after that engine is cut off, with
