@@ -33,6 +33,10 @@ impl Coordinator {
         self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));
     }
 
+    pub(super) fn has_commands_on(&self, engine: EngineId) -> bool {
+        self.commands.range((engine, 0)..=(engine, u64::MAX)).next().is_some()
+    }
+
     /// Nothing more will be heard from this engine.
     pub(super) fn finish_commands_on(&mut self, engine: EngineId, outcome: CommandEnding) {
         let ids = Vec::from_iter(self.commands.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, id), _)| id));

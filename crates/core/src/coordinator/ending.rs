@@ -155,8 +155,9 @@ impl Coordinator {
     }
 
     /// Has `finally` wait for the commands of an engine that is let go. None outlasts its lease, which ends here.
+    /// One with a command under way is heard out anyway: its parent's word may have overtaken that of the command's end.
     pub(super) fn expect_departure(&mut self, engine: EngineId) {
-        if self.awaits_finally() {
+        if self.awaits_finally() || self.has_commands_on(engine) {
             self.departing.insert(engine, self.now + self.settings.lease);
         }
     }
