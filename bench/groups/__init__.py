@@ -1,11 +1,26 @@
 """The rows, by group."""
 
-from groups import builtins, data, examples, features, latency, memory, moves, recovery, stock, storms, tools, waits
+from groups import (
+    builtins,
+    data,
+    examples,
+    features,
+    latency,
+    links,
+    memory,
+    moves,
+    recovery,
+    stock,
+    storms,
+    tools,
+    waits,
+)
 
 GROUPS = {
     "waits": waits.ROWS,
     "stock": stock.ROWS,
     "data": data.ROWS + latency.ROWS,
+    "links": links.ROWS,
     "memory": storms.ROWS + memory.ROWS,
     "recovery": recovery.ROWS + moves.ROWS,
     "builtins": builtins.ROWS,

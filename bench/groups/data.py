@@ -1,14 +1,13 @@
 """How fast bytes, records and items move."""
 
-import secrets
 import signal
-import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from functools import partial
 
 from harness import checks
-from harness.delay_line import NEAR, ONE_WAY_SECONDS, delay_line, plain_tcp_command
+from harness.cluster import Machine, cluster
+from harness.delay_line import FAR, NEAR, ONE_WAY_SECONDS, delay_line, plain_tcp_command
 from harness.failure import require
 from harness.processes import MemoryWatch
 from harness.rows import Figure, Row, Samples, limit, rate
@@ -91,22 +90,12 @@ def small_items(trial: Trial, flags: tuple[str, ...] = ()) -> Samples:
 @contextmanager
 def far_host(trial: Trial, near: list[str], far: list[str]) -> Iterator[tuple[list[str], MemoryWatch]]:
     """An orchestrator at the near end with one host at the far end. Gives a run's options, and the host's memory."""
-    with ExitStack() as stack:
-        folder = stack.enter_context(temporary_folder(trial.fast))
-        (folder / "token").write_text(secrets.token_hex(24))
-        url, token = f"tls://{NEAR}:7400", ["--token-file", str(folder / "token")]
-        daemons = [
-            (near, ["orchestrator", "--listen", f"{NEAR}:7400"], b"tls://"),
-            (far, ["host", url, "--scratch", str(folder)], b"offshoot: joined"),
-        ]
-        for place, words, ready in daemons:
-            command = trial.pinned(*place, trial.binary, *words, *token)
-            daemon = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
-            stack.callback(daemon.terminate)
-            require(daemon.stdout and daemon.stdout.readline().startswith(ready), f"the {words[0]} didn't start")
-        memory = MemoryWatch(daemon.pid)
-        stack.callback(memory.stop)
-        yield ["--orchestrator", url, *token, "--listen", NEAR], memory
+    with cluster(trial, Machine(NEAR, near), [Machine(FAR, far)]) as engines:
+        memory = MemoryWatch(engines.host_pids[0])
+        try:
+            yield list(engines.flags), memory
+        finally:
+            memory.stop()
 
 
 def long_link(trial: Trial) -> Samples:
