@@ -33,7 +33,8 @@ def start_daemon(stack: ExitStack, trial: Trial, command: Sequence[str | Path], 
     """Gives its process id, once it has printed `ready`."""
     with log.open("wb") as file:
         daemon = subprocess.Popen(trial.pinned(*command), stdin=subprocess.DEVNULL, stdout=file, stderr=file)
-    stack.enter_context(daemon)
+    # Popen's own exit wouldn't wait after Ctrl-C, and a host must end before its orchestrator does.
+    stack.callback(daemon.wait)
     stack.callback(daemon.terminate)
     deadline = time.monotonic() + trial.settings.timeout
     while ready not in (said := log.read_text(errors="replace")):
