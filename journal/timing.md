@@ -32,3 +32,6 @@ endless input, so `stop_early` asks for the old behaviour, with failures counted
 **What is left.** A command such as `head` exits without saying how much it needed, so a failure just beyond that point counts
 only if it came first. Reading on would hang an endless input, and make a look at a large file cost all of it. `take` before the
 command, or a `try` around it, decides the matter.
+
+Output that a caught command later takes back can also fail a step outside the `try`, which ends the run if it comes first.
+Holding that failure until the command's input has ended would hang on an endless input, and another engine can't tell when that is.

@@ -48,6 +48,11 @@ impl Checker<'_> {
             _ => checker.plain(expr, piped.used),
         })?;
         self.bound(&operand.ty(), expr.span)?;
+        if let (ExprKind::Name(_) | ExprKind::Field(..), Operand::Value(_, value)) = (&expr.kind, &operand)
+            && self.context.caught
+        {
+            self.named_blocks.extend(self.builder.blocks_in(value));
+        }
         // The parts that a call gives have been computed by it.
         let is_written = matches!(operand, Operand::Value(..)) || matches!(expr.kind, ExprKind::Bundle(_));
         Some(if is_written && !is_used { self.compute_unread(operand) } else { operand })

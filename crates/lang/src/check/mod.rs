@@ -71,6 +71,8 @@ struct Checker<'a> {
     context: Context,
     /// How many calls of `fail` have been checked.
     fail_calls: usize,
+    /// The blocks that have been named where failures are caught, in order.
+    named_blocks: Vec<crate::emit::Symbol>,
     /// The body and the place of each `each` with `stop_early`.
     searches: Vec<(GraphId, Span)>,
     /// See [`WORK_MAX`].
@@ -98,6 +100,7 @@ pub fn check(
         generics: Vec::new(),
         context: Context::default(),
         fail_calls: 0,
+        named_blocks: Vec::new(),
         searches: Vec::new(),
         work: 0,
     };

@@ -74,7 +74,7 @@ impl Checker<'_> {
         let inputs: BTreeSet<_> = inner.inputs.iter().copied().collect();
         let ports = Ports { args: args.into_iter().collect(), inputs: inputs.into_iter().collect() };
         let like = self.outputs(&mut inner.outputs, like);
-        let draft = Draft { values: Vec::new(), outputs: inner.outputs.clone(), nodes: vec![inner] };
+        let draft = Draft { outputs: inner.outputs.clone(), nodes: vec![inner], ..Draft::default() };
         let body = self.builder.add(draft, &ports, Owner::Other);
         self.emit_like(
             Node { blocks, ..node(&label, Op::Scope { body, place }, ports.arg_exprs(), ports.inputs) },

@@ -62,9 +62,7 @@ impl Catcher {
 
     /// Adds a node that is inside a `try`. `owner` and `reports` are about its bodies.
     pub fn add_caught(&mut self, mut node: Node, owner: Option<Owner>, reports: bool, survey: &Survey) {
-        if survey.sums_up_input(self.original, &node) {
-            self.awaited.push(node.outputs[0]);
-        }
+        self.awaited.extend(survey.dead_ends(self.original, &node));
         self.evaluate_first(&mut node, survey);
         match survey.fails(&node.op) {
             _ if owner == Some(Owner::Try) => return self.add_inner_try(node),

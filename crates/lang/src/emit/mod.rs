@@ -30,6 +30,8 @@ pub struct Draft {
     /// Their `blocks` are only those that they wait for without using.
     pub nodes: Vec<Node>,
     pub outputs: Vec<Symbol>,
+    /// Wires that it takes from outside even if no node reads them.
+    pub named: Vec<Symbol>,
 }
 
 /// What a graph takes from outside, in order.
@@ -80,7 +82,7 @@ impl Draft {
 
     /// What it uses and doesn't define.
     fn free(&mut self) -> BTreeSet<Symbol> {
-        let mut used: BTreeSet<_> = self.outputs.iter().copied().collect();
+        let mut used: BTreeSet<_> = self.outputs.iter().chain(&self.named).copied().collect();
         used.extend(self.values.iter().flat_map(|(_, value)| walk::variables(value)));
         for node in &mut self.nodes {
             used.extend(node.blocks.iter().chain(&node.inputs));
@@ -102,6 +104,11 @@ impl Builder {
     pub fn symbol(&mut self, shape: Option<Shape>) -> Symbol {
         self.shapes.push(shape);
         self.shapes.len() as Symbol - 1
+    }
+
+    /// Every symbol so far is below this one.
+    pub fn next_symbol(&self) -> Symbol {
+        self.shapes.len() as Symbol
     }
 
     pub fn is_wire(&self, symbol: Symbol) -> bool {

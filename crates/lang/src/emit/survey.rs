@@ -4,6 +4,7 @@ use super::{Owner, is_sink, walk};
 use crate::Edition;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, Type, WireId};
 use offshoot_treatment::{Fails, Hidden, Registry};
+use std::collections::HashSet;
 
 pub const FILES: Shape = Shape::Stream(Type::File);
 /// Bounds a search upstream, through recursion too. Past it, the answer is the cautious one.
@@ -16,6 +17,8 @@ pub struct Survey<'a> {
     pub catches_all: bool,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
+    /// By graph: the wires that a node reads or that it gives.
+    read: Vec<HashSet<WireId>>,
     /// For each graph, whether a `try` around it must hear from it.
     reports: Vec<bool>,
 }
@@ -29,8 +32,13 @@ impl<'a> Survey<'a> {
             }
             producers
         });
+        let read = originals.iter().map(|(graph, _)| {
+            let of_nodes = graph.nodes.iter().flat_map(|node| node.blocks.iter().chain(&node.inputs));
+            of_nodes.chain(&graph.outputs).copied().collect()
+        });
+        let (producers, read) = (producers.collect(), read.collect());
         let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
-        let mut survey = Self { originals, registry, catches_all, producers: producers.collect(), reports };
+        let mut survey = Self { originals, registry, catches_all, producers, read, reports };
         if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
             survey.find_reporters();
         }
@@ -43,9 +51,8 @@ impl<'a> Survey<'a> {
             for node in &graph.nodes {
                 walk::bodies(&node.op).into_iter().for_each(|body| users[body as usize].push(id));
                 let can_fail = self.fails(&node.op) != Fails::Never || !self.risky(node).is_empty();
-                found.extend(
-                    (can_fail || is_sink(&node.op, self.registry) || self.sums_up_input(id, node)).then_some(id),
-                );
+                let meets_input = self.tries_input(node) || self.dead_ends(id, node).next().is_some();
+                found.extend((can_fail || is_sink(&node.op, self.registry) || meets_input).then_some(id));
             }
         }
         while let Some(id) = found.pop() {
@@ -88,10 +95,33 @@ impl<'a> Survey<'a> {
         all.filter(|expr| self.catches_all && expr.can_fail()).map(|expr| expr.clone()).collect()
     }
 
-    /// Whether it is a built-in that makes a block of what its graph is given, and could be skipped unheard.
-    pub fn sums_up_input(&self, id: GraphId, node: &Node) -> bool {
-        let is_block = |wire: WireId| matches!(self.graph(id).wires[wire as usize], Shape::Block(_));
-        matches!(node.op, Op::Builtin { .. }) && is_block(node.outputs[0]) && self.carries_input(id, node.outputs[0])
+    /// Whether it is a `try` that a failure from outside could skip, and with it each `try` around it.
+    fn tries_input(&self, node: &Node) -> bool {
+        let is_try = matches!(node.op, Op::Scope { body, .. } if self.owner(body) == Owner::Try);
+        self.catches_all && is_try && !node.inputs.is_empty()
+    }
+
+    /// The outputs at which the failure of what the node's graph is given could stop unheard: a block that a built-in
+    /// makes of it, or a stream that is made of it and runs to its end since nobody reads it.
+    pub fn dead_ends(&self, id: GraphId, node: &Node) -> impl Iterator<Item = WireId> {
+        let is_unread = !node.outputs.iter().any(|wire| self.read[id as usize].contains(wire));
+        let ends_here = move |&wire: &WireId| match self.graph(id).wires[wire as usize] {
+            Shape::Block(_) => matches!(node.op, Op::Builtin { .. }),
+            Shape::Stream(_) => is_unread && self.is_made_unheard(id, wire, &mut { STEPS_FOLLOWED_MAX }),
+        };
+        node.outputs.iter().copied().filter(ends_here).filter(move |&wire| self.carries_input(id, wire))
+    }
+
+    /// Whether a step that isn't heard makes this stream. One that is only passed along, or a command's, is left unread.
+    fn is_made_unheard(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
+        let Some((node, port)) = self.follow(id, wire, steps_left) else { return false };
+        match &node.op {
+            Op::Builtin { .. } => Hidden::of(&node.op) != Some(Hidden::Recover),
+            Op::Scope { .. } | Op::If { .. } => walk::bodies(&node.op).into_iter().all(|body| {
+                self.graph(body).outputs.get(port).is_some_and(|&inner| self.is_made_unheard(body, inner, steps_left))
+            }),
+            op => walk::bodies(op).into_iter().any(|body| !self.reports(body)),
+        }
     }
 
     /// Whether the failure of one of the graph's inputs could get to this wire with no step on the way that is heard.

@@ -207,3 +207,39 @@ fn a_sink_whose_after_fails_keeps_the_old_output() {
         assert_eq!(["whole", "growing", "tree/a"].map(|path| folder.text(path)), ["old"; 3], "{options} {status}");
     }
 }
+
+#[test]
+fn a_try_is_skipped_by_a_failure_from_outside_even_if_nothing_comes_of_it() {
+    let insides = [
+        "let unused = failing.status",
+        "let unused = (a: failing.status, b: 1).b",
+        "let unused = failing.stdout | skip(0)",
+        "failing.stdout | skip(0)",
+        "let unused = failing.stdout | lines() | each(line => line)",
+        "let inner = try { failing.stdout }",
+        "let inner = try { let unused = failing.status }",
+    ];
+    for inside in insides {
+        let body = format!(
+            r#"let outer = try {{
+                let failing = sh('''echo a; sleep 0.1; exit 1''')
+                let inner = try {{ {inside}; 1 }}
+                inner.ok
+            }}
+            "{{outer.value == none}} {{len(outer.failures)}}" | bytes() | stdout()"#
+        );
+        assert_eq!(printed(&body), "true 1", "{inside}");
+    }
+}
+
+#[test]
+fn an_unread_stream_that_stops_before_a_failure_from_outside_skips_no_try() {
+    let body = r#"
+        let outer = try {
+            let failing = sh('''echo a; exit 1''')
+            let inner = try { let unused = failing.stdout | take(1); 1 }
+            inner.ok
+        }
+        "{outer.value ?? false}" | bytes() | stdout()"#;
+    assert_eq!(printed(body), "true");
+}
