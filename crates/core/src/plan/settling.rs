@@ -95,8 +95,12 @@ fn need_cone(plan: &mut Plan, goal: WireId) {
     let cone = plan.cone([goal], |wire| plan.wires[wire as usize].copying.is_some_and(|it| !plan.is_gate(it.producer)));
     for wire in plan.wires_leaving(&cone) {
         let wire = &mut plan.wires[wire as usize];
+        let Some(copying) = &mut wire.copying else { continue };
+        // Any other producer may stop short of its value when its readers stop, unless a copy still reads it.
+        let producer = &plan.steps[copying.producer as usize];
+        let always_gives = producer.is_root_sink() || matches!(producer.node.op, Op::Command(_) | Op::Value);
         let is_tiny = matches!(*wire.shape, Shape::Block(Type::Int | Type::Bool));
-        wire.copying.iter_mut().for_each(|copying| copying.need = if is_tiny { Need::Inline } else { Need::Copy });
+        copying.need = if is_tiny && always_gives { Need::Inline } else { Need::Copy };
     }
 }
 
