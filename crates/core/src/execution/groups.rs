@@ -5,7 +5,7 @@ use super::{Event, Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::checkpoints::cuts::{Choice, Facts, Keeping, Search, Use, position};
 use crate::checkpoints::{Checkpoint, Cut, Pos, Uncaught};
-use crate::plan::{Group, Plan, Terminal};
+use crate::plan::{Duty, Group, Plan, Terminal};
 use crate::wire::{Commit, ToOwner};
 use offshoot_graph::WireId;
 use std::sync::Arc;
@@ -26,6 +26,8 @@ pub(super) struct GroupState {
     /// The last cut that was passed to the graph around the frame, and the last that was sent to be committed.
     reported: Choice,
     committed: Choice,
+    /// The last that the root has accepted.
+    accepted: Choice,
     pub committing: Option<u64>,
     not_before: Time,
     /// Whether its final cut is acknowledged, or never will be because a member failed.
@@ -35,8 +37,8 @@ pub(super) struct GroupState {
 impl GroupState {
     pub fn new(group: &Group, now: Time) -> Self {
         let not_before = if group.live { now } else { now + COMMIT_INTERVAL };
-        let (reported, committed) = Default::default();
-        Self { dirty: false, eager: false, reported, committed, committing: None, not_before, acknowledged: false }
+        let (reported, committed, accepted, dirty, eager) = Default::default();
+        Self { dirty, eager, reported, committed, accepted, committing: None, not_before, acknowledged: false }
     }
 }
 
@@ -120,16 +122,24 @@ impl Execution {
     pub(super) fn reopen_group(&mut self, id: NodeId) {
         if let Some((frame, group)) = self.group_of(id) {
             let state = &mut self.frames[frame].groups[group];
-            (state.acknowledged, state.reported, state.committed) = Default::default();
+            (state.acknowledged, state.reported, state.committed, state.accepted) = Default::default();
             state.committing.and_then(|id| self.commits.get_mut(&id)).into_iter().for_each(|it| it.is_final = false);
         }
     }
 
-    /// Whether the group that the node waits for, if any, is acknowledged.
+    /// Whether the step that the node waits for, if any, is acknowledged with all that read it. The rest of its group may
+    /// be waiting for this very node.
     pub(super) fn is_past_gate(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
-        let group = node.step().after.and_then(|member| node.plan.steps[member as usize].group);
-        group.is_none_or(|group| self.frames[node.frame].groups[group as usize].acknowledged)
+        let Some(member) = node.step().after else { return true };
+        let Some(number) = node.plan.steps[member as usize].group else { return true };
+        let (group, state) = (&node.plan.groups[number as usize], &self.frames[node.frame].groups[number as usize]);
+        let is_done = |step: u32| {
+            let chosen = group.members.binary_search(&step).ok().and_then(|at| state.accepted.get(at)?.as_ref());
+            node.plan.steps[step as usize].duty != Duty::Own || chosen.is_some_and(|it| it.done)
+        };
+        let outputs = group.connections.iter().filter(|it| it.producer.is_some_and(|it| it.step == member));
+        state.acknowledged || (is_done(member) && outputs.flat_map(|it| &it.readers).all(|it| is_done(it.step)))
     }
 
     /// Whether the node is a live sink that must wait for the commit under way. A nondeterministic one can't be held to
@@ -320,6 +330,10 @@ impl Execution {
         let Some(Committing { frame, group, is_final, kept, frozen }) = self.commits.remove(&id) else { return };
         let state = &mut self.frames[frame].groups[group];
         (state.committing, state.dirty) = (None, true);
+        if accepted {
+            state.accepted = state.committed.clone();
+            self.wake_gates(frame);
+        }
         self.review(frame);
         let plan = self.frames[frame].plan.clone();
         let members = plan.groups[group].members.iter().filter_map(|&step| self.node_at(frame, step));
@@ -340,6 +354,10 @@ impl Execution {
 
     fn close_group(&mut self, frame: FrameId, number: usize) {
         self.frames[frame].groups[number].acknowledged = true;
+        self.wake_gates(frame);
+    }
+
+    fn wake_gates(&mut self, frame: FrameId) {
         let (plan, nodes) = (self.frames[frame].plan.clone(), self.frames[frame].nodes.clone());
         plan.steps.iter().zip(nodes).filter(|(step, _)| step.after.is_some()).for_each(|(_, node)| self.wake(node));
     }
