@@ -184,9 +184,9 @@ impl Coordinator {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(*want),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
-            ToRoot::Started { engine, subgraph, items, path } => {
+            ToRoot::Started { engine, subgraph, losses, items, path } => {
                 self.broker.working_on(engine, items, path);
-                self.on_started_on(engine, subgraph);
+                self.on_started_on(engine, subgraph, losses);
             }
             ToRoot::Advanced { engine, items, path } => self.broker.working_on(engine, items, path),
             ToRoot::Release { engine } => self.release_engine(engine),

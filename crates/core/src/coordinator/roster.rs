@@ -117,8 +117,8 @@ impl Coordinator {
         self.tell(to, FromRoot::Assigned { want, engine });
     }
 
-    pub(super) fn on_started_on(&mut self, engine: EngineId, subgraph: String) {
-        let attempt = self.attempt(&subgraph);
+    pub(super) fn on_started_on(&mut self, engine: EngineId, subgraph: String, losses: u32) {
+        let attempt = self.attempt(&subgraph).max(losses.saturating_add(1));
         let Some(member) = self.members.get_mut(&engine) else { return };
         member.subgraph = Some(subgraph.clone());
         let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);

@@ -78,6 +78,7 @@ pub(super) struct HandOff {
     pub goes_alone: bool,
     pub turn_at: Time,
     pub has_straggled: bool,
+    losses: u32,
 }
 
 impl Placement {
@@ -107,6 +108,7 @@ impl Placement {
             goes_alone: false,
             turn_at: self.now,
             has_straggled: false,
+            losses: 0,
         })
     }
 
@@ -204,7 +206,7 @@ impl Placement {
         let (engine, subgraph) =
             (self.delegate_of(id).expect("it is placed"), self.hand_offs[id].subgraph.name.clone());
         let Subgraph { items, path, .. } = self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph.clone();
-        self.outbox.tell_root(ToRoot::Started { engine, subgraph, items, path });
+        self.outbox.tell_root(ToRoot::Started { engine, subgraph, losses: self.hand_offs[id].losses, items, path });
     }
 
     pub fn hand_off_of(&self, attempt: u64) -> Option<HandOffId> {
@@ -290,6 +292,7 @@ impl Placement {
         let subgraphs = started.map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
         self.outbox.tell_root(ToRoot::Lost { engine, reason, subgraphs, charged });
         for id in lost {
+            self.hand_offs[id].losses += u32::from(!self.hand_offs[id].is_queued);
             self.hand_offs[id].lane = None;
             // If one of them is what kills its engine, the next loss is then charged to that one alone.
             self.hand_offs[id].goes_alone |= charged;

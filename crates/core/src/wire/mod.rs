@@ -358,6 +358,8 @@ pub(crate) enum ToRoot {
     Started {
         engine: EngineId,
         subgraph: String,
+        /// How many engines its owner has seen it lose. Word of the last may still be on its way.
+        losses: u32,
         items: Vec<u64>,
         path: Path,
     },

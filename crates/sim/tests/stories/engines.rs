@@ -91,3 +91,27 @@ fn the_deepest_hand_off_has_its_events_although_its_parents_words_are_slow() {
             assert!(run.events().contains(&Event::EngineFinished { engine: deepest }));
         });
 }
+
+#[test]
+fn an_item_that_starts_again_is_a_second_attempt_although_word_of_its_loss_is_slow() {
+    story(
+        r#"let outer = { let owner = {
+            range(3) | each(n => exec(["item{n}"]) on pool(size: 2, slots: 2), width: 3)
+        } on engine(); owner } on engine(); outer | write("data")"#,
+    )
+    .tell(|run| {
+        let items = ["item0", "item1", "item2"];
+        items.iter().for_each(|item| run.keep_running(item));
+        let (owner, first) = (run.host("outer/owner"), run.host("outer/owner/each[0]/exec"));
+        run.until(|run| items.iter().all(|item| run.starts(item) == 1));
+        run.wait_ms(50);
+        run.hold_messages(owner, run.root());
+        run.kill(first);
+        run.wait_ms(500);
+        run.finish();
+
+        let is_second =
+            |it: &Event| matches!(it, Event::EngineStarted { subgraph, attempt: 2, .. } if subgraph.contains("[0]"));
+        assert!(run.events().iter().any(is_second));
+    });
+}
