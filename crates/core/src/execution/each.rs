@@ -195,11 +195,12 @@ impl Execution {
             return;
         }
         let read = self.streams.pos(self.items_reader(id)).end;
+        (0..self.nodes[id].outs.len()).for_each(|port| self.join_end(id, port, read));
         let each = self.each(id);
         let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
         self.nodes[id].uncaught = std::mem::take(&mut each.uncaught);
         let results = self.results(id).len();
-        let end = |port: usize| if stopped && port < results { End::Short } else { ends[port].max(read) };
+        let end = |port: usize| if stopped && port < results { End::Short } else { ends[port] };
         self.finish_ports(id, end, Bytes::new(), sinks);
     }
 

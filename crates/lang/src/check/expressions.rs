@@ -53,9 +53,10 @@ impl Checker<'_> {
         {
             self.named_blocks.extend(self.builder.blocks_in(value));
         }
-        // The parts that a call gives have been computed by it.
-        let is_written = matches!(operand, Operand::Value(..)) || matches!(expr.kind, ExprKind::Bundle(_));
-        Some(if is_written && !is_used { self.compute_unread(operand) } else { operand })
+        // The parts that a call gives have been computed by it. Any part of a bundle that is written out may go unread.
+        let may_go_unread =
+            matches!(expr.kind, ExprKind::Bundle(_)) || (matches!(operand, Operand::Value(..)) && !is_used);
+        Some(if may_go_unread { self.compute_unread(operand) } else { operand })
     }
 
     fn not_a_call(&mut self, expr: &ast::Expr) -> Option<Operand> {

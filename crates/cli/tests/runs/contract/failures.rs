@@ -28,6 +28,8 @@ fn an_expression_fails_although_nothing_reads_it() {
         r#"if word != "" { to_int(word) }"#,
         r#"word != "" && to_int(word) > 0"#,
         "items([word]) | each(item => to_int(item))",
+        "(read: range(3), unread: to_int(word)) | count()",
+        r#"(read: range(3), unread: to_int("six")).read | count()"#,
     ];
     for statement in statements {
         Folder::new().start_body(&format!("{word}\n{statement}"), "").ends("failed").assert_says("six");

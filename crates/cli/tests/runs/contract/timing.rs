@@ -243,3 +243,16 @@ fn an_unread_stream_that_stops_before_a_failure_from_outside_skips_no_try() {
         "{outer.value ?? false}" | bytes() | stdout()"#;
     assert_eq!(printed(body), "true");
 }
+
+#[test]
+fn a_joined_stream_ends_in_its_first_failure_although_one_from_outside_follows() {
+    let body = r#"
+        let outer = try {
+            let numbers = sh('''echo 1; echo 0; exit 1''') | parse_json<Int>()
+            let inner = try { numbers | each(n => 6 / n) }
+            let shown = inner.value | collect()
+            (shown: shown, verdict: inner.ok)
+        }
+        "{outer.shown ?? []} {outer.verdict == none}" | bytes() | stdout()"#;
+    assert_eq!(printed(body), "[6] true");
+}

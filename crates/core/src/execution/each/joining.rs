@@ -2,10 +2,11 @@
 
 use super::lingering::Joined;
 use super::{Item, Join};
-use crate::checkpoints::Pos;
+use crate::checkpoints::{End, Pos};
 use crate::execution::Execution;
 use crate::execution::NodeId;
 use crate::streams::{Next, Part, ReaderId, Reading};
+use offshoot_graph::{Failure, Shape};
 
 /// An item that is taken back further than this many of its own barriers starts its output again.
 const INNER_BARRIERS_MAX: usize = 64;
@@ -49,12 +50,23 @@ impl Execution {
         }
         let (uncaught, outs) = (checkpoint.uncaught.clone(), checkpoint.outs.clone());
         self.checkpoint_each(id);
-        let each = self.each(id);
-        each.uncaught.add(&uncaught);
-        for (end, pos) in each.ends.iter_mut().zip(outs).filter(|(_, pos)| pos.end.is_failure()) {
-            *end = pos.end.max(*end);
+        self.each(id).uncaught.add(&uncaught);
+        for (port, pos) in outs.iter().enumerate().filter(|(_, pos)| pos.end.is_failure()) {
+            self.join_end(id, port, pos.end);
         }
         self.fail_search(id);
+    }
+
+    /// Takes on how an item's output, or the stream of items, has ended. Of several caught failures a result ends in the
+    /// first, since its readers get no further. The stream of failures ends in the outermost, which skips each `try` inside.
+    pub(super) fn join_end(&mut self, id: NodeId, port: usize, next: End) {
+        let node = &self.nodes[id];
+        let shape = &node.plan.wires[node.step().node.outputs[port] as usize].shape;
+        let is_result = !matches!(&**shape, Shape::Stream(item) if *item == Failure::ty());
+        let end = &mut self.each(id).ends[port];
+        if !(is_result && matches!((*end, next), (End::Caught(_), End::Caught(_)))) {
+            *end = next.max(*end);
+        }
     }
 
     /// Says whether all of this output of the head item has been joined.
