@@ -119,11 +119,6 @@ pub trait Backend {
     /// Leads to [`Report::Gone`], even if the engine is unknown. It has `grace` to end by itself.
     fn stop(&mut self, key: Key, grace: Duration);
 
-    /// Whether what it can never start depends on the machines that it has heard from so far.
-    fn learns_its_machines(&self) -> bool {
-        true
-    }
-
     /// The engine has started and been heard from.
     fn arrived(&mut self, _key: Key) {}
 
@@ -134,10 +129,6 @@ pub trait Backend {
 }
 
 impl Backend for Box<dyn Backend + Send> {
-    fn learns_its_machines(&self) -> bool {
-        (**self).learns_its_machines()
-    }
-
     fn start(&mut self, launch: &Launch, passed_over: &[Needs]) -> Placement {
         (**self).start(launch, passed_over)
     }

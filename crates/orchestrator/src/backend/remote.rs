@@ -182,10 +182,6 @@ impl<P: Provider> Remote<P> {
 }
 
 impl<P: Provider> Backend for Arc<Remote<P>> {
-    fn learns_its_machines(&self) -> bool {
-        false
-    }
-
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
         if let Some(reason) = self.provider.forbids(&launch.needs) {
             return Placement::Refused { reason, permanent: true };

@@ -374,9 +374,7 @@ impl<B: Backend> Scheduler<B> {
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }
             // A run that is older than this orchestrator may have used machines that have yet to come back.
-            Placement::Refused { reason, permanent } => {
-                self.refuse(key, reason, permanent && (born_ms >= 0 || !self.backend.learns_its_machines()));
-            }
+            Placement::Refused { reason, permanent } => self.refuse(key, reason, permanent && born_ms >= 0),
         }
         self.edit(key.session, |run| run.take_waiting(key.engine));
         true

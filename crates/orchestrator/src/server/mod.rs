@@ -41,6 +41,8 @@ enum Input {
 
 pub(crate) struct Server<B> {
     scheduler: Scheduler<B>,
+    /// Before anyone is told its address, or a run that begins at once would seem older than the orchestrator.
+    born: Instant,
     /// Whether a run that closes is kept waiting until its engines are gone.
     close_awaits_engines: bool,
     /// Each run's latest connection.
@@ -55,7 +57,16 @@ pub(crate) struct Server<B> {
 impl<B: Backend> Server<B> {
     pub fn new(scheduler: Scheduler<B>, close_awaits_engines: bool) -> Self {
         let (connections, at_desk, roaming_desk, monitor, usage) = Default::default();
-        Self { scheduler, close_awaits_engines, connections, at_desk, roaming_desk, monitor, usage }
+        Self {
+            scheduler,
+            born: Instant::now(),
+            close_awaits_engines,
+            connections,
+            at_desk,
+            roaming_desk,
+            monitor,
+            usage,
+        }
     }
 
     /// Never returns. Dropping it ends every connection.
@@ -88,7 +99,7 @@ impl<B: Backend> Server<B> {
     }
 
     async fn schedule(mut self, mut inputs: mpsc::Receiver<Input>, mut reports: mpsc::UnboundedReceiver<Report>) {
-        let start = Instant::now();
+        let start = self.born;
         let (mut input_batch, mut report_batch) = (Vec::new(), Vec::new());
         loop {
             let timeout = self.scheduler.poll_timeout();
