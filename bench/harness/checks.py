@@ -1,5 +1,6 @@
 """Works out what an output must be, without the product."""
 
+import filecmp
 import hashlib
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -94,3 +95,10 @@ def tidy_piece(source: Path, offset: int) -> bytes:
 def tidy_sha256(source: Path) -> str:
     """The digest of what records.flow makes of a log file."""
     return sha256(parallel(partial(tidy_piece, source), range(0, source.stat().st_size, LINES_PER_PIECE * LINE_BYTES)))
+
+
+def check_same_files(expected: Path, out: Path) -> None:
+    wanted, found = (sorted(it.relative_to(top) for it in top.rglob("*") if it.is_file()) for top in (expected, out))
+    require(wanted == found, f"wrong answer: {len(found)} files for {len(wanted)}, or other names")
+    for name in wanted:
+        require(filecmp.cmp(expected / name, out / name, shallow=False), f"wrong answer in {name}")

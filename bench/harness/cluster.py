@@ -45,13 +45,15 @@ def start_daemon(stack: ExitStack, trial: Trial, command: Sequence[str | Path], 
 
 
 @contextmanager
-def cluster(trial: Trial, root: Machine, hosts: Sequence[Machine], *host_flags: str) -> Iterator[Cluster]:
+def cluster(
+    trial: Trial, root: Machine, hosts: Sequence[Machine], *host_flags: str, orchestrator_flags: Sequence[str] = ()
+) -> Iterator[Cluster]:
     with ExitStack() as stack:
         folder = stack.enter_context(temporary_folder(trial.fast))
         (folder / "token").write_text(secrets.token_hex(24))
         listen, token = f"{root.address}:{PORT}", ["--token-file", str(folder / "token")]
         url, binary, pids = f"tls://{listen}", str(trial.binary), []
-        command = [*root.enter, binary, "orchestrator", "--listen", listen, *token]
+        command = [*root.enter, binary, "orchestrator", "--listen", listen, *token, *orchestrator_flags]
         start_daemon(stack, trial, command, folder / "orchestrator.log", "tls://")
         for host in hosts:
             scratch = folder / host.address

@@ -1,0 +1,130 @@
+"""Runs a program with every engine behind a capped link, and compares its time with the least that is possible."""
+
+import os
+import random
+import signal
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+
+from harness.capped_network import capped_network
+from harness.cluster import cluster
+from harness.object_store import BUCKET, object_store
+from harness.rows import Figure, Row, Samples
+from harness.run import Run, start
+from harness.trial import Trial, temporary_folder
+
+# For the steps that aren't workers, and for engines that are asked for ahead.
+OTHER_HOSTS = 5
+OBJECTS_IN, OBJECTS_OUT = f"s3://{BUCKET}/in", f"s3://{BUCKET}/out"
+OVER_FLOOR, BUSIEST, ROOT_SHARE = "÷ the floor", "busiest link ÷ the least", "root's link ÷ the payload"
+
+
+@dataclass(frozen=True)
+class Job:
+    program: str | Path
+    parameters: Mapping[str, object]
+    check: Callable[[Run], object]
+    mbit: int
+    workers: int
+    payload: float
+    """The bytes that the job is about."""
+    least: float
+    """The fewest bytes that the busiest link could carry in one direction."""
+    path_bytes: float = 0
+    """The bytes that must cross links one after another, where that is more than `least`."""
+    path_seconds: float = 0
+    """The work on that path, during which none of those bytes can move."""
+    root_capped: bool = True
+    objects: Path | None = None
+    """A folder that is put at `OBJECTS_IN`. What the run writes at `OBJECTS_OUT` is then fetched to `Run.out`."""
+
+    @property
+    def floor(self) -> float:
+        return link_seconds(max(self.least, self.path_bytes), self.mbit) + self.path_seconds
+
+
+def link_seconds(count: float, mbit: int) -> float:
+    return count * 8 / (mbit * 1e6)
+
+
+def busy_core_seconds() -> float:
+    """Of the whole machine, since it started."""
+    user, nice, system, _idle, _disk, hard, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + hard + soft) / os.sysconf("SC_CLK_TCK")
+
+
+def kill_one(run: Run, after_seconds: float) -> None:
+    """Kills an engine that has a command running, that long after the first command started."""
+    run.wait_for("a command started", lambda: run.events("command_started"))
+    run.ended.wait(after_seconds)
+
+    def working() -> list[int]:
+        ended = {(event["name"], event["attempt"]) for event in run.events("command_finished")}
+        busy = {it["engine"] for it in run.events("command_started") if (it["name"], it["attempt"]) not in ended}
+        return [event["pid"] for event in run.engines() if event["engine"] in busy]
+
+    with suppress(ProcessLookupError):
+        os.kill(random.choice(run.wait_for("an engine could be killed", working)), signal.SIGKILL)
+
+
+def measure(trial: Trial, job: Job, is_rough: bool = False) -> Samples:
+    hosts = job.workers + OTHER_HOSTS
+    rates = [job.mbit if job.root_capped else None, *[job.mbit] * hosts, *([None] if job.objects else [])]
+    with ExitStack() as stack:
+        network = stack.enter_context(capped_network(rates))
+        machines, parameters, store = network.machines[: 1 + hosts], job.parameters, None
+        if job.objects:
+            store = stack.enter_context(object_store(trial, network.machines[-1]))
+            store.upload(job.objects, "in")
+            machines = [replace(machine, enter=[*machine.enter, *store.environment]) for machine in machines]
+        root, *others = machines
+        late = ["--delay", trial.scaled("0.5..5", "0.1..0.5"), "--refuse", "0.1"] if is_rough else []
+        engines = stack.enter_context(cluster(trial, root, others, "--engines", "1", orchestrator_flags=late))
+        flags = [*engines.flags, "--cache", str(stack.enter_context(temporary_folder(trial.fast)))]
+        has_own_out = "out" in parameters
+        busy_before = busy_core_seconds()
+        with start(trial, job.program, *flags, out=not has_own_out, prefix=root.enter, parameters=parameters) as run:
+            if is_rough:
+                kill_one(run, job.floor / 4)
+            run.finish()
+            busy, carried = busy_core_seconds() - busy_before, network.carried_bytes()[: 1 + hosts]
+            if store and has_own_out:
+                store.download("out", run.out)
+            job.check(run)
+    return {
+        "s": run.seconds,
+        "s of the floor": job.floor,
+        OVER_FLOOR: run.seconds / job.floor,
+        "s over the floor": run.seconds - job.floor,
+        BUSIEST: max(carried if job.root_capped else carried[1:]) / job.least,
+        ROOT_SHARE: carried[0] / job.payload,
+        "cores in use": busy / run.seconds,
+    }
+
+
+def row(name: str, about: str, job: Callable[[Trial], Job], target: float | None, spares_root: bool = False) -> Row:
+    """`spares_root` says that none of the payload needs to cross the root's link."""
+    figures = [
+        Figure("s of the floor"),
+        Figure(OVER_FLOOR, target=target),
+        Figure(BUSIEST, target=1.25),
+        Figure(ROOT_SHARE, target=0.05 if spares_root else None),
+        Figure("cores in use"),
+    ]
+    return Row(name, f"{about} (needs root)", partial(measure_made, job, False), figures)
+
+
+def rough_row(name: str, job: Callable[[Trial], Job]) -> Row:
+    about = f"`{name}`, with starts of 0.5 to 5 s, a tenth refused, and one working engine killed (needs root)"
+    figures: Sequence[Figure] = [Figure("s"), Figure("s over the floor"), Figure(BUSIEST)]
+    return Row(f"{name}-rough", about, partial(measure_made, job, True), figures)
+
+
+def measure_made(job: Callable[[Trial], Job], is_rough: bool, trial: Trial) -> Samples:
+    # Both binaries get the same inputs, so the key mustn't hold the trial.
+    if job not in trial.made:
+        trial.made[job] = job(trial)
+    return measure(trial, trial.made[job], is_rough)
