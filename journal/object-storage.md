@@ -61,3 +61,10 @@ Reading gains from beginning 32 objects at once, of any size. Writing has twice 
 gain on three more for each object: a `HEAD` before its completion, one after it, and one at the run's end. The sinks of
 one commit now complete their uploads together. One object of 400 MiB with no delay took 1.8 to 2.1 s up and 0.4 s down,
 against 1.9 to 2.3 s and 0.4 to 0.6 s.
+
+## An upload that comes back without its first parts
+
+Before a commit, the root asked whether the store listed any part of each upload. On SeaweedFS, a part that is on its way
+when its upload is aborted brings the upload back, with that part alone. The check passed, the journal took the commit, and the
+completion then failed with `InvalidPart`, for good. With aborts aimed at parts in flight, 6 of 20 live runs ended like
+that. The check now counts the parts, and 0 of 50 did.

@@ -40,6 +40,26 @@ struct ListedUpload {
     upload_id: String,
 }
 
+/// Named by its outermost element, so that no other answer passes for an empty list.
+#[derive(Deserialize)]
+enum Listed {
+    ListPartsResult(PartsPage),
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "PascalCase", default)]
+struct PartsPage {
+    part: Vec<ListedPart>,
+    is_truncated: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListedPart {
+    /// From 1.
+    part_number: usize,
+}
+
 impl Object {
     /// The content type follows from the key's extension.
     pub async fn begin_upload(&self, metadata: &Metadata) -> Result<Upload> {
@@ -134,15 +154,27 @@ impl Upload {
         etag.map_err(|error| from.cant("copy", error))
     }
 
-    /// Whether the store says that it no longer has it, as after a completion too. In doubt it doesn't, since an
-    /// upload can be completed without the right to ask.
-    pub async fn is_gone(&self) -> bool {
-        let query = &[("max-parts", "1"), ("uploadId", &*self.id)];
-        match self.object.bucket.send(Request { key: self.object.key(), query, ..Default::default() }).await {
-            Err(error) => error.kind == ErrorKind::Missing,
-            // Some servers list an upload that is gone as having no parts.
-            Ok(answer) => {
-                str::from_utf8(answer.body()).is_ok_and(|it| it.contains("</ListParts") && !it.contains("<Part>"))
+    /// Whether the store says that it no longer has all `parts` of it, as after a completion too. In doubt it doesn't,
+    /// since an upload can be completed without the right to ask.
+    ///
+    /// They are counted, since on some servers a part that arrives after an abort brings the upload back, with it alone.
+    pub async fn is_lost(&self, parts: usize) -> bool {
+        let mut found = 0;
+        loop {
+            let query = &[("part-number-marker", &*found.to_string()), ("uploadId", &self.id)];
+            let answer = self.object.bucket.send(Request { key: self.object.key(), query, ..Default::default() }).await;
+            let answer = match answer {
+                Ok(answer) => answer,
+                Err(error) => return error.kind == ErrorKind::Missing,
+            };
+            let Ok(Listed::ListPartsResult(page)) = quick_xml::de::from_reader(&answer.body()[..]) else {
+                return false;
+            };
+            let in_order = page.part.iter().zip(found + 1..).take_while(|(part, next)| part.part_number == *next);
+            let more = in_order.count();
+            found += more;
+            if found >= parts || more == 0 || !page.is_truncated {
+                return found < parts;
             }
         }
     }

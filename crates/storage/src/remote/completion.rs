@@ -50,10 +50,10 @@ impl Completion {
     /// An upload that has expired must fail the commit before the journal has it.
     async fn prepare_upload(&self, root: &Root, staged: &Staged, upload: Upload) -> Result<()> {
         let object = &upload.object;
-        let (head, is_gone) = futures::future::join(look(root, object), upload.is_gone()).await;
+        let (head, is_lost) = futures::future::join(look(root, object), upload.is_lost(staged.parts.len())).await;
         match head? {
             Some(head) if is_published(root, object, &head, staged).await? => Ok(()),
-            _ if is_gone => lost(object),
+            _ if is_lost => lost(object),
             Some(head) => {
                 // A wrong guess from the times costs only a look, or leaves it to the end of the run.
                 if run_of(&head.metadata).is_some() && head.modified_s >= root.created_ns / 1_000_000_000 {

@@ -67,7 +67,9 @@ fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Resul
     let acknowledged = || ask(store.clone(), Question::Acknowledged(state.first().into()));
     let check = async |staged: &Staged| match staged.upload(target)? {
         // The root may have completed it just now.
-        Some(upload) if upload.is_gone().await && staged.index >= acknowledged().await? => Err(Fault::StaleState),
+        Some(upload) if upload.is_lost(staged.parts.len()).await && staged.index >= acknowledged().await? => {
+            Err(Fault::StaleState)
+        }
         _ => Ok(()),
     };
     state.uploads.visit(target, wait(acknowledged())?, |staged, _| {

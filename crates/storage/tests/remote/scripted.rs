@@ -219,13 +219,36 @@ fn a_completion_that_breaks_after_its_status_is_repeated() {
         ("POST", cut(upload_begins())),
         ("POST", upload_begins()),
         ("PUT", reply(200, "")),
-        ("GET", error(403, "AccessDenied")),
+        ("GET", error(200, "InternalError")),
         ("POST", cut(reply(200, "   "))),
         ("POST", reply(200, " <CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>")),
     ];
     with_replies(replies, || {
         let base = tempfile::tempdir().unwrap();
         assert_eq!(Engine::create(base.path()).save("write", 1, "s3://test/a", &data(b"a")), Ok(()));
+    });
+}
+
+#[test]
+fn an_upload_that_lacks_a_part_is_never_journalled() {
+    let page = |number, is_truncated| {
+        let part = format!("<Part><PartNumber>{number}</PartNumber></Part>");
+        reply(200, format!("<ListPartsResult><IsTruncated>{is_truncated}</IsTruncated>{part}</ListPartsResult>"))
+    };
+    let answer = move |request: &str, _| match request.split(' ').next() {
+        Some("POST") if request.contains("?uploads") => upload_begins(),
+        Some("POST") => reply(200, "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>"),
+        Some("GET") if request.contains("part-number-marker=0") => page(1, true),
+        Some("GET") => page(if request.contains("/whole") { 2 } else { 3 }, false),
+        Some("HEAD") => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        let two_parts = data(&vec![0; 9 << 20]);
+        let save = |url| Engine::create(tempfile::tempdir().unwrap().path()).save("write", 1, url, &two_parts);
+        assert_eq!(save("s3://test/whole"), Ok(()));
+        let refusal = format!("{:?}", save("s3://test/holed").unwrap_err());
+        assert!(refusal.contains("StaleState") || refusal.contains("expired or been aborted"), "{refusal}");
     });
 }
 

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 const KEY: &str = "test-key";
 const SECRET: &str = "test-secret";
 const START_TIME_MAX: Duration = Duration::from_secs(120);
+const STARTS_MAX: usize = 3;
 /// Below those of outgoing connections, one of which could take a port before the server has bound it.
 const PORTS: std::ops::Range<u16> = 10_000..20_000;
 
@@ -22,6 +23,11 @@ struct Server {
 
 impl Server {
     fn start() -> Self {
+        (0..STARTS_MAX).find_map(|_| Self::try_start()).expect("`weed` keeps exiting")
+    }
+
+    /// It exits if another test's server has chosen one of its ports too.
+    fn try_start() -> Option<Self> {
         let folder = tempfile::tempdir().unwrap();
         let credentials = format!(r#"[{{"accessKey": "{KEY}", "secretKey": "{SECRET}"}}]"#);
         let identity = format!(
@@ -40,14 +46,17 @@ impl Server {
         let ports: Vec<_> = listeners.into_iter().map(|listener| listener.local_addr().unwrap().port()).collect();
         command.args(flags.as_flattened().iter().zip(&ports).map(|(flag, port)| format!("{flag}={port}")));
         let process = command.stdout(Stdio::null()).spawn().expect("`weed` is on PATH");
-        let server = Self { process, endpoint: format!("http://127.0.0.1:{}", ports[0]), _folder: folder };
+        let mut server = Self { process, endpoint: format!("http://127.0.0.1:{}", ports[0]), _folder: folder };
         // An administrator's first put makes the bucket.
         let (client, started) = (client_for(&server.endpoint), Instant::now());
         while let Err(error) = block_on(client.put(&"ready".into(), vec![1; 1 << 20].into())) {
             assert!(started.elapsed() < START_TIME_MAX, "{error}");
+            if server.process.try_wait().unwrap().is_some() {
+                return None;
+            }
             std::thread::sleep(Duration::from_millis(100));
         }
-        server
+        Some(server)
     }
 }
 
