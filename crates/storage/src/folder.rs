@@ -16,6 +16,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+/// What is said of a run to a second root.
+pub const STILL_GOING: &str = "is still going: another root holds its lock";
+
 pub const JOURNAL: &str = "journal";
 pub const NEXT_JOURNAL: &str = "journal.next";
 pub const LEDGER: &str = "ledger";
@@ -37,7 +40,7 @@ impl Folder {
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => {
-                return fail(format!("the run in `{}` is still going: another root holds its lock", path.display()));
+                return fail(format!("the run in `{}` {STILL_GOING}", path.display()));
             }
             Err(TryLockError::Error(error)) => Err(error).cant("lock", &path)?,
         }

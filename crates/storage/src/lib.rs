@@ -29,6 +29,7 @@ mod table;
 
 pub use builtins::register;
 pub use error::Error;
+pub use folder::STILL_GOING;
 pub use leftovers::{discard_staging, is_unborn};
 pub use remote::{LOCAL_STATE_VARIABLE, Tenure, local_folder};
 pub use sinks::stored::StoredStream;

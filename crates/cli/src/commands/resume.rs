@@ -47,9 +47,19 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
             resume(state, args.options, args.again, briefing, ended, treatments)
         })
-        .map_err(|error| reject(events.or_else(|| stored_events_path(state)).as_deref(), true, error))
+        .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))?;
     conclude(outcome, state)
+}
+
+/// The file that hears of a refusal. That of a live root is left to it, although it may have ended meanwhile.
+fn events_to_end(state: &Path, given: Option<PathBuf>, refusal: &Error) -> Option<PathBuf> {
+    let stored = stored_events_path(state);
+    if !refusal.text.contains(offshoot_storage::STILL_GOING) {
+        return given.or(stored);
+    }
+    let real = |path: &PathBuf| path.canonicalize().ok();
+    given.filter(|given| stored.as_ref().and_then(real).is_none_or(|stored| Some(stored) != real(given)))
 }
 
 /// It can be read even from a state folder that can't be recovered.

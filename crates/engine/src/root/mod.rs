@@ -21,7 +21,7 @@ use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_run::turn::{self, Turn};
 use offshoot_run::{Record, folder};
-use offshoot_storage::{Observer, OutputEvent, Store};
+use offshoot_storage::{Observer, OutputEvent, STILL_GOING, Store};
 use offshoot_treatment::{Fault, Registry};
 use records::Records;
 use scratch::Scratch;
@@ -98,9 +98,7 @@ impl Successor {
         make_local_folder(state)?;
         // Only one root at a time can have this file, wherever the state is.
         let own_events = EventFile::open(&Root::events_path(state), true).map_err(|error| match error.kind() {
-            ErrorKind::ResourceBusy => {
-                format!("the run in `{}` is still going: another root holds its lock", state.display())
-            }
+            ErrorKind::ResourceBusy => format!("the run in `{}` {STILL_GOING}", state.display()),
             _ => format!("cannot write in the state folder: {error}"),
         })?;
         Ok((Self { process, state: state.into(), own_events }, record))
