@@ -5,6 +5,7 @@
 //! few for the work that made them. A commit that has both a producer's end and its copy *freezes* that step and what
 //! only it read: they never run again, and the replay takes the producer's place.
 
+use super::node::Node;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::Time;
 use crate::checkpoints::cuts::Keeping;
@@ -19,6 +20,8 @@ use std::sync::Arc;
 const SPARE_COPY_PATIENCE: Time = Time::from_secs(1);
 /// Steps that finish close together are looked at together.
 const SPARE_COPY_SLACK: Time = Time::from_millis(100);
+/// A joined item that worked for less than this isn't worth a commit of its own.
+const ITEM_WORK_MIN: Time = Time::from_millis(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Copy {
@@ -153,6 +156,13 @@ impl Execution {
         }
     }
 
+    /// The same, unless it is due to be looked at anyway.
+    fn consider_copies_soon(&mut self, frame: FrameId) {
+        if self.frames[frame].copies_due.is_none_or(|due| due <= self.now) {
+            self.consider_copies_later(frame);
+        }
+    }
+
     pub(super) fn consider_due_copies(&mut self) {
         let is_gone = |(_, frame): &mut (Time, FrameId)| !self.frames.contains_key(*frame);
         while self.copies_due.pop_front_if(is_gone).is_some() {}
@@ -164,7 +174,56 @@ impl Execution {
             if self.frames.contains_key(frame) && self.premises(frame).settled {
                 self.consider_copies(frame);
             }
+            self.wake_each_of(frame);
         }
+    }
+
+    /// Credits an `each`, and the scopes around it, with the work of a finished item.
+    pub(super) fn add_item_work(&mut self, mut id: NodeId, worked: Time) {
+        loop {
+            let node = &mut self.nodes[id];
+            node.worked += worked;
+            let frame = node.frame;
+            if !worked.is_zero() && self.nodes[id].readers.iter().any(|&reader| !self.streams.is_settled(reader)) {
+                self.consider_copies_soon(frame);
+            }
+            let Parent::Scope { node, .. } = self.frames[frame].parent else { return };
+            id = node;
+        }
+    }
+
+    /// An `each` may keep an item only to have it settled.
+    pub(super) fn wake_each_of(&mut self, frame: FrameId) {
+        if let Some(&Parent::Item { node, .. }) = self.frames.get(frame).map(|it| &it.parent) {
+            self.wake(node);
+        }
+    }
+
+    /// Whether a finished frame's outputs could be copied, and are few bytes for the work that this would save.
+    pub(super) fn is_worth_settling(&self, id: FrameId) -> bool {
+        let (frame, worked) = (&self.frames[id], self.worked_in(id));
+        let outputs = frame.plan.outputs.iter().map(|&wire| frame.streams[wire as usize]);
+        let unsettled = outputs.filter(|&stream| !self.streams.is_wholly_settled(stream));
+        let is_held = |stream| self.streams.holds_all(stream) || self.streams.whole(stream).is_some();
+        worked >= ITEM_WORK_MIN
+            && unsettled.clone().next().is_some()
+            && self.is_few_for(unsettled.clone().map(|stream| self.streams.head(stream).offset).sum(), worked)
+            && unsettled.clone().all(is_held)
+    }
+
+    fn is_few_for(&self, bytes: u64, worked: Time) -> bool {
+        bytes as f64 <= worked.as_secs_f64() * self.limits.copy_bytes_a_worked_second as f64
+    }
+
+    /// Whether the frame has copies under way, or is about to be looked at for some.
+    pub(super) fn is_being_settled(&self, id: FrameId) -> bool {
+        let frame = &self.frames[id];
+        frame.copies_due.is_some_and(|due| due > self.now)
+            || frame.copies.values().any(|copy| !matches!(copy.stage, Stage::Settled { .. }))
+    }
+
+    pub(super) fn settled_work_in(&self, id: FrameId) -> Time {
+        self.frames[id].nodes.iter().map(|&node| &self.nodes[node]).filter(|it| it.frozen).map(|it| it.worked).sum()
     }
 
     /// Tries all that has finished together, which needs the fewest copies, and then each step with what it read.
@@ -216,8 +275,9 @@ impl Execution {
         };
         let bytes: u64 = bulky().map(|wire| self.streams.head(stream(wire)).offset).sum();
         let worked: Time = members.iter().map(|&id| self.nodes[id].worked).sum();
+        let worked = worked + self.work_held_up_by(frame, &set);
         let is_worth_it = members.iter().any(|&id| self.nodes[id].step().contents.has(Contents::COMMAND))
-            && bytes as f64 <= worked.as_secs_f64() * self.limits.copy_bytes_a_worked_second as f64
+            && self.is_few_for(bytes, worked)
             && bulky().all(|wire| self.streams.holds_all(stream(wire)) && !feeds_only_sinks(wire));
         if is_worth_it {
             for wire in wires {
@@ -227,6 +287,19 @@ impl Execution {
             members.into_iter().for_each(|id| self.commit_soon(id));
         }
         is_worth_it
+    }
+
+    /// The work of the finished items that can't be settled before this set of steps is.
+    fn work_held_up_by(&self, id: FrameId, set: &[bool]) -> Time {
+        let frame = &self.frames[id];
+        let is_unsettled = |wire| !self.streams.is_wholly_settled(frame.streams[wire as usize]);
+        let outside = frame.nodes.iter().zip(set).filter(|(_, inside)| !**inside).map(|(&id, _)| &self.nodes[id]);
+        let eaches = outside.filter(|node| !node.done && node.step().contents.has(Contents::EACH));
+        let is_held_up = |node: &&Node| {
+            let cone = frame.plan.cone(reads(&node.step().node), is_unsettled);
+            cone.iter().zip(set).any(|(is_upstream, inside)| *is_upstream && *inside)
+        };
+        eaches.filter(is_held_up).map(|node| node.worked).sum()
     }
 
     /// Makes the node stand for its last checkpoint from now on.

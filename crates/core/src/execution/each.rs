@@ -6,6 +6,7 @@
 
 mod joining;
 mod lingering;
+mod settling;
 mod splitting;
 mod stopping;
 
@@ -32,6 +33,8 @@ pub(crate) struct Each {
     items: VecDeque<Item>,
     /// The items just before the head.
     lingering: VecDeque<lingering::Joined>,
+    /// The items before this one are known to be acknowledged.
+    acknowledged: u64,
     /// If its outputs have ended, how long it waits for those.
     ended_until: Option<crate::Time>,
     /// How many of `items` aren't done.
@@ -132,6 +135,7 @@ impl Execution {
             head,
             items: VecDeque::new(),
             lingering: VecDeque::new(),
+            acknowledged: 0,
             ended_until: None,
             running: 0,
             in_pool: None,
@@ -248,9 +252,10 @@ impl Execution {
     pub(super) fn follow_settled_items(&mut self, id: NodeId) {
         self.checkpoint_each(id);
         let read = self.streams.pos(self.items_reader(id));
-        let items = &self.each(id).items;
-        let ends = items.iter().skip(1).map(|item| item.start).chain([read]);
-        let items: Vec<_> = items.iter().zip(ends).map(|(item, end)| (item.frame, item.body, end)).collect();
+        let each = self.each(id);
+        let items = each.lingering.iter().map(|joined| &joined.item).chain(&each.items);
+        let ends = items.clone().skip(1).map(|item| item.start).chain([read]);
+        let items: Vec<_> = items.zip(ends).map(|(item, end)| (item.frame, item.body, end)).collect();
         for (frame, body, end) in items {
             if let Some(body) = body.filter(|_| self.streams.is_settled_at(self.items_reader(id), end)) {
                 self.streams.settle_so_far(body);

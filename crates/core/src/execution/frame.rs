@@ -219,8 +219,8 @@ impl Execution {
                 self.checkpoint_scope(node, checkpoint);
             }
             Parent::Item { node, number, .. } if checkpoint.done => {
-                let worked = self.worked_in(id);
-                self.nodes[node].worked += worked;
+                let worked = self.worked_in(id) + self.settled_work_in(id);
+                self.add_item_work(node, worked);
                 self.set_item_done(node, number, Some(checkpoint));
             }
             Parent::Item { .. } => {}

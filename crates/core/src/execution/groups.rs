@@ -118,6 +118,10 @@ impl Execution {
         self.group_of(id).is_none_or(|(frame, group)| self.frames[frame].groups[group].acknowledged)
     }
 
+    pub(super) fn is_committing(&self, frame: FrameId) -> bool {
+        self.frames[frame].groups.iter().any(|group| group.committing.is_some())
+    }
+
     /// A member that was done no longer is.
     pub(super) fn reopen_group(&mut self, id: NodeId) {
         if let Some((frame, group)) = self.group_of(id) {
@@ -335,7 +339,12 @@ impl Execution {
             self.wake_gates(frame);
         }
         self.review(frame);
+        self.wake_each_of(frame);
         let plan = self.frames[frame].plan.clone();
+        for (&step, chosen) in plan.groups[group].members.iter().zip(self.frames[frame].groups[group].accepted.clone())
+        {
+            self.node_at(frame, step).zip(chosen).into_iter().for_each(|(id, it)| self.note_acknowledged(id, &it));
+        }
         let members = plan.groups[group].members.iter().filter_map(|&step| self.node_at(frame, step));
         let members: Vec<NodeId> = members.collect();
         if accepted {

@@ -33,6 +33,7 @@ impl Execution {
                 self.guest(id).premises = premises;
                 self.follow_premises(id);
             }
+            (ToDelegate::Acknowledged(heads), Some(id)) => self.acknowledge_items_in(id, &heads),
             (ToDelegate::Abort, Some(id)) => self.drop_guest(id),
             (ToDelegate::Recall, Some(id)) => self.on_recall(id),
             (_, None) => {}

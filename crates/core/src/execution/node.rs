@@ -451,12 +451,17 @@ impl Execution {
         let is_costly = |&wire: &u32| self.nodes[id].plan.wires[wire as usize].costly;
         let may_settle =
             step.nondeterministic && (step.contents.has(Contents::COMMAND) || step.node.outputs.iter().any(is_costly));
+        // An `each` may be staying for its last items only because this still ran.
+        let step_ran_commands = step.contents.has(Contents::COMMAND);
         self.frames[frame].unfinished -= 1;
         if self.frames[frame].unfinished == 0 {
             self.review(frame);
         }
         if may_settle {
             self.consider_copies_later(frame);
+        }
+        if step_ran_commands {
+            self.wake_lingering();
         }
         self.settle_outputs(id);
         let has_failed = self.nodes[id].checkpoints.last().is_some_and(|last| last.holds_unfinished());

@@ -39,7 +39,8 @@ impl Execution {
             (ToDelegate::NeedOutput { port }, Some(frame)) => {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
-            (ToDelegate::Premises(_) | ToDelegate::Abort | ToDelegate::Recall, _) | (_, None) => Ok(()),
+            (ToDelegate::Premises(_) | ToDelegate::Acknowledged(_) | ToDelegate::Abort | ToDelegate::Recall, _)
+            | (_, None) => Ok(()),
         }
     }
 

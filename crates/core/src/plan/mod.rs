@@ -65,6 +65,8 @@ pub(crate) struct Wire {
     pub itemised: bool,
     /// Whether making it again means running a command again.
     pub costly: bool,
+    /// Whether an `each` with commands reads it, so that their work can't be settled before it is.
+    pub is_dealt_out: bool,
     /// Whether to keep what has been read, because it is costly and its reader may be lost.
     pub retained: bool,
     /// Whether it may go round this engine when both of its ends are elsewhere.

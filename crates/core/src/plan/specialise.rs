@@ -51,6 +51,7 @@ struct Demand {
     setback: Setback,
     nondeterministic_outside: bool,
     follows_sink: bool,
+    is_dealt_out: bool,
     /// Whether a command or a sink depends on it, and not only a `try` that watches it for a failure.
     heeded: bool,
 }
@@ -125,6 +126,7 @@ impl Planner<'_> {
                 nondeterministic: false,
                 itemised: false,
                 costly: false,
+                is_dealt_out: demand.is_dealt_out,
                 retained: false,
                 opened: false,
                 copying: None,
@@ -280,6 +282,11 @@ impl Planner<'_> {
                 let inputs = node.inputs.iter().enumerate().filter(|&(at, _)| !settling::is_watched(node, at));
                 let heeded = node.blocks.iter().chain(inputs.map(|(_, wire)| wire));
                 heeded.for_each(|&wire| demands[wire as usize].heeded = true);
+            }
+            let passes_on = matches!(node.op, Op::Builtin { .. })
+                && node.outputs.iter().any(|&wire| demands[wire as usize].is_dealt_out);
+            if passes_on || (contents.has(Contents::EACH) && contents.has(Contents::COMMAND)) {
+                node.inputs.iter().for_each(|&wire| demands[wire as usize].is_dealt_out = true);
             }
             // `each` keeps what its items may need again.
             if !matches!(node.op, Op::Each { .. }) {

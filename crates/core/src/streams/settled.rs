@@ -4,15 +4,22 @@ use super::{Check, Event, Mode, ReaderId, Stream, StreamId, Streams};
 use crate::checkpoints::{End, Pos};
 use crate::{Limits, Time};
 
+/// A command may print something before it sets to work, so it is credited with this much from the start.
+const HEAD_START: Time = Time::from_millis(250);
+
 impl Stream {
     pub(super) fn settled_rank(&self) -> u64 {
         if self.fixed.is_some() || !self.nondeterministic { u64::MAX } else { self.settled }
     }
 
     /// Whether it has come slowly enough so far that a copy may be worth making, and none of it has been dropped.
+    /// What its readers will make of it isn't known yet, so for their sake it keeps as much as fits in memory.
     pub(super) fn may_be_copied(&self, now: Time, limits: &Limits) -> bool {
-        let allowed = |since: Time| now.saturating_sub(since).as_secs_f64() * limits.copy_bytes_a_worked_second as f64;
-        self.worked_since.is_some_and(|since| self.head.offset as f64 <= allowed(since))
+        let allowed = |since: Time| {
+            (now + HEAD_START).saturating_sub(since).as_secs_f64() * limits.copy_bytes_a_worked_second as f64
+        };
+        let beyond = self.head.offset.saturating_sub(if self.has_costly_readers { limits.buffer_bytes } else { 0 });
+        self.worked_since.is_some_and(|since| beyond as f64 <= allowed(since))
             && self.buffer.base().is_none_or(|base| base == 0)
     }
 }

@@ -48,6 +48,8 @@ pub(super) struct Stream {
     pub fixed: Option<Pos>,
     /// When the commands that it comes from began, if it might be worth a copy.
     pub worked_since: Option<Time>,
+    /// Whether the work of its readers may justify that copy too.
+    pub has_costly_readers: bool,
     pub remaking: Remaking,
     pub retained: bool,
     pub direct: bool,
@@ -168,6 +170,7 @@ impl Stream {
             ever_settled: 0,
             fixed: None,
             worked_since: None,
+            has_costly_readers: false,
             remaking: Remaking::Cheap,
             retained: matches!(*wire.shape, Shape::Block(_)),
             direct: true,
@@ -200,6 +203,7 @@ impl Stream {
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;
         self.opened |= wire.opened;
+        self.has_costly_readers |= wire.is_dealt_out && !wire.itemised;
         self.direct &= wire.direct;
     }
 

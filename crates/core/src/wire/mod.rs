@@ -185,6 +185,8 @@ pub(crate) enum ToDelegate {
     Abort,
     /// Give it back, if it is still queued.
     Recall,
+    /// For the path of an `each`, its first item that isn't acknowledged. Earlier ones need no copy.
+    Acknowledged(Vec<(Path, u64)>),
 }
 
 /// All that an engine needs to run a scope.

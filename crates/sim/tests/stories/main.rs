@@ -14,6 +14,7 @@ mod room;
 mod searching;
 mod setbacks;
 mod settling;
+mod settling_items;
 mod staging;
 mod stragglers;
 mod sweeps;

@@ -1,5 +1,5 @@
 //! Keeps a joined item for as long as its output is only on the engine that made it. If that engine is lost, this item
-//! alone runs again, from the input that it has kept.
+//! alone runs again, from the input that it has kept. A costly item also stays until it is [settled](super::settling).
 
 use super::Item;
 use crate::Time;
@@ -27,6 +27,8 @@ impl Execution {
     /// Takes the item that was the head. Going back to it must have nothing to undo but its place in the outputs.
     pub(super) fn keep_or_drop(&mut self, id: NodeId, joined: Joined) {
         let may_be_lost = self.nodes[id].step().contents.has(Contents::HAND_OFF) && self.is_item_at_risk(&joined.item);
+        let number = self.each(id).head - 1;
+        let may_be_lost = may_be_lost || self.awaits_settling(id, number, joined.item.frame);
         let each = self.each(id);
         let is_plain =
             !each.stopping && !each.has_failed() && joined.item.done.as_ref().is_some_and(|it| it.inner.is_empty());
@@ -38,11 +40,16 @@ impl Execution {
     /// Drops the oldest items that are safe, and as many more as leaves `most`.
     pub(super) fn drop_lingering(&mut self, id: NodeId, most: usize) {
         while let Some(oldest) = self.each(id).lingering.pop_front() {
-            if self.each(id).lingering.len() < most && self.is_item_at_risk(&oldest.item) {
+            let each = self.each(id);
+            let (number, has_room) = (each.head - 1 - each.lingering.len() as u64, each.lingering.len() < most);
+            if has_room && (self.is_item_at_risk(&oldest.item) || self.awaits_settling(id, number, oldest.item.frame)) {
                 self.each(id).lingering.push_front(oldest);
                 self.lingering_eaches.insert(id);
                 return;
             }
+            // Work that is settled gives no cause to copy the node's whole output as well.
+            let worked = self.nodes[id].worked.saturating_sub(self.settled_work_in(oldest.item.frame));
+            self.nodes[id].worked = worked;
             self.drop_item(id, oldest.item);
         }
     }
@@ -56,8 +63,11 @@ impl Execution {
     pub(super) fn stays_for_last_items(&mut self, id: NodeId) -> bool {
         let (now, read) = (self.now, self.streams.pos(self.items_reader(id)).end);
         self.drop_lingering(id, LINGERING_MAX);
-        let each = self.each(id);
-        if each.lingering.is_empty() || read != End::Full || each.stopping {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        let items = || each.lingering.iter().map(|joined| &joined.item);
+        let has_cause = items().any(|item| self.is_item_at_risk(item))
+            || (items().any(|item| self.is_being_settled(item.frame)) && self.is_outlasted(id));
+        if !has_cause || read != End::Full || each.stopping {
             return false;
         }
         if let Some(until) = each.ended_until {
