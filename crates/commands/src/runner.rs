@@ -1,6 +1,6 @@
 //! The engine's way in: calls that never block, answered by events.
 
-use crate::attempt::{Attempt, Controls, Events, Feed};
+use crate::attempt::{Attempt, Controls, Events, Feed, SharedTree};
 use crate::guard::Guard;
 use crate::resources::Resources;
 use offshoot_graph::{CommandOutput, CommandSpec, Piece};
@@ -34,6 +34,7 @@ pub struct Runner {
 #[derive(Default)]
 struct State {
     commands: HashMap<u64, Controls>,
+    trees: HashMap<u64, SharedTree>,
     guard: Option<Arc<Guard>>,
     shut_down: bool,
 }
@@ -71,7 +72,15 @@ impl Runner {
             .filter(|guard| guard.is_alive())
             .unwrap_or_else(|| Guard::start(&self.runtime, &self.guard_command, self.lease.subscribe()));
         state.guard = Some(guard.clone());
-        let (attempt, controls, inbox) = Attempt::new(id, spec, guard, self.resources.clone(), self.events.clone());
+        let shared = spec.shared_tree;
+        let (attempt, controls, mut inbox) = Attempt::new(id, spec, guard, self.resources.clone(), self.events.clone());
+        if let Some(tree) = shared.filter(|tree| tree.is_new) {
+            let (maker, made) = watch::channel(None);
+            state.trees.insert(tree.id, made);
+            let (keeping, unfinished) = (attempt.keep_tree(&mut inbox, maker), self.unfinished.subscribe());
+            self.runtime.spawn(async move { (keeping.await, drop(unfinished)) });
+        }
+        inbox.shared = shared.and_then(|tree| state.trees.get(&tree.id).cloned());
         if let Some(replaced) = state.commands.insert(id, controls) {
             replaced.kill();
         }
@@ -126,6 +135,11 @@ impl Runner {
         lock(&self.state).commands.get_mut(&id).map(Controls::stop);
     }
 
+    /// Removes some `shared` files, once the commands that use them have ended.
+    pub fn unshare(&self, tree: u64) {
+        lock(&self.state).trees.remove(&tree);
+    }
+
     /// Lets commands run until this time on [`offshoot_os::now`]. Before the first call they may run for ever.
     pub fn extend_lease(&self, until: Duration) {
         self.lease.send_modify(|lease| *lease = (*lease).max(Some(until)));
@@ -136,6 +150,7 @@ impl Runner {
         let guard = {
             let mut state = lock(&self.state);
             state.shut_down = true;
+            state.trees.clear();
             state.commands.drain().for_each(|(_, controls)| controls.kill());
             state.guard.clone()
         };
@@ -160,6 +175,7 @@ impl Drop for Runner {
     fn drop(&mut self) {
         let mut state = lock(&self.state);
         state.commands.drain().for_each(|(_, controls)| controls.kill());
+        state.trees.clear();
         state.guard.take().inspect(|guard| guard.dismiss());
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::dice::{DIGEST_START, digest};
 use bytes::Bytes;
-use offshoot_graph::{FileHeader, Piece};
+use offshoot_graph::{CommandSpec, FileHeader, Piece};
 
 /// The most that an unrepeatable command prints after its input has ended.
 pub const TAIL_BYTES_MAX: u64 = 12;
@@ -70,10 +70,11 @@ impl Script {
     }
 }
 
-/// The order in which a command reads its inputs, each to its end: `files`, `stdin`, and the pipes backwards.
-pub fn reading_order(stdin: bool, files: bool, pipes: usize) -> Vec<usize> {
-    let first_pipe = usize::from(stdin) + usize::from(files);
-    (0..first_pipe).rev().chain((first_pipe..first_pipe + pipes).rev()).collect()
+/// The order in which a command reads its inputs, each to its end: `shared`, `files`, `stdin`, and the pipes backwards.
+pub fn reading_order(spec: &CommandSpec) -> Vec<usize> {
+    let first_pipe = usize::from(spec.stdin) + usize::from(spec.files);
+    let shared = first_pipe + spec.pipes.len();
+    spec.shared.then_some(shared).into_iter().chain((0..first_pipe).rev()).chain((first_pipe..shared).rev()).collect()
 }
 
 /// One attempt's computation.

@@ -39,6 +39,7 @@ mod contract {
     mod reuse;
     mod rights;
     mod secrets;
+    mod shared;
     mod steps;
     mod streams;
     mod timing;

@@ -10,10 +10,12 @@ mod input;
 mod keep;
 mod launch;
 mod output;
+mod shared;
 mod tail;
 mod timeout;
 mod worker;
 
+pub use shared::SharedTree;
 pub use worker::IdleWorkers;
 
 use crate::guard::{Exit, Guard, Process};
@@ -23,7 +25,7 @@ use crate::script;
 use bytes::Bytes;
 use folder::Folder;
 use launch::Launched;
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
+use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
@@ -50,6 +52,14 @@ pub struct Controls {
 pub struct Inbox {
     feeds: Vec<Feeds>,
     reads: [Reads; 3],
+    pub shared: Option<SharedTree>,
+}
+
+impl Inbox {
+    fn take_feeds(&mut self, spec: &CommandSpec, option: CommandOption) -> Option<Feeds> {
+        let input = spec.inputs().iter().position(|&other| other == option)?;
+        Some(self.feeds.remove(self.feeds.iter().position(|feeds| feeds.0 == input)?))
+    }
 }
 
 /// One input's number, and what is fed to it.
@@ -139,14 +149,28 @@ impl Attempt {
             exited,
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
-        let inbox = Inbox { feeds: feeds.into_iter().enumerate().collect(), reads: [stdout.1, stderr.1, files.1] };
+        let inbox = Inbox {
+            feeds: feeds.into_iter().enumerate().collect(),
+            reads: [stdout.1, stderr.1, files.1],
+            shared: None,
+        };
         (attempt, controls, inbox)
+    }
+
+    /// The task that makes and keeps the tree of its `shared` files.
+    pub fn keep_tree(
+        self: &Arc<Self>,
+        inbox: &mut Inbox,
+        maker: shared::TreeMaker,
+    ) -> impl Future<Output = ()> + use<> {
+        let feeds = inbox.take_feeds(&self.spec, CommandOption::Shared).expect("it has such files");
+        shared::keep_tree(self.clone(), feeds, maker)
     }
 
     pub async fn run(self: &Arc<Self>, inbox: Inbox) {
         let folder = Folder::create(self).await;
         let result = match &folder {
-            Ok(folder) => self.run_in(folder, inbox).await,
+            Ok(folder) => self.run_with_shared(folder, inbox).await,
             Err(outcome) => Err(outcome.clone()),
         };
         let mut outcome = result.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
@@ -161,8 +185,17 @@ impl Attempt {
         }
     }
 
+    async fn run_with_shared(self: &Arc<Self>, folder: &Folder, mut inbox: Inbox) -> Step<i64> {
+        let Some(mut shared) = inbox.shared.take() else {
+            return if self.spec.shared { Err(CommandOutcome::Lost) } else { self.run_in(folder, inbox).await };
+        };
+        let tree = shared::link(self, &mut shared, inbox.take_feeds(&self.spec, CommandOption::Shared), folder).await?;
+        let result = self.run_in(folder, inbox).await;
+        tree.verify(&self.resources).await.and(result)
+    }
+
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
-        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads] } = inbox;
+        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], .. } = inbox;
         let emitted = emit::Pattern::all(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.iter().map(|pattern| pattern.glob.clone()).collect())?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;

@@ -296,6 +296,7 @@ impl Execution {
             let extent = crate::Extent::at(self.streams.pos(self.nodes[id].inputs()[0])).as_input();
             self.streams.produce(self.nodes[id].outs[0], [Piece::Data(item::to_bytes(&Value::string(extent)))]);
         }
+        self.note_digested(id);
         let is_sink = self.nodes[id].is_sink();
         let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");
         match treatment.failing() {

@@ -127,6 +127,7 @@ impl Execution {
         self.nodes[id].failures = self.failures_at_owner(id).unwrap_or(self.nodes[id].failures);
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
         spec.held = spec.once || spec.live || !self.has_turn(id);
+        spec.shared_tree = self.shared_tree(id);
         spec.reports_exit = self.is_in_lane(id);
         let memento = command.may_be_reused().then(|| Memento::new(identity(&spec, &self.needs_around(id))));
         if let Some(mut errand) = spec.errand.take() {
@@ -204,6 +205,7 @@ impl Execution {
             node.outs.iter().enumerate().for_each(|(port, &out)| self.streams.roll_back(out, start(port)));
         }
         self.seek_inputs(id);
+        self.skip_shared(id);
         // When an item is lost the command starts again. Earlier items may be only on engines that are lost too.
         let node = &self.nodes[id];
         for (&wire, &reader) in node.step().node.inputs.iter().zip(node.inputs()) {
@@ -473,6 +475,9 @@ impl Execution {
             }
             self.command(id).feeds[input] = feed;
             self.order(id, order);
+            if feed == Feed::Over {
+                self.note_fed(id, reader);
+            }
         }
     }
 
@@ -495,6 +500,7 @@ impl Execution {
                 self.command(id).feeds[input] = Feed::Ready;
                 self.streams.advance(reader, self.streams.pos(reader));
             }
+            CommandEvent::Closed { input } if self.command(id).feeds[input] == Feed::Over => {}
             CommandEvent::Closed { input } => {
                 self.command(id).feeds[input] = Feed::Draining;
                 self.drain(id, input);
@@ -532,6 +538,7 @@ impl Execution {
             CommandEvent::Finished(outcome) => {
                 self.commands.remove(&command);
                 self.note_end(id, &outcome);
+                self.leave_share(id, outcome == CommandOutcome::Lost);
                 use CommandOutcome::{Accepted, Failed, Rejected, TimedOut};
                 if !matches!(outcome, Accepted(_) | Rejected(_) | TimedOut(_) | Failed(_)) {
                     return self.on_exit(id, outcome);

@@ -36,6 +36,7 @@ impl Execution {
             (ToDelegate::Acknowledged(heads), Some(id)) => self.acknowledge_items_in(id, &heads),
             (ToDelegate::Abort, Some(id)) => self.drop_guest(id),
             (ToDelegate::Recall, Some(id)) => self.on_recall(id),
+            (ToDelegate::Unshare(name), _) => self.unshare(name),
             (_, None) => {}
         }
     }
@@ -54,6 +55,7 @@ impl Execution {
         let mut stream = |wire: u32| self.add_stream(Producer::Node(NodeId::default()), &plan.wires[wire as usize]);
         let inputs: Vec<StreamId> = (0..plan.inputs).map(&mut stream).collect();
         let outputs: Vec<StreamId> = plan.outputs.iter().copied().map(stream).collect();
+        self.receive_names(&inputs, start.shared);
         let senders: Vec<_> = outputs.iter().map(|&output| self.streams.add_reader(output)).collect();
         let guest = Guest {
             id: guest_id,

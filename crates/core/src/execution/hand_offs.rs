@@ -109,6 +109,7 @@ impl Execution {
             place,
             args,
             blocks,
+            shared: self.names_to_send(id, hand_off, attempt),
             digest: 0,
             inputs,
             suspects,

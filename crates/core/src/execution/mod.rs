@@ -32,6 +32,7 @@ mod remembering;
 mod routing;
 mod scope;
 mod settled;
+mod sharing;
 mod staging;
 mod stalls;
 mod status;
@@ -118,6 +119,7 @@ pub(crate) struct Execution {
     waiters: memory::Waiters,
     values: values::Values,
     arguments: arguments::Arguments,
+    sharing: sharing::Sharing,
     producers: SecondaryMap<StreamId, Producer>,
     /// A reader that only keeps data has none.
     consumers: SecondaryMap<ReaderId, Consumer>,
@@ -175,6 +177,7 @@ impl Execution {
             values: values::Values::new(budget.held.clone()),
             budget,
             arguments: arguments::Arguments::default(),
+            sharing: sharing::Sharing::default(),
             producers: SecondaryMap::new(),
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),
@@ -246,6 +249,7 @@ impl Execution {
     }
 
     fn remove_stream(&mut self, id: StreamId) {
+        self.forget_shared(id);
         self.streams.remove_stream(id);
         self.producers.remove(id);
     }

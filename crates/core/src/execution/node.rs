@@ -168,6 +168,7 @@ impl Execution {
     /// Stops whatever the node is running.
     pub(super) fn halt(&mut self, id: NodeId) {
         self.waiters.remove(id);
+        self.leave_share(id, false);
         match std::mem::replace(&mut self.nodes[id].state, State::Waiting) {
             State::Command(run) => self.halt_command(&run),
             State::Scope(scope) => self.halt_scope(id, *scope),
@@ -246,7 +247,7 @@ impl Execution {
         if node.values.len() != node.blocks_ended {
             return Err(Fault::Failed("what it was given makes no sense: a block without its one value".into()));
         }
-        if !self.ask_to_begin(id)? {
+        if !self.ask_to_begin(id)? || !self.join_share(id) {
             return Ok(());
         }
         let (node, values) = (&self.nodes[id], self.evaluator(id));
@@ -453,6 +454,7 @@ impl Execution {
             step.nondeterministic && (step.contents.has(Contents::COMMAND) || step.node.outputs.iter().any(is_costly));
         // An `each` may be staying for its last items only because this still ran.
         let step_ran_commands = step.contents.has(Contents::COMMAND);
+        self.review_shares(id);
         self.frames[frame].unfinished -= 1;
         if self.frames[frame].unfinished == 0 {
             self.review(frame);

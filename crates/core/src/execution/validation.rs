@@ -40,6 +40,7 @@ impl Execution {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
             (ToDelegate::Premises(_) | ToDelegate::Acknowledged(_) | ToDelegate::Abort | ToDelegate::Recall, _)
+            | (ToDelegate::Unshare(_), _)
             | (_, None) => Ok(()),
         }
     }
@@ -54,7 +55,10 @@ impl Execution {
         require(self.arguments.has_all(from.id, start.plan, &start.args), "a subgraph that lacks an argument")?;
         self.plans.extend(start.plans.iter().cloned());
         let plan = &self.plans[&start.plan];
-        require([start.inputs.len(), start.suspects.len()] == [plan.inputs as usize; 2], NO_SUCH_PORT)?;
+        require(
+            [start.inputs.len(), start.suspects.len(), start.shared.len()] == [plan.inputs as usize; 3],
+            NO_SUCH_PORT,
+        )?;
         start
             .inputs
             .iter()

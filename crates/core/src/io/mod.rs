@@ -163,6 +163,8 @@ pub enum CommandOrder {
     Kill,
     /// As `Kill`, but `Log` and `Finished` still follow.
     Stop,
+    /// Comes with the id of a [`offshoot_graph::SharedTree`], which no later command will use.
+    Unshare,
 }
 
 #[derive(Debug)]

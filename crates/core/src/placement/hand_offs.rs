@@ -252,6 +252,14 @@ impl Placement {
         child.is_some_and(|child| child.arguments.insert(parameter, number) == Some(number))
     }
 
+    pub fn peer_of(&self, id: HandOffId) -> Option<crate::Peer> {
+        self.delegate_of(id).and_then(|delegate| self.children.get(&delegate)).map(|child| child.peer)
+    }
+
+    pub fn is_child(&self, engine: EngineId) -> bool {
+        self.children.contains_key(&engine)
+    }
+
     pub fn tell_delegate(&mut self, id: HandOffId, order: ToDelegate) {
         if let Site::On { delegate, attempt, stage: Stage::Running } = self.hand_offs[id].site {
             self.outbox.send(delegate, Body::ToDelegate { attempt, order });

@@ -11,7 +11,7 @@ impl Placement {
         require(self.outbox.is_root() || from.id == self.parent.id, "an order to another engine's child")?;
         match (order, self.guest(from.id, attempt)) {
             (ToDelegate::Start(_), guest) => require(guest.is_none(), "a second start of one subgraph"),
-            (_, Some(_)) => Ok(()),
+            (ToDelegate::Unshare(_), _) | (_, Some(_)) => Ok(()),
             (_, None) => {
                 let latest = self.latest_attempts.get(&from.id);
                 require(latest.is_some_and(|&latest| attempt <= latest), "an order for a subgraph that never started")

@@ -168,8 +168,11 @@ impl Cached<'_> {
     fn add_digests(&self, graph: &mut Graph, inputs: &[WireId]) -> Vec<WireId> {
         let digests = add_wires(graph, &vec![Shape::Block(Type::String); inputs.len()]);
         let op = if self.is_cached() { Hidden::Digest } else { Hidden::Extent };
-        let digest = |(&input, &digest): (&WireId, &WireId)| node(&self.label, op.op(), &[input], &[digest]);
-        graph.nodes.extend(inputs.iter().zip(&digests).map(digest));
+        for ((&input, &digest), option) in inputs.iter().zip(&digests).zip(self.command.inputs()) {
+            // The argument has the engine work it out once for all items.
+            let args = Vec::from_iter((option == CommandOption::Shared).then_some(Expr::Const(Value::Bool(true))));
+            graph.nodes.push(Node { args, ..node(&self.label, op.op(), &[input], &[digest]) });
+        }
         digests
     }
 

@@ -2,7 +2,7 @@
 
 use super::risks::{self, UNCHECKED_COMMAND, Unending};
 use super::{Wire, bodies, setbacks};
-use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries};
+use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries, Shared};
 use offshoot_graph::{Graph, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,9 @@ impl Contents {
     pub const CACHED: Self = Self(1 << 28);
     /// Only of a step itself: a hand-off that waits for a miss.
     pub const DEFERS: Self = Self(1 << 29);
+
+    /// A command with `shared`.
+    pub const SHARED: Self = Self(1 << 12);
 
     /// Whether it holds any of `kinds`.
     pub fn has(self, kinds: Self) -> bool {
@@ -146,7 +149,8 @@ impl<'a> Inventory<'a> {
 
     pub fn of(&self, op: &Op) -> Contents {
         let inside = bodies(op).fold(Contents::default(), |all, body| all.with(self.graphs[body as usize], true));
-        match op {
+        let shares = matches!(op, Op::Command(command) if command.has(Shared) && command.errand.is_none());
+        let contents = match op {
             Op::Command(command) if command.has(Live) => {
                 Contents::COMMAND.with(Contents::ONCE, true).with(Contents::LIVE, true)
             }
@@ -172,6 +176,7 @@ impl<'a> Inventory<'a> {
                 Role::Sink { live } => Contents::SINK.with(Contents::LIVE_SINK, live),
                 Role::Pure | Role::Source => inside,
             },
-        }
+        };
+        contents.with(Contents::SHARED, shares)
     }
 }

@@ -87,6 +87,11 @@ impl Streams {
         stream.head.end.is_final() && stream.buffer.is_unbroken(stream.head.offset)
     }
 
+    /// All that it has been given, if that is in memory.
+    pub fn produced(&self, id: StreamId) -> Option<Vec<offshoot_graph::Piece>> {
+        self.streams[id].buffer.whole(self.streams[id].head.offset)
+    }
+
     pub fn readers_of(&self, id: StreamId) -> Vec<ReaderId> {
         self.streams[id].readers.clone()
     }

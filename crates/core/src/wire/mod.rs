@@ -187,7 +187,12 @@ pub(crate) enum ToDelegate {
     Recall,
     /// For the path of an `each`, its first item that isn't acknowledged. Earlier ones need no copy.
     Acknowledged(Vec<(Path, u64)>),
+    /// No later subgraph will have this input. It holds although the attempt has ended.
+    Unshare(SharedName),
 }
+
+/// The engine that a `shared` stream comes from, and its number there.
+pub(crate) type SharedName = (EngineId, u64);
 
 /// All that an engine needs to run a scope.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -200,7 +205,9 @@ pub(crate) struct Start {
     pub args: Vec<Argument>,
     /// The inputs that come as arguments: each one's port, its end, and whether that is settled.
     pub blocks: Vec<(u32, Pos, bool)>,
-    /// Of the attempt, its lane and the four above. A plan doesn't know the types of its arguments, so they can be checked only
+    /// For each input, its name if a command may share it.
+    pub shared: Vec<Option<SharedName>>,
+    /// Of the attempt, its lane and the five above. A plan doesn't know the types of its arguments, so they can be checked only
     /// by this.
     pub digest: u64,
     pub inputs: Vec<Source>,
@@ -218,7 +225,7 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, self.lane))
+        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, self.lane))
     }
 }
 

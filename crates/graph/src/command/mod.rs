@@ -8,7 +8,7 @@ mod options;
 pub use errand::{CacheErrand, CacheTask, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::OptionKind;
-pub use options::{CommandOption, CommandSpec, OptionRow};
+pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 
 use crate::{EvalError, Expr, FileForm, Value};
 use kinds::held::FromValue;

@@ -19,6 +19,14 @@ pub struct OptionRow {
     pub doc: &'static str,
 }
 
+/// One engine's copy of some `shared` files.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct SharedTree {
+    pub id: u64,
+    /// Whether this attempt is fed the files. If not, it is fed only their end.
+    pub is_new: bool,
+}
+
 macro_rules! options {
     ($($option:ident $field:ident: $kind:ident, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +71,8 @@ macro_rules! options {
             pub reports_exit: bool,
             /// Of the files that it keeps.
             pub kept_form: crate::FileForm,
+            /// Where its `shared` files are.
+            pub shared_tree: Option<SharedTree>,
             /// If so, nothing is run: it is for the root's cache.
             pub errand: Option<Box<crate::CacheErrand>>,
             $(#[doc = $doc] pub $field: held::$kind,)*
@@ -139,4 +149,6 @@ options! {
         "`true` starts it once on each engine, to answer items in turn. `stdin` and `stdout` are one JSON value each."
     Duplicate duplicate: Flag, keyed: false, not_with(Once, "may run twice"), not_with(Live, "may run twice"),
         "`true` lets a pool start it again elsewhere if its engine is slow or silent. It must write only in its own folder."
+    Shared shared: FileStream, keyed: true,
+        "Like `files`, but read-only, and laid out once on each engine however many items use it."
 }

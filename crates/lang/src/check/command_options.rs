@@ -27,8 +27,12 @@ impl Checker<'_> {
         let spans: BTreeMap<_, _> = written.iter().map(|(option, given)| (*option, given.span)).collect();
         let mut options = Options::default();
         let checked = all(written.into_iter().map(|(option, given)| {
-            let row = option.row();
+            let (row, span, first_own) = (option.row(), given.span, self.builder.next_symbol());
             let value = self.command_option(&row, given, steps, &mut options)?;
+            if option == CommandOption::Shared && self.context.in_each && options.inputs.last() >= Some(&first_own) {
+                let error = Diagnostic::at(span, "these files are made anew for each item, so nothing shares them");
+                return self.fail(error.help("name them with a `let` before the `each`, or give them as `files`"));
+            }
             if !is_default(&value, row.kind) {
                 options.values.insert(option, value);
             }

@@ -128,7 +128,7 @@ fn note_item(body: &mut Graph, output: usize) {
 /// What a step without a body needs of its files, apart from what its own readers need.
 fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
     Some(Need::of(match &node.op {
-        Op::Command(command) if command.has(CommandOption::Files) => {
+        Op::Command(command) if command.has(CommandOption::Files) || command.has(CommandOption::Shared) => {
             return Some(Need { form: FileForm::Tree, is_laid_out: true });
         }
         _ if is_one_of(node, &KEEP_TOGETHER) || is_one_of(node, &FORWARDERS.map(Hidden::name)) => FileForm::Tree,

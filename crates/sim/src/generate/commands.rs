@@ -68,7 +68,11 @@ impl Generator {
             var.name
         };
         let piped = if ports.stdin { format!("{} | ", read(Kind::Bytes)) } else { String::new() };
-        let files = ports.files_in.then(|| format!("files: {}", read(Kind::Files)));
+        // Every other name is shared, which leaves the dice as they are.
+        let files = ports.files_in.then(|| read(Kind::Files)).map(|name| {
+            let is_shared = name.bytes().map(u32::from).sum::<u32>() % 2 == 0;
+            format!("{}: {name}", if is_shared { "shared" } else { "files" })
+        });
         let pipes = ports.pipes.then(|| format!("pipes: (p: {}, q: {})", read(Kind::Bytes), read(Kind::Bytes)));
         (piped, files.into_iter().chain(pipes).collect(), size)
     }

@@ -302,7 +302,7 @@ impl Interpreter<'_> {
         let script = Script::parse(&spec.argv);
         let run = |nonce| {
             let mut process = Process::start(script.clone(), nonce);
-            let order = reading_order(spec.stdin, spec.files, spec.pipes.len());
+            let order = reading_order(&spec);
             order.into_iter().flat_map(|input| inputs[input].iter()).for_each(|piece| process.read(piece));
             process
         };

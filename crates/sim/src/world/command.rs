@@ -6,8 +6,8 @@ use crate::dice::Dice;
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
 use offshoot_core::{CommandOrder, Time};
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
-use std::collections::VecDeque;
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, SharedTree};
+use std::collections::{BTreeMap, VecDeque};
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
 
@@ -21,8 +21,8 @@ struct Pipe {
 /// How far a command that waits for its files, or for leave to start, has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Hold {
-    /// With the input that has its files.
-    LayingOut(Option<usize>),
+    /// With how many of its unread inputs have files.
+    LayingOut(usize),
     Ready,
 }
 
@@ -39,6 +39,8 @@ pub struct Command {
     /// When its latest event reaches the engine.
     pub events_at: Time,
     hold: Option<Hold>,
+    /// With its input, until that has ended.
+    shared: Option<(SharedTree, usize)>,
     needs_leave: bool,
     laid_out: Vec<Piece>,
     reports_exit: bool,
@@ -60,7 +62,8 @@ pub struct Command {
 
 impl Command {
     pub fn new(spec: &CommandSpec, script: Script, dice: &mut Dice) -> Self {
-        let unread: VecDeque<usize> = reading_order(spec.stdin, spec.files, spec.pipes.len()).into();
+        let unread: VecDeque<usize> = reading_order(spec).into();
+        let trees = usize::from(spec.files) + usize::from(spec.shared);
         Self {
             process: Process::start(script, 0),
             attempt: 0,
@@ -69,7 +72,8 @@ impl Command {
             ends_at: Time::ZERO,
             lingers: false,
             events_at: Time::ZERO,
-            hold: (spec.held || spec.files).then(|| Hold::LayingOut(spec.files.then_some(spec.stdin.into()))),
+            hold: (spec.held || trees > 0).then_some(Hold::LayingOut(trees)),
+            shared: spec.shared_tree.map(|tree| (tree, unread[0])),
             needs_leave: spec.held,
             reports_exit: spec.reports_exit,
             inputs: unread.iter().map(|_| Pipe::default()).collect(),
@@ -95,9 +99,20 @@ impl Command {
 
     /// Lets it start by itself, if it needs no leave and has just had all its files. Says whether it did.
     pub fn go_if_laid_out(&mut self) -> bool {
-        let Some(Hold::LayingOut(files)) = self.hold.filter(|_| !self.needs_leave) else { return false };
-        let has_all = files.is_some_and(|input| self.inputs[input].ended);
+        let Some(Hold::LayingOut(trees)) = self.hold.filter(|_| !self.needs_leave) else { return false };
+        let has_all = self.unread.iter().take(trees).all(|&input| self.inputs[input].ended);
         self.hold.take_if(|_| has_all).is_some()
+    }
+
+    /// Leaves or takes its `shared` files, once their input has ended. Gives false if they are not what they must be.
+    pub fn share(&mut self, trees: &mut BTreeMap<u64, Vec<Piece>>) -> bool {
+        let Some((tree, _)) = self.shared.take_if(|(_, input)| self.inputs[*input].ended) else { return true };
+        if tree.is_new {
+            return trees.insert(tree.id, self.laid_out.clone()).is_none();
+        }
+        let was_not_fed = self.laid_out.is_empty();
+        self.laid_out.extend(trees.get(&tree.id).into_iter().flatten().cloned());
+        was_not_fed && trees.contains_key(&tree.id)
     }
 
     /// Whether it has a process.
@@ -123,7 +138,7 @@ impl Command {
             }
             CommandOrder::LogSaved => std::mem::take(&mut self.log_unsaved),
             CommandOrder::Go => self.hold.take() == Some(Hold::Ready),
-            CommandOrder::Spawn(_) | CommandOrder::Kill | CommandOrder::Stop => false,
+            CommandOrder::Spawn(_) | CommandOrder::Kill | CommandOrder::Stop | CommandOrder::Unshare => false,
         }
     }
 
@@ -151,13 +166,15 @@ impl Command {
         computed || !events.is_empty()
     }
 
-    fn lay_out(&mut self, files: Option<usize>) -> Option<CommandEvent> {
-        if let Some(input) = files {
+    fn lay_out(&mut self, trees: usize) -> Option<CommandEvent> {
+        for left in (0..trees).rev() {
+            let input = self.unread[0];
             if let Some(pieces) = self.inputs[input].fed.take() {
                 self.laid_out.extend(pieces);
                 return Some(CommandEvent::Fed { input });
             }
             self.unread.pop_front_if(|_| self.inputs[input].ended)?;
+            self.hold = Some(Hold::LayingOut(left));
         }
         self.hold = Some(Hold::Ready);
         Some(CommandEvent::Ready)

@@ -1,7 +1,7 @@
 //! Runs an engine's commands, and keeps the history of their attempts for the oracle.
 
 use super::command::Command;
-use super::machine::Task;
+use super::machine::{Machine, Task};
 use super::{Checked, Due, World};
 use crate::check::{Check, Failure};
 use crate::oracle::Ending;
@@ -12,15 +12,22 @@ use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec};
 
 impl World<'_> {
     pub(super) fn order_command(&mut self, engine: EngineId, id: u64, order: CommandOrder) -> Checked {
-        let commands = &mut self.machine(engine).commands;
+        let Machine { commands, trees, unshared, .. } = self.machine(engine);
         match (order, commands.get_mut(&id)) {
             (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
+            (CommandOrder::Unshare, _) => drop(unshared.insert(id)),
             (CommandOrder::Kill, _) => drop(commands.remove(&id)),
             (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
                 let starts = matches!(order, CommandOrder::Go);
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
+                Failure::unless(
+                    command.share(trees),
+                    Check::Interface,
+                    "shared files that were never laid out",
+                    detail,
+                )?;
                 if starts || command.go_if_laid_out() {
                     self.start_process(engine, id)?;
                 }
@@ -34,11 +41,16 @@ impl World<'_> {
 
     fn spawn(&mut self, engine: EngineId, id: u64, spec: &CommandSpec) -> Checked {
         let script = Script::parse(&spec.argv);
+        if let Some(tree) = spec.shared_tree {
+            let is_there = !self.machine(engine).unshared.contains(&tree.id);
+            Failure::unless(is_there, Check::Interface, "shared files that have been removed", &script.name)?;
+            self.count(if tree.is_new { "shared files laid out" } else { "shared files used again" });
+        }
         self.once.extend((spec.once || spec.live).then(|| script.name.clone()));
         self.history.entry(script.name.clone()).or_default();
         let command = Command::new(spec, script, &mut self.dice);
         self.machine(engine).commands.insert(id, command);
-        if spec.held || spec.files { Ok(()) } else { self.start_process(engine, id) }
+        if spec.held || spec.files || spec.shared { Ok(()) } else { self.start_process(engine, id) }
     }
 
     fn start_process(&mut self, engine: EngineId, id: u64) -> Checked {

@@ -45,6 +45,9 @@ pub struct Machine {
     /// When its guard kills its commands, on the world's clock.
     pub guarded_until: Option<Time>,
     pub commands: BTreeMap<u64, Command>,
+    /// The `shared` files that are laid out, and the ids of those that no later command may use.
+    pub trees: BTreeMap<u64, Vec<offshoot_graph::Piece>>,
+    pub unshared: std::collections::BTreeSet<u64>,
     pub errands: BTreeMap<u64, super::cache::Errand>,
     pub spool: Spool,
 }
@@ -101,6 +104,8 @@ impl World<'_> {
             greeted: false,
             guarded_until: None,
             commands: BTreeMap::new(),
+            trees: BTreeMap::new(),
+            unshared: Default::default(),
             errands: BTreeMap::new(),
             spool: Spool::new(self.settings().limits.spool_bytes),
         };

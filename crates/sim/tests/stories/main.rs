@@ -15,6 +15,7 @@ mod searching;
 mod setbacks;
 mod settling;
 mod settling_items;
+mod sharing;
 mod staging;
 mod stragglers;
 mod sweeps;

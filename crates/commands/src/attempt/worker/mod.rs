@@ -57,7 +57,11 @@ impl Attempt {
         reads: [Reads; 2],
     ) -> Step<i64> {
         let request = Request::new(&self.read_item(feeds).await?).map_err(CommandOutcome::Failed)?;
-        let kind = *blake3::hash(&postcard::to_stdvec(&(argv, &self.spec.env, files)).expect("plain data")).as_bytes();
+        let kind = *blake3::hash(
+            &postcard::to_stdvec(&(argv, &self.spec.env, files, self.spec.shared_tree.map(|tree| tree.id)))
+                .expect("plain data"),
+        )
+        .as_bytes();
         let masks = [(); 2].map(|()| Mask::new(self.secrets.clone()));
         let (line, stderr, log, answer) = Default::default();
         let mut hearing = Hearing { attempt: self, request: &request, line, stderr, masks, log, answer };

@@ -1,0 +1,150 @@
+//! The files of `shared`: laid out once on an engine, and linked into the folder of each attempt that uses them.
+//!
+//! They are read-only, but their owner can undo that and root ignores it. So they are looked at again after each command,
+//! and no result counts that may rest on a changed one.
+
+use super::folder::Folder;
+use super::{Attempt, Feed, Feeds, KILLED, Step, failure};
+use crate::resources::Resources;
+use offshoot_filetree::{TreeWriter, hard_link};
+use offshoot_graph::{CommandEvent, CommandOutcome};
+use offshoot_os::{file_identity, file_mode, set_file_mode};
+use std::fs::{self, Metadata};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio::sync::watch;
+
+/// A file that is written twice within this may be given one time.
+const CLOCK_TICK: Duration = Duration::from_millis(20);
+
+/// `None` until it is laid out. It is removed once nobody has one of these.
+pub type SharedTree = watch::Receiver<Option<Step<Arc<Tree>>>>;
+pub type TreeMaker = watch::Sender<Option<Step<Arc<Tree>>>>;
+
+pub struct Tree {
+    root: PathBuf,
+    /// By their relative paths, with each folder before what is in it.
+    entries: Vec<(PathBuf, Entry)>,
+}
+
+enum Entry {
+    Folder,
+    Link(PathBuf),
+    File(Outline),
+}
+
+/// A file's size, time and mode. Its time of change says nothing, since each new link moves it.
+type Outline = (u64, i64, u32);
+
+fn outline(metadata: &Metadata) -> Outline {
+    (metadata.len(), file_identity(metadata).modified_ns, file_mode(metadata))
+}
+
+/// Lays the tree out from what is fed to `attempt`, which it may outlive, and removes it when it has no more users.
+pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
+    let (resources, folder) = (attempt.resources.clone(), Folder::create(&attempt).await);
+    let made = match &folder {
+        Ok(folder) => lay_out(&attempt, folder, feeds).await,
+        Err(outcome) => Err(outcome.clone()),
+    };
+    drop(attempt);
+    maker.send_replace(Some(made));
+    maker.closed().await;
+    if let Ok(folder) = folder {
+        resources.remove(folder.root).await;
+    }
+}
+
+async fn lay_out(attempt: &Attempt, folder: &Folder, (input, mut feeds): Feeds) -> Step<Arc<Tree>> {
+    let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
+    let mut writer = TreeWriter::new(&root);
+    while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
+        let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
+        writer = attempt.resources.on_disk(write).await.map_err(failed)?;
+        attempt.emit(CommandEvent::Fed { input });
+    }
+    attempt
+        .resources
+        .on_disk(move || writer.finish().and_then(|()| Tree::seal(root)))
+        .await
+        .map(Arc::new)
+        .map_err(failed)
+}
+
+/// Waits for the tree and links it into `folder`. An attempt that doesn't make it is fed only the end of its stream.
+pub async fn link(
+    attempt: &Attempt,
+    shared: &mut SharedTree,
+    feeds: Option<Feeds>,
+    folder: &Folder,
+) -> Step<Arc<Tree>> {
+    if let Some((_, mut feeds)) = feeds {
+        feeds.recv().await.ok_or(KILLED)?;
+    }
+    let made = shared.wait_for(Option::is_some).await.map_err(|_| KILLED)?.clone();
+    let tree = made.expect("it was waited for")?;
+    let (own, work) = (tree.clone(), folder.work());
+    match attempt.resources.on_disk(move || own.link_into(&work)).await {
+        // A guard that failed has removed it, or a cleaner of temporary files.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(CommandOutcome::Lost),
+        linked => linked.map(|()| tree).map_err(|error| failure("its shared files could not be linked", error)),
+    }
+}
+
+impl Tree {
+    /// Makes the files read-only, and notes how they are.
+    fn seal(root: PathBuf) -> io::Result<Self> {
+        let (mut entries, mut unlisted, mut has_new_file) = (Vec::new(), vec![PathBuf::new()], false);
+        while let Some(folder) = unlisted.pop() {
+            for entry in fs::read_dir(root.join(&folder))? {
+                let entry = entry?;
+                let (path, on_disk, metadata) = (folder.join(entry.file_name()), entry.path(), entry.metadata()?);
+                if metadata.is_dir() {
+                    set_file_mode(&on_disk, 0o700)?;
+                    unlisted.push(path.clone());
+                    entries.push((path, Entry::Folder));
+                } else if metadata.is_symlink() {
+                    entries.push((path, Entry::Link(fs::read_link(&on_disk)?)));
+                } else {
+                    set_file_mode(&on_disk, file_mode(&metadata) & !0o222)?;
+                    has_new_file |= metadata.modified()? + CLOCK_TICK > SystemTime::now();
+                    entries.push((path, Entry::File(outline(&fs::metadata(&on_disk)?))));
+                }
+            }
+        }
+        if has_new_file {
+            std::thread::sleep(CLOCK_TICK);
+        }
+        Ok(Self { root, entries })
+    }
+
+    fn link_into(&self, work: &Path) -> io::Result<()> {
+        self.entries.iter().try_for_each(|(path, entry)| match entry {
+            Entry::Folder => fs::create_dir(work.join(path)),
+            Entry::Link(target) => offshoot_os::symlink(target, &work.join(path)),
+            Entry::File(_) => hard_link(&self.root.join(path), &work.join(path)),
+        })
+    }
+
+    /// Any command that uses the tree may have made the change, so it is no failure that one of them could be tried
+    /// again or caught for.
+    pub async fn verify(self: &Arc<Self>, resources: &Resources) -> Step<()> {
+        let tree = self.clone();
+        let look = move || {
+            for (path, entry) in &tree.entries {
+                let Entry::File(sealed) = entry else { continue };
+                if outline(&fs::metadata(tree.root.join(path)).map_err(|_| CommandOutcome::Lost)?) != *sealed {
+                    return Err(CommandOutcome::Trouble(format!(
+                        "the shared file `{}` has been changed, by this command or another on its engine. \
+                         Give a command in `files` whatever it may write, `touch` or `chmod`",
+                        path.display()
+                    )));
+                }
+            }
+            Ok(())
+        };
+        resources.on_disk(look).await
+    }
+}
