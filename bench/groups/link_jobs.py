@@ -94,7 +94,7 @@ def encode(expected: Path, segment: Path) -> None:
 
 
 def video(trial: Trial) -> Job:
-    """The film crosses the root's link once. Grain comes and goes, so some segments are ten times as large as others."""
+    """The film leaves the root, and a segment leaves the cutter only when it is whole. Grain makes them uneven."""
     source, expected = folders(trial)
     film, workers = trial.fast / "film.ts", 6
     grain = f"noise=alls=12:allf=t:all_seed={random.getrandbits(30)}:enable='lt(mod(t,13),7)'"
@@ -103,7 +103,10 @@ def video(trial: Trial) -> Job:
     shell(trial, source, f'{CUT} < "$1"', film)
     parallel(partial(encode, expected), list(source.iterdir()))
     given, size = {"source": film, "cut": CUT, "encode": ENCODE, "workers": workers}, size_of(film)
-    return Job("job_video", given, partial(same_files, expected), 50, workers, payload=size, least=size)
+    path = size + max(map(size_of, source.iterdir()))
+    return Job(
+        "job_video", given, partial(same_files, expected), 50, workers, payload=size, least=size, path_bytes=path
+    )
 
 
 def make_checkout(trial: Trial, folder: Path) -> None:

@@ -113,6 +113,7 @@ def row(
 
 USUAL = Load(256 * MB, mbit=400, workers=16)
 STORED = Load(2000 * MB, mbit=200, workers=16)
+STORED_QUARTER = Load(500 * MB, mbit=200, workers=4)
 ROWS = [
     row("fanout", "One build to 16 shards", fanout, USUAL, 1.5),
     row("fanout-slow", "One build to 16 shards", fanout, Load(128 * MB, mbit=100, workers=16), 1.3),
@@ -121,8 +122,8 @@ ROWS = [
     row("scatter", "A stream's segments through a pool of 16", scatter, USUAL, 1.15),
     row("objects", "64 objects from a store, through a pool of 16 and back", objects, STORED, 1.25),
     row("one-object", "One object, the same way in pieces", one_object, STORED, 1.25),
-    row("objects-slow", "As `objects`", objects, replace(STORED, mbit=50), 1.25),
-    row("one-object-slow", "As `one-object`", one_object, replace(STORED, mbit=50), 1.25),
+    row("objects-4", "A quarter of `objects`, for a machine with few cores", objects, STORED_QUARTER, 1.25),
+    row("one-object-4", "A quarter of `one-object`", one_object, STORED_QUARTER, 1.25),
     row("shuffle", "16 producers to 16 consumers", shuffle, Load(512 * MB, mbit=50, workers=16), 1.4),
     row("busy", "A pool of 4 whose work takes as long as its transfer", busy, Load(384 * MB, 100, 4), 1.35, False),
     row("compressible", "The start of /usr/lib, over one hop", compressible, USUAL, 0.6),

@@ -18,6 +18,7 @@ from harness.trial import Trial, temporary_folder
 
 # For the steps that aren't workers, and for engines that are asked for ahead.
 OTHER_HOSTS = 5
+HOST_FLAGS = ["--engines", "1", "--tags", "gpu"]
 OBJECTS_IN, OBJECTS_OUT = f"s3://{BUCKET}/in", f"s3://{BUCKET}/out"
 OVER_FLOOR, BUSIEST, ROOT_SHARE = "÷ the floor", "busiest link ÷ the least", "root's link ÷ the payload"
 
@@ -82,7 +83,7 @@ def measure(trial: Trial, job: Job, is_rough: bool = False) -> Samples:
             machines = [replace(machine, enter=[*machine.enter, *store.environment]) for machine in machines]
         root, *others = machines
         late = ["--delay", trial.scaled("0.5..5", "0.1..0.5"), "--refuse", "0.1"] if is_rough else []
-        engines = stack.enter_context(cluster(trial, root, others, "--engines", "1", orchestrator_flags=late))
+        engines = stack.enter_context(cluster(trial, root, others, *HOST_FLAGS, orchestrator_flags=late))
         flags = [*engines.flags, "--cache", str(stack.enter_context(temporary_folder(trial.fast)))]
         has_own_out = "out" in parameters
         busy_before = busy_core_seconds()
