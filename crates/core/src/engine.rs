@@ -183,7 +183,7 @@ impl Engine {
             Body::Upstream(message) => self.execution.streams_mut().on_upstream(from, message),
             Body::Downstream { channel, news } => self.execution.streams_mut().on_downstream(from, channel, news),
             Body::Lending(notes) => self.execution.streams_mut().on_notes(from, notes),
-            Body::Chunk { name, pieces } => self.execution.streams_mut().on_chunk(from, name, pieces),
+            Body::Chunks { portions, pieces } => self.execution.streams_mut().on_chunks(from, portions, pieces),
             Body::ToDelegate { attempt, order } => self.execution.on_order(from, attempt, order),
             Body::ToOwner { attempt, news } => self.execution.on_delegate_news(attempt, news),
         }
@@ -194,7 +194,7 @@ impl Engine {
             Body::Upstream(message) => self.execution.streams().validate_upstream(from, message),
             Body::Downstream { channel, news } => self.execution.streams().validate_downstream(from, *channel, news),
             // A note about a chunk or a loan that is unknown is one that comes late.
-            Body::Lending(_) | Body::Chunk { .. } => Ok(()),
+            Body::Lending(_) | Body::Chunks { .. } => Ok(()),
             // A false address can join two connections of this engine's own. Nothing else that it tells itself can be
             // wrong.
             _ if from.id == self.me.id => Ok(()),

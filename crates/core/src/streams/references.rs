@@ -4,7 +4,7 @@ use super::buffer::{Found, Part};
 use super::shelf::{News, Reference};
 use super::{Event, Reader, ReaderId, StreamId, Streams};
 use crate::checkpoints::{Pos, Span};
-use crate::wire::{Accepts, ChunkName, Note};
+use crate::wire::{Accepts, ChunkName, Note, Portion};
 use crate::{Action, EngineId, Peer};
 use offshoot_graph::Piece;
 
@@ -140,11 +140,8 @@ impl Streams {
         self.serve_shelf();
     }
 
-    pub fn on_chunk(&mut self, from: Peer, name: ChunkName, mut pieces: Vec<Piece>) {
-        let taken = match (pieces.pop(), pieces.is_empty()) {
-            (Some(Piece::Data(bytes)), true) => self.shelf.on_chunk(from, name, bytes),
-            _ => Err("a chunk that isn't one piece of data"),
-        };
+    pub fn on_chunks(&mut self, from: Peer, portions: Vec<Portion>, pieces: Vec<Piece>) {
+        let taken = self.shelf.on_chunks(from, portions, pieces);
         self.events.extend(taken.err().map(|why| Event::Refused(from, why)));
         self.follow_shelf();
     }

@@ -10,7 +10,7 @@ const BULK_BYTES_MIN: usize = 16 << 10;
 impl Message {
     fn pieces(&self) -> &[Piece] {
         match &self.0 {
-            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunk { pieces, .. } => {
+            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunks { pieces, .. } => {
                 pieces
             }
             _ => &[],
@@ -20,7 +20,7 @@ impl Message {
     /// Its stream data, if it is of a kind that has any.
     pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
         match &mut self.0 {
-            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunk { pieces, .. } => {
+            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunks { pieces, .. } => {
                 Some(pieces)
             }
             _ => None,

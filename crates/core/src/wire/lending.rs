@@ -12,6 +12,13 @@ pub(crate) struct ChunkName {
     pub offset: u64,
 }
 
+/// A chunk, or one of its slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Portion {
+    pub name: ChunkName,
+    pub slice: Option<u32>,
+}
+
 /// Stands in for a piece of data. Whoever receives one has *borrowed* the chunk, and must release it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Loan {

@@ -5,7 +5,7 @@ pub(crate) mod journal;
 mod lending;
 mod shallow;
 
-pub(crate) use lending::{ChunkName, Loan, Note};
+pub(crate) use lending::{ChunkName, Loan, Note, Portion};
 
 use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};
 use crate::io::{CommandEnding, MoveReason, Outcome, Part, Peer, Time};
@@ -39,9 +39,9 @@ pub(crate) enum Body {
         news: ToOwner,
     },
     Lending(Vec<Note>),
-    /// Answers a fetch, with one piece of data.
-    Chunk {
-        name: ChunkName,
+    /// Answers fetches, with one piece of data for each portion.
+    Chunks {
+        portions: Vec<Portion>,
         #[serde(skip)]
         pieces: Vec<Piece>,
     },

@@ -53,7 +53,8 @@ pub struct Machine {
 }
 
 pub fn peer(id: EngineId) -> Peer {
-    Peer { id, address: (std::net::Ipv4Addr::LOCALHOST, (id % 60_000) as u16 + 1024).into() }
+    // Some engines share a machine.
+    Peer { id, address: (std::net::Ipv4Addr::new(127, 0, 0, 1 + (id % 3) as u8), (id % 60_000) as u16 + 1024).into() }
 }
 
 impl World<'_> {

@@ -4,9 +4,10 @@ use super::{News, Shelf};
 use crate::checkpoints::Span;
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
-use crate::wire::{ChunkName, Note};
+use crate::wire::{ChunkName, Note, Portion};
 use crate::{EngineId, Peer, Time};
 use bytes::Bytes;
+use offshoot_graph::Piece;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// An engine in a line that says nothing for this long is passed over. It isn't given up, so a mistake costs little.
@@ -169,6 +170,7 @@ impl Shelf {
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
         match std::mem::replace(&mut entry.fetch, Fetch::No) {
             Fetch::From(engine) => {
+                entry.slices.clear();
                 self.fetches.bytes -= entry.span.length;
                 let supplier = self.fetches.suppliers.get_mut(&engine).expect("it has been asked");
                 supplier.asked.remove(&name);
@@ -182,7 +184,7 @@ impl Shelf {
         }
     }
 
-    fn is_asked(&self, engine: EngineId, name: ChunkName) -> bool {
+    pub(super) fn is_asked(&self, engine: EngineId, name: ChunkName) -> bool {
         self.entries.get(&name).is_some_and(|entry| entry.fetch == Fetch::From(engine))
     }
 
@@ -204,7 +206,7 @@ impl Shelf {
     }
 
     /// The chunk is not to be had from the engine that was asked.
-    fn pass_over(&mut self, engine: EngineId, name: ChunkName) {
+    pub(super) fn pass_over(&mut self, engine: EngineId, name: ChunkName) {
         if self.entries[&name].holder.id != engine {
             return self.ask(name, None, false);
         }
@@ -261,11 +263,20 @@ impl Shelf {
         std::mem::take(&mut self.fetches.referrers).into_iter().for_each(|holder| self.tell(holder, Note::Withdrawn));
     }
 
-    pub fn on_chunk(&mut self, from: Peer, name: ChunkName, bytes: Bytes) -> Validity {
-        self.tell(from, Note::Received(bytes.len() as u64));
+    pub fn on_chunks(&mut self, from: Peer, portions: Vec<Portion>, pieces: Vec<Piece>) -> Validity {
+        require(portions.len() == pieces.len(), "chunks without their data")?;
+        self.tell(from, Note::Received(pieces.iter().map(|piece| piece.size() as u64).sum()));
         if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
             (supplier.heard_at, supplier.served_at) = (self.now, self.now);
         }
+        portions.into_iter().zip(pieces).try_for_each(|(Portion { name, slice }, piece)| match (piece, slice) {
+            (Piece::Data(bytes), None) => self.on_chunk(name, bytes),
+            (Piece::Data(bytes), Some(slice)) => self.on_slice(from, name, slice, bytes),
+            _ => Err("a chunk that isn't data"),
+        })
+    }
+
+    fn on_chunk(&mut self, name: ChunkName, bytes: Bytes) -> Validity {
         let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch != Fetch::No) else { return Ok(()) };
         require(Span::of(&bytes) == entry.span, "data that doesn't match its digest")?;
         self.store(name, bytes);

@@ -11,6 +11,7 @@ mod lines;
 mod loans;
 mod pace;
 mod serving;
+mod slices;
 mod storing;
 
 use super::StreamId;
@@ -77,6 +78,8 @@ struct Entry {
     bytes: Option<Bytes>,
     page: Option<u64>,
     fetch: Fetch,
+    /// Those that have come from the engine that it is being fetched from.
+    slices: BTreeMap<u32, Bytes>,
     /// The streams whose readers wait for its bytes.
     wanted: Vec<StreamId>,
     /// Whether its lender has recalled it.
@@ -84,7 +87,7 @@ struct Entry {
     /// Engines that wait for it, and the last that asked.
     askers: Vec<Peer>,
     last_asker: Option<Peer>,
-    /// How many times it is queued to be sent.
+    /// How many times it, or a slice of it, is queued to be sent.
     queued: u32,
     /// Its place in the queues of what to spill and evict.
     rank: storing::Rank,
@@ -296,6 +299,7 @@ impl Shelf {
             bytes: None,
             page: None,
             fetch: Fetch::No,
+            slices: BTreeMap::new(),
             wanted: Vec::new(),
             recalled: false,
             askers: Vec::new(),

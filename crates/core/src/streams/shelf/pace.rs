@@ -32,6 +32,10 @@ impl Pace {
         }
     }
 
+    pub fn bytes_a_second(&self) -> f64 {
+        self.bytes_a_second
+    }
+
     /// What may be on its way when sending to an engine this far off. Twice the round trip lets the rate grow.
     pub fn window(&self, round_trip: Time) -> u64 {
         (self.bytes_a_second * (round_trip * 2 + QUEUE).as_secs_f64()) as u64

@@ -1,9 +1,10 @@
 //! Sends chunks to the engines that ask for them, most urgent first, within a share of the memory.
 
 use super::pace::Pace;
+use super::slices::SLICES_A_CHUNK;
 use super::{Fetch, Shelf};
 use crate::outbox::Outbox;
-use crate::wire::{Body, ChunkName, Note};
+use crate::wire::{Body, ChunkName, Note, Portion};
 use crate::{EngineId, Peer, Time};
 use offshoot_graph::Piece;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,19 +13,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const REASSURANCE_INTERVAL: Time = Time::from_millis(300);
 /// What a customer that has confirmed nothing for this long, beyond its round trip, has been sent holds nobody up.
 const STALL: Time = Time::from_millis(200);
+/// Portions go together until they would take this long.
+const MESSAGE_TIME: Time = Time::from_millis(5);
 /// How many of a customer's next chunks are read from the spool together.
 const READ_AHEAD_CHUNKS: usize = 4;
+const READ_AHEAD_PORTIONS: usize = READ_AHEAD_CHUNKS * SLICES_A_CHUNK as usize;
 
 #[derive(Debug)]
 struct Customer {
     peer: Peer,
-    queue: VecDeque<ChunkName>,
+    queue: VecDeque<Portion>,
     /// What it has been sent, and hasn't said has arrived.
     unconfirmed: u64,
-    /// When each of those chunks was sent, and when it last confirmed one.
+    /// When each of those messages was sent, and when it last confirmed one.
     sent_at: VecDeque<Time>,
     heard_at: Time,
-    /// The shortest time from a chunk to its confirmation.
+    /// The shortest time from a message to its confirmation.
     round_trip: Option<Time>,
     /// When it was last sent one, in the order of all that have been.
     turn: u64,
@@ -46,6 +50,23 @@ pub(super) struct Serving {
 impl Serving {
     pub fn is_idle(&self) -> bool {
         self.customers.is_empty()
+    }
+
+    pub fn bytes_a_second(&self) -> f64 {
+        self.pace.bytes_a_second()
+    }
+
+    fn note_sent(&mut self, engine: EngineId, bytes: u64, now: Time) {
+        if self.unconfirmed == 0 {
+            self.pace.resume(now);
+        }
+        let customer = self.customers.get_mut(&engine).expect("it is a customer");
+        if customer.unconfirmed == 0 {
+            customer.heard_at = now;
+        }
+        (self.turns, self.unconfirmed) = (self.turns + 1, self.unconfirmed + bytes);
+        (customer.turn, customer.unconfirmed) = (self.turns, customer.unconfirmed + bytes);
+        customer.sent_at.push_back(now);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -70,13 +91,19 @@ impl Shelf {
         if entry.is_here() {
             self.queue_chunk(to, name)
         } else {
-            entry.askers.push(to)
+            entry.askers.push(to);
+            let slices = Vec::from_iter(entry.slices.keys().copied());
+            slices.into_iter().for_each(|slice| self.queue(to, Portion { name, slice: Some(slice) }));
         }
         self.touch(name);
     }
 
     pub(super) fn queue_chunk(&mut self, to: Peer, name: ChunkName) {
-        self.entries.get_mut(&name).expect("the chunk exists").queued += 1;
+        self.portions_for(to, name).into_iter().for_each(|portion| self.queue(to, portion));
+    }
+
+    pub(super) fn queue(&mut self, to: Peer, portion: Portion) {
+        self.entries.get_mut(&portion.name).expect("the chunk exists").queued += 1;
         let fresh = || Customer {
             peer: to,
             queue: VecDeque::new(),
@@ -86,7 +113,7 @@ impl Shelf {
             round_trip: None,
             turn: 0,
         };
-        self.serving.customers.entry(to.id).or_insert_with(fresh).queue.push_back(name);
+        self.serving.customers.entry(to.id).or_insert_with(fresh).queue.push_back(portion);
     }
 
     pub(super) fn reassure_askers(&mut self) {
@@ -99,11 +126,12 @@ impl Shelf {
         self.serving.reassure_at = (!self.serving.waiting.is_empty()).then_some(self.now + REASSURANCE_INTERVAL);
     }
 
-    /// A log that is dealt out goes in its own order, since its items are joined in that order. Shared chunks go in turn.
-    fn urgency(&self, customer: &Customer) -> Option<(Option<(u64, u64)>, u64)> {
-        let next = customer.queue.front()?;
+    /// A log that is dealt out goes in its own order, since its items are joined in that order. Shared chunks go in turn,
+    /// to those whose links have taken what they were sent.
+    fn urgency(&self, customer: &Customer) -> Option<impl Ord + use<>> {
+        let next = &customer.queue.front()?.name;
         let is_shared = self.entries.get(next).is_none_or(|entry| entry.shared);
-        Some(((!is_shared).then_some((next.log, next.offset)), customer.turn))
+        Some(((!is_shared).then_some((next.log, next.offset)), customer.unconfirmed, customer.turn))
     }
 
     pub(super) fn send_chunks(&mut self, outbox: &mut Outbox) {
@@ -134,41 +162,43 @@ impl Shelf {
         self.serving.customers.retain(|_, customer| !customer.queue.is_empty() || customer.unconfirmed > 0);
     }
 
-    /// Says whether it has dealt with one of the customer's chunks.
+    /// Sends the customer's next portions. Small ones go together, and so can be compressed.
+    /// Says whether it has dealt with any.
     fn send_next(&mut self, engine: EngineId, outbox: &mut Outbox) -> bool {
         let customer = &self.serving.customers[&engine];
-        let (to, next) = (customer.peer, Vec::from_iter(customer.queue.iter().take(READ_AHEAD_CHUNKS).copied()));
-        next.iter().for_each(|&name| self.load_soon(name));
-        let Some(&name) = next.first() else { return false };
-        let entry = self.entries.get_mut(&name).filter(|entry| entry.queued > 0);
-        if entry.as_ref().is_some_and(|entry| entry.bytes.is_none() && entry.page.is_some()) {
-            return false;
-        }
-        let customer = self.serving.customers.get_mut(&engine).expect("it is a customer");
-        customer.queue.pop_front();
-        let bytes = entry.and_then(|entry| {
-            entry.queued -= 1;
-            entry.bytes.clone()
-        });
-        match bytes {
-            Some(bytes) => {
-                if self.serving.unconfirmed == 0 {
-                    self.serving.pace.resume(self.now);
-                }
-                if customer.unconfirmed == 0 {
-                    customer.heard_at = self.now;
-                }
-                self.serving.turns += 1;
-                customer.turn = self.serving.turns;
-                customer.sent_at.push_back(self.now);
-                customer.unconfirmed += bytes.len() as u64;
-                self.serving.unconfirmed += bytes.len() as u64;
-                outbox.send(to, Body::Chunk { name, pieces: vec![Piece::Data(bytes)] });
+        let (to, waiting) = (customer.peer, customer.queue.len());
+        let mut next = Vec::from_iter(customer.queue.iter().take(READ_AHEAD_PORTIONS).map(|portion| portion.name));
+        next.dedup();
+        next.into_iter().take(READ_AHEAD_CHUNKS).for_each(|name| self.load_soon(name));
+        let (mut portions, mut pieces, mut size) = (Vec::new(), Vec::new(), 0);
+        let enough = self.slice_bytes().max((self.serving.bytes_a_second() * MESSAGE_TIME.as_secs_f64()) as u64);
+        let enough = enough.min(self.limits.chunk_bytes_max / 2).max(1);
+        while let Some(&portion) = self.serving.customers[&engine].queue.front().filter(|_| size < enough) {
+            let bytes = self.portion(portion);
+            let entry = self.entries.get_mut(&portion.name).filter(|entry| entry.queued > 0);
+            if bytes.is_none() && entry.as_ref().is_some_and(|entry| entry.page.is_some()) {
+                self.load_soon(portion.name);
+                break;
             }
-            None => self.tell(to, Note::Missing(name)),
+            // If it is being fetched anew, the customer gets it all again.
+            let is_asker = entry.as_ref().is_some_and(|entry| entry.askers.contains(&to));
+            match entry.map(|entry| entry.queued -= 1).and(bytes) {
+                Some(bytes) => {
+                    size += bytes.len() as u64;
+                    portions.push(portion);
+                    pieces.push(Piece::Data(bytes));
+                }
+                None if is_asker => {}
+                None => self.tell(to, Note::Missing(portion.name)),
+            }
+            self.serving.customers.get_mut(&engine).expect("it is a customer").queue.pop_front();
+            self.touch(portion.name);
         }
-        self.touch(name);
-        true
+        if size > 0 {
+            self.serving.note_sent(engine, size, self.now);
+            outbox.send(to, Body::Chunks { portions, pieces });
+        }
+        self.serving.customers[&engine].queue.len() < waiting
     }
 
     pub(super) fn on_received(&mut self, from: Peer, bytes: u64) {
@@ -192,7 +222,7 @@ impl Shelf {
         }
         let Some(customer) = self.serving.customers.remove(&engine) else { return };
         self.serving.unconfirmed -= customer.unconfirmed;
-        for name in customer.queue {
+        for Portion { name, .. } in customer.queue {
             self.entries.get_mut(&name).into_iter().for_each(|entry| entry.queued = entry.queued.saturating_sub(1));
             self.touch(name);
         }
