@@ -11,7 +11,8 @@ This page is generated from the code. [Built-in treatments](#built-in-treatments
 language, and aren't listed here.
 
 A treatment over `Stream<T>` also takes a `Stream<Byte>`, whose items are its bytes, and a `Stream<File>`. A lambda sees
-a file's `path`, `kind`, `mode` and `executable`, but not its `data`: use `each` for that.
+a file's `path`, `size`, `kind`, `mode`, `executable` and a link's `target`, but not its `data`: use `each` for that.
+Only `collect`, `first` and `to_json` take no stream of files. See [Files](files.md#files-as-a-collection).
 
 Every sink also takes `after: [blocks]`, as a command does. Its output is staged at once, and appears only when these
 have arrived. If one fails, it never does.

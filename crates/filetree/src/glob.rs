@@ -1,6 +1,7 @@
 //! A list of patterns, and how far each has matched on the way down a tree.
 
 use crate::confine::parts;
+use crate::listing::Wanted;
 use crate::own::is_own_name;
 use crate::{Walk, shown, wildcard};
 use std::path::{Path, PathBuf};
@@ -139,6 +140,44 @@ impl Glob {
         let mut steps = Vec::new();
         self.starts.iter().for_each(|&at| self.reach(at, &mut steps));
         Position { steps, spelt_out: Vec::new() }
+    }
+
+    /// What the first name in each match's path starts with.
+    pub fn fixed_start(&self) -> &[u8] {
+        match self.wanted(&self.start()) {
+            Wanted::Starting(start) => start,
+            Wanted::Named(names) if names.len() == 1 => names[0],
+            Wanted::Named(_) | Wanted::All => &[],
+        }
+    }
+
+    pub(crate) fn wanted(&self, position: &Position) -> Wanted<'_> {
+        let mut patterns = Vec::new();
+        for &at in &position.steps {
+            match &self.steps[at] {
+                Step::Name { pattern, excluding: false, .. } => patterns.push(&pattern[..]),
+                Step::AnyDepth { excluding: false } | Step::Include { tree: true } => return Wanted::All,
+                _ => {}
+            }
+        }
+        patterns.sort_unstable();
+        patterns.dedup();
+        // No listing has `..`.
+        let is_name = |pattern: &&[u8]| wildcard::fixed_start(pattern) == *pattern && *pattern != b"..";
+        match patterns[..] {
+            _ if patterns.iter().all(is_name) => Wanted::Named(patterns),
+            [only] if !wildcard::fixed_start(only).is_empty() => Wanted::Starting(wildcard::fixed_start(only)),
+            _ => Wanted::All,
+        }
+    }
+
+    /// The parts that [`Self::spell_out`] could note here.
+    pub(crate) fn spellings(&self, position: &Position) -> Vec<&[u8]> {
+        let spelling = |&at: &usize| match &self.steps[at] {
+            Step::Name { pattern, .. } if wildcard::may_be_a_name(pattern) => Some(&pattern[..]),
+            _ => None,
+        };
+        position.steps.iter().filter_map(spelling).collect()
     }
 
     /// Notes the parts that stand for their own spelling in a folder, since it has this entry. Says whether any is new.

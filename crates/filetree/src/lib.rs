@@ -7,6 +7,7 @@ mod confine;
 mod folders;
 mod glob;
 mod holes;
+mod listing;
 mod own;
 mod reader;
 mod remove;

@@ -4,12 +4,13 @@
 //! it. A folder too large to hold is listed several times, each time for the smallest keys that are still to come.
 
 use crate::glob::Position;
+use crate::listing::{self, Wanted};
 use crate::{Glob, about, own};
 use bytes::Bytes;
 use offshoot_graph::FileTime;
-use offshoot_os::{file_identity, file_mode, os_str_bytes, path_bytes, path_from_bytes};
+use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::BinaryHeap;
-use std::fs::{self, DirEntry, Metadata};
+use std::fs::{self, FileType, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -127,19 +128,25 @@ impl Walk {
             let metadata = fs::metadata(on_disk)?;
             folder.mode_and_time = (file_mode(&metadata), file_identity(&metadata).modified_ns);
         }
-        for entry in fs::read_dir(on_disk)? {
+        // What a command has made is listed once, and by its exact names even where the file system ignores case.
+        let wanted = if self.glob.confined { Wanted::All } else { self.glob.wanted(&folder.position) };
+        if !matches!(wanted, Wanted::All) {
+            self.learn_unlisted(folder);
+            if folder.own_kind.is_some() && !folder.is_named {
+                return Ok(());
+            }
+        }
+        for entry in listing::entries(on_disk, wanted)? {
             let in_range = |key: &[u8]| {
                 let still_to_come = key > after || (key.ends_with(b"/") && after.starts_with(key));
                 still_to_come && key > listed_to && lowest_left_out.as_deref().is_none_or(|limit| key < limit)
             };
-            let entry = entry?;
-            let name = entry.file_name();
-            let name = os_str_bytes(&name);
-            if self.learn(folder, &entry, name) {
+            let (name, kind) = entry?;
+            if self.learn(folder, &name) {
                 let is_passed_over = folder.own_kind.is_some() && !folder.is_named;
                 return if is_passed_over { Ok(()) } else { self.list(folder, on_disk, listed_to) };
             }
-            let Some(key) = self.key(folder, &entry, name, in_range)? else { continue };
+            let Some(key) = self.key(folder, &name, kind, in_range) else { continue };
             key_bytes += key.len() + KEY_OVERHEAD_BYTES;
             keys.push(key);
             while key_bytes > room
@@ -157,44 +164,48 @@ impl Walk {
     }
 
     /// Says whether an entry changes what the rest of its folder means, so that listing has to start again.
-    fn learn(&self, folder: &mut Folder, entry: &DirEntry, name: &[u8]) -> bool {
+    fn learn(&self, folder: &mut Folder, name: &[u8]) -> bool {
         if folder.own_kind.is_none() && own::is_sign(name) {
             folder.own_kind = own::kind_of(&folder.on_disk);
             return folder.own_kind.is_some();
         }
-        self.glob.spell_out(&mut folder.position, name, || entry.path().is_dir())
+        self.glob.spell_out(&mut folder.position, name, || folder.on_disk.join(path_from_bytes(name)).is_dir())
+    }
+
+    /// Looks for what only a whole listing would be sure to come upon.
+    fn learn_unlisted(&self, folder: &mut Folder) {
+        folder.own_kind = folder.own_kind.or_else(|| own::kind_of(&folder.on_disk));
+        for name in self.glob.spellings(&folder.position) {
+            if folder.on_disk.join(path_from_bytes(name)).symlink_metadata().is_ok() {
+                self.learn(folder, name);
+            }
+        }
     }
 
     /// The entry's key, if it is in range and is a match or may hold one.
-    fn key(
-        &self,
-        folder: &Folder,
-        entry: &DirEntry,
-        name: &[u8],
-        in_range: impl Fn(&[u8]) -> bool,
-    ) -> io::Result<Option<Key>> {
-        let (kind, position) = (entry.file_type()?, &folder.position);
+    fn key(&self, folder: &Folder, name: &[u8], kind: FileType, in_range: impl Fn(&[u8]) -> bool) -> Option<Key> {
+        let (position, on_disk) = (&folder.position, || folder.on_disk.join(path_from_bytes(name)));
         let is_own = own::is_own_name(name) || folder.own_kind.is_some_and(|kind| kind.has(name));
         if is_own && !self.glob.names(position, name) {
-            return Ok(None);
+            return None;
         }
-        if kind.is_symlink() && self.glob.advance_through_link(position, name).is_some() && entry.path().is_dir() {
+        if kind.is_symlink() && self.glob.advance_through_link(position, name).is_some() && on_disk().is_dir() {
             let entered = [name, b"/"].concat();
-            return Ok(in_range(&entered).then(|| entered.into()));
+            return in_range(&entered).then(|| entered.into());
         }
         if !kind.is_dir() {
             let wanted = (kind.is_file() || kind.is_symlink())
                 && in_range(name)
                 && self.glob.advance(position, name).is_some_and(|position| self.glob.takes_file(&position));
-            return Ok(wanted.then(|| name.into()));
+            return wanted.then(|| name.into());
         }
         let entered = [name, b"/"].concat();
         let position = (in_range(name) || in_range(&entered)).then(|| self.glob.advance(position, name)).flatten();
-        let Some(position) = position.filter(|position| self.glob.may_match_below(position)) else { return Ok(None) };
+        let position = position.filter(|position| self.glob.may_match_below(position))?;
         // One that can't be listed is entered, which reports it by its own name.
-        let is_empty = || fs::read_dir(entry.path()).is_ok_and(|mut entries| entries.next().is_none());
+        let is_empty = || fs::read_dir(on_disk()).is_ok_and(|mut entries| entries.next().is_none());
         let key = if self.glob.takes_tree(&position) && is_empty() { name } else { &entered };
-        Ok(in_range(key).then(|| key.into()))
+        in_range(key).then(|| key.into())
     }
 }
 

@@ -13,6 +13,11 @@ pub fn literal(mut pattern: &[u8]) -> Option<Vec<u8>> {
     Some(name)
 }
 
+/// What every name that matches starts with.
+pub fn fixed_start(pattern: &[u8]) -> &[u8] {
+    pattern.split(|byte| SPECIAL.contains(byte)).next().unwrap_or_default()
+}
+
 /// Whether it has characters that a pattern treats specially, but could well be a name that was put into one.
 pub fn may_be_a_name(pattern: &[u8]) -> bool {
     pattern.iter().any(|byte| SPECIAL.contains(byte)) && pattern.iter().any(|&byte| byte != b'*')

@@ -28,13 +28,16 @@ const READ_AND_WRITTEN: u64 = 1;
 const WRITTEN_TWICE: u64 = 2;
 const FOLDER: u64 = 3;
 
+type GlobsByStart = HashMap<Box<[u8]>, HashMap<u64, Glob>>;
+
 /// Paths must be canonical. A conflict with an owner is remembered, so that the owner can't publish more either.
 pub struct Claims {
     owners: Table,
     /// For paths that have no owner yet.
     contests: HashMap<u64, Contest>,
-    /// By their base folder, with their own keys. A glob claims whatever it could match, at no cost for each file.
-    globs: HashMap<u64, Vec<(u64, Glob)>>,
+    /// By their base folder, their fixed start and their own keys. A glob claims whatever it could match, at no cost for
+    /// each file.
+    globs: HashMap<u64, GlobsByStart>,
     areas: Arc<Areas>,
     /// The last clash with an owner.
     late_clash: Option<Fault>,
@@ -85,10 +88,7 @@ impl Claims {
     }
 
     pub fn read_glob(&mut self, base: &Path, glob_key: u64, glob: Glob) {
-        let globs = self.globs.entry(key(base)).or_default();
-        if globs.iter().all(|(known, _)| *known != glob_key) {
-            globs.push((glob_key, glob));
-        }
+        self.globs.entry(key(base)).or_default().entry(glob.fixed_start().into()).or_default().insert(glob_key, glob);
     }
 
     /// Fails if the path is read, or has another owner.
@@ -168,7 +168,9 @@ impl Claims {
         let covered_from = |base: &Path| {
             let (Some(globs), Ok(rest)) = (self.globs.get(&key(base)), path.strip_prefix(base)) else { return false };
             let parts: Vec<_> = rest.iter().map(offshoot_os::os_str_bytes).collect();
-            globs.iter().any(|(_, glob)| glob.matches(&parts.join(&b'/')))
+            let (first, rest) = (parts[0], parts.join(&b'/'));
+            let mut likely = (0..=first.len()).filter_map(|end| globs.get(&first[..end])).flat_map(HashMap::values);
+            likely.any(|glob| glob.matches(&rest))
         };
         !self.globs.is_empty() && path.ancestors().skip(1).any(covered_from)
     }

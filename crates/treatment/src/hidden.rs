@@ -42,6 +42,7 @@ hidden! {
     Recover "_recover"
     Refile "_refile"
     Salvage "_salvage"
+    Sized "_sized"
     Stage "_stage"
     Starts "_starts"
     Store "_store"

@@ -55,6 +55,9 @@ pub enum Takes {
     Declared,
     /// A type parameter may be `File`: it passes a file on, or drops it, without holding its body.
     Files,
+    /// It may also keep files, and give items that hold them. If it is given any, it has one more lambda: a list of the
+    /// [`offshoot_graph::file::FilePlaces`] of each input, and then of its output.
+    FilesToKeep,
     /// A value, as a stream of one.
     OneValue,
 }

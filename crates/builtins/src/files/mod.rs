@@ -5,6 +5,7 @@ mod content;
 mod file;
 mod paths;
 mod relabel;
+mod sized;
 mod tar;
 mod untar;
 
@@ -15,8 +16,10 @@ pub(crate) const ALL: &[crate::Entry] = &[
     content::CONTENT,
     file::FILE,
     file::REFILE,
+    relabel::INSIDE,
     relabel::ITEM,
     relabel::UNDER,
+    sized::SIZED,
     tar::TAR,
     untar::UNTAR,
 ];

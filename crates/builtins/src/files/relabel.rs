@@ -27,7 +27,38 @@ pub const UNDER: Entry = Entry {
             file.layout.same_as = file.layout.same_as.as_deref().map(&below).transpose()?;
             add_unknown(&mut file.layout.folder_modes, depth);
             add_unknown(&mut file.notes.folder_times, depth);
-            Ok(())
+            Ok(true)
+        })
+    },
+};
+
+pub const INSIDE: Entry = Entry {
+    signature: "inside(files: Stream<File>, folder: String) -> Stream<File>",
+    doc: "The tree below `folder`, with that folder taken off each path. Other files are left out. It undoes `under`:\n\
+          `build.files | inside(\"dist\")` turns `dist/app.js` into `app.js`. It fails on a hard link from `untar` to a file\n\
+          outside the folder.",
+    cost: Cost::Light,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
+    reads: Reads::Headers,
+    start: |start| {
+        let mut prefix = paths::normalize(start.args[0].as_bytes())?;
+        prefix.extend((!prefix.is_empty()).then_some(b'/'));
+        let depth = prefix.iter().filter(|&&byte| byte == b'/').count();
+        let below = move |path: &Bytes| path.starts_with(&prefix).then(|| path.slice(prefix.len()..));
+        relabel(start, move |file| {
+            let Some(path) = below(&file.path) else { return Ok(false) };
+            let first_name = file.layout.same_as.as_ref().map(&below);
+            if first_name == Some(None) && !std::mem::take(&mut file.layout.has_content) {
+                return Err(paths::refuse(
+                    &file.path,
+                    "is a hard link to a file outside the folder, and has no content",
+                ));
+            }
+            (file.path, file.layout.same_as) = (path, first_name.flatten());
+            file.layout.folder_modes.drain(..depth.min(file.layout.folder_modes.len()));
+            file.notes.folder_times.drain(..depth.min(file.notes.folder_times.len()));
+            Ok(true)
         })
     },
 };
@@ -46,7 +77,7 @@ pub const ITEM: Entry = Entry {
         let each = u64::from_le_bytes(*each.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         relabel(start, move |file| {
             file.notes.items.push(EachItem { each, number });
-            Ok(())
+            Ok(true)
         })
     },
 };
@@ -58,23 +89,29 @@ fn add_unknown<T>(known: &mut Vec<Option<T>>, count: usize) {
     }
 }
 
-fn relabel(start: &Start<'_>, change: impl Fn(&mut FileHeader) -> Result<(), Fault> + Send + 'static) -> Started {
-    drive(start, Relabel(change))
+/// `change` says whether the file is kept.
+fn relabel(start: &Start<'_>, change: impl Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static) -> Started {
+    drive(start, Relabel { change, is_kept: true })
 }
 
-struct Relabel<Change>(Change);
+struct Relabel<Change> {
+    change: Change,
+    is_kept: bool,
+}
 
-impl<Change: Fn(&mut FileHeader) -> Result<(), Fault> + Send + 'static> Stage for Relabel<Change> {
-    type State = ();
+impl<Change: Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static> Stage for Relabel<Change> {
+    type State = bool;
 
     const TAKES_BODIES: bool = true;
 
     fn start_file(&mut self, mut header: FileHeader, out: &mut Output) -> Result<(), Fault> {
-        self.0(&mut header).map(|()| out.piece(header.to_piece()))
+        self.is_kept = (self.change)(&mut header)?;
+        out.pieces.extend(self.is_kept.then(|| header.to_piece()));
+        Ok(())
     }
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
-        out.data(std::mem::take(data));
+        out.pieces.extend(self.is_kept.then_some(Piece::Data(std::mem::take(data))));
         Ok(())
     }
 
@@ -82,14 +119,20 @@ impl<Change: Fn(&mut FileHeader) -> Result<(), Fault> + Send + 'static> Stage fo
         true
     }
 
+    fn drops(&self) -> bool {
+        !self.is_kept
+    }
+
     fn end_file(&mut self, out: &mut Output) -> Result<(), Fault> {
-        out.piece(Piece::FileEnd);
+        out.pieces.extend(self.is_kept.then_some(Piece::FileEnd));
         Ok(())
     }
 
-    fn save(&self) -> Option<()> {
-        Some(())
+    fn save(&self) -> Option<bool> {
+        Some(self.is_kept)
     }
 
-    fn restore(&mut self, (): ()) {}
+    fn restore(&mut self, is_kept: bool) {
+        self.is_kept = is_kept;
+    }
 }

@@ -26,9 +26,9 @@ pub trait Consumer: Send + 'static {
     /// Says whether it is done with the encoded item. If not, it is given the same one again.
     fn item(&mut self, input: usize, item: &[u8], arena: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault>;
 
-    /// Follows the last item of each key.
-    fn end_key(&mut self, _out: &mut Vec<u8>) -> Result<(), Fault> {
-        Ok(())
+    /// Follows the last item of each key, until it says that it is done.
+    fn end_key(&mut self, _out: &mut Vec<u8>) -> Result<bool, Fault> {
+        Ok(true)
     }
 
     /// For a step that gathers `input_bytes`. What it has absorbed counts as sheddable.
@@ -134,7 +134,9 @@ impl<C: Consumer> ByKey<C> {
             let view = || item::take_view(&mut &*encoded, &arena);
             let partial = (input == self.inputs.len()).then(|| view().items());
             if self.key.as_deref() != Some(key) {
-                self.key.iter().try_for_each(|_| self.consumer.end_key(&mut batch))?;
+                if self.key.is_some() && !self.consumer.end_key(&mut batch)? {
+                    continue;
+                }
                 key.clone_into(self.key.get_or_insert_default());
                 match partial {
                     Some(partial) => self.consumer.start_key(partial.field(0)),
@@ -153,8 +155,10 @@ impl<C: Consumer> ByKey<C> {
             }
             sorted.advance().map_err(scratch_fault)?;
         }
-        if sorted.peek().is_none() && self.key.take().is_some() {
-            self.consumer.end_key(&mut batch)?;
+        while sorted.peek().is_none() && self.key.is_some() && batch.len() < room(out) {
+            if self.consumer.end_key(&mut batch)? {
+                self.key = None;
+            }
         }
         out.note_arena(&arena);
         emit(batch, out);
@@ -186,7 +190,7 @@ impl<C: Consumer> Treatment for ByKey<C> {
     fn wants(&self) -> Want {
         match &self.sorted {
             None => Want::Input(self.inputs_ended),
-            Some(sorted) if sorted.peek().is_some() => Want::Room,
+            Some(sorted) if sorted.peek().is_some() || self.key.is_some() => Want::Room,
             Some(_) => Want::Nothing,
         }
     }

@@ -90,12 +90,12 @@ impl Consumer for Fold {
         Ok(true)
     }
 
-    fn end_key(&mut self, out: &mut Vec<u8>) -> Result<(), Fault> {
+    fn end_key(&mut self, out: &mut Vec<u8>) -> Result<bool, Fault> {
         item::put_record_prefix(2, out);
         out.append(&mut self.key);
         item::put(&self.so_far.to_value(), out);
         self.so_far = self.f.begin(self.first.clone());
-        Ok(())
+        Ok(true)
     }
 
     fn memory(&self, input_bytes: usize) -> Memory {

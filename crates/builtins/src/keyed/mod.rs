@@ -3,31 +3,33 @@
 mod by_key;
 mod entry;
 mod fold;
+mod join;
 mod key;
 mod runs;
 mod sorter;
 
 use crate::Entry;
 use crate::streams::ListBuilder;
-use crate::support::{Encoding, Limit, folding};
+use crate::support::{Encoding, Keeps, Limit, folding, keeping_files};
 use by_key::{Consumer, by_key};
 use fold::Fold;
+use join::Join;
 use offshoot_graph::{Arena, View, item};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Reads, Takes};
 use std::path::Path;
 
-pub(crate) const ALL: &[Entry] = &[FOLD_BY, GROUP_BY, JOIN_BY, SORT_BY];
+pub(crate) const ALL: &[Entry] = &[FOLD_BY, GROUP_BY, JOIN_BY, OUTER_JOIN_BY, SORT_BY];
 
 const SORT_BY: Entry = Entry {
     signature: "sort_by<T, K>(items: Stream<T>, key: (T) => K) -> Stream<T>",
     doc: "The items by rising key, and in their own order where keys are equal. Keys compare as in `sort`, so `-n` falls\n\
-          and `[a, b]` sorts by `a` and then `b`. What doesn't fit in memory waits on the engine's disk. It can't sort\n\
-          files.",
+          and `[a, b]` sorts by `a` and then `b`. What doesn't fit in memory waits on the engine's disk.\n\
+          `sort_by(f => to_int(stem(f.path)))` puts `9.png` before `10.png`.",
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
-    takes: Takes::Declared,
+    takes: Takes::FilesToKeep,
     reads: Reads::All,
-    start: |start| by_key(start, Sort(Encoding::of_values(start.output)?)),
+    start: |start| keeping_files(start, Keeps::All, |start| by_key(start, Sort(Encoding::of_values(start.output)?))),
 };
 
 struct Sort(Encoding);
@@ -48,9 +50,12 @@ const GROUP_BY: Entry = Entry {
           no such limit.",
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
-    takes: Takes::Declared,
+    takes: Takes::FilesToKeep,
     reads: Reads::All,
-    start: |start| by_key(start, Group { limit: Limit::of(start), key: Vec::new(), items: ListBuilder::default() }),
+    start: |start| {
+        let group = Group { limit: Limit::of(start), key: Vec::new(), items: ListBuilder::default() };
+        keeping_files(start, Keeps::All, |start| by_key(start, group))
+    },
 };
 
 struct Group {
@@ -72,11 +77,11 @@ impl Consumer for Group {
         self.items.push(item::take_view(&mut item, arena), self.limit, "one key's group").map(|()| true)
     }
 
-    fn end_key(&mut self, out: &mut Vec<u8>) -> Result<(), Fault> {
+    fn end_key(&mut self, out: &mut Vec<u8>) -> Result<bool, Fault> {
         item::put_record_prefix(2, out);
         self.items.move_to(out)?;
         out.append(&mut self.key);
-        Ok(())
+        Ok(true)
     }
 
     fn memory(&self, _: usize) -> Memory {
@@ -95,7 +100,7 @@ const FOLD_BY: Entry = Entry {
           counts words.",
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
-    takes: Takes::Declared,
+    takes: Takes::Files,
     reads: Reads::All,
     start: |start| by_key(start, Fold::new(folding(start, 1), start.args[0].clone(), start.value_bytes_max)),
 };
@@ -107,44 +112,20 @@ const JOIN_BY: Entry = Entry {
           with no partner are dropped. The items of `right` that share one key must fit in the limit for one value.",
     cost: Cost::Blocking,
     fails: Fails::InLambdas,
-    takes: Takes::Declared,
+    takes: Takes::FilesToKeep,
     reads: Reads::All,
-    start: |start| by_key(start, Join { limit: Limit::of(start), rights: Vec::new(), paired_bytes: 0 }),
+    start: |start| keeping_files(start, Keeps::All, |start| by_key(start, Join::new(Limit::of(start), false))),
 };
 
-struct Join {
-    limit: Limit,
-    /// The encoded right items of the current key.
-    rights: Vec<u8>,
-    /// How much of `rights` the current left item has been paired with.
-    paired_bytes: usize,
-}
-
-impl Consumer for Join {
-    const GATHERS: bool = true;
-
-    fn item(&mut self, input: usize, item: &[u8], _: &Arena, out: &mut Vec<u8>) -> Result<bool, Fault> {
-        if input == 1 {
-            self.rights.extend_from_slice(item);
-            return self.limit.check(self.rights.len(), "one key's share of `right`").map(|()| true);
-        }
-        // One pair a call, since a single item may have more partners than there is room for.
-        let mut unpaired = &self.rights[self.paired_bytes..];
-        if !unpaired.is_empty() {
-            item::put_record_prefix(2, out);
-            out.extend_from_slice(item);
-            out.extend_from_slice(item::take_encoded(&mut unpaired));
-        }
-        self.paired_bytes = if unpaired.is_empty() { 0 } else { self.rights.len() - unpaired.len() };
-        Ok(unpaired.is_empty())
-    }
-
-    fn end_key(&mut self, _: &mut Vec<u8>) -> Result<(), Fault> {
-        self.rights.clear();
-        Ok(())
-    }
-
-    fn memory(&self, _: usize) -> Memory {
-        Memory::held(self.rights.capacity())
-    }
-}
+const OUTER_JOIN_BY: Entry = Entry {
+    signature: "outer_join_by<A, B, K>(left: Stream<A>, right: Stream<B>, left_key: (A) => K, right_key: (B) => K) \
+                -> Stream<{ left: Option<A>, right: Option<B> }>",
+    doc: "Like `join_by`, but an item with no partner comes out too, in its key's place, with `none` on the other side.\n\
+          `outer_join_by(old, new, f => f.path, f => f.path) | filter(pair => is_none(pair.right))` finds the files that\n\
+          have gone.",
+    cost: Cost::Blocking,
+    fails: Fails::InLambdas,
+    takes: Takes::FilesToKeep,
+    reads: Reads::All,
+    start: |start| keeping_files(start, Keeps::All, |start| by_key(start, Join::new(Limit::of(start), true))),
+};

@@ -1,7 +1,7 @@
 //! Built-ins that work on each item alone.
 
 use crate::Entry;
-use crate::support::{Encoding, Started, lambda, per_item};
+use crate::support::{Encoding, Keeps, Started, keeping_files, lambda, per_item};
 use offshoot_graph::{Shape, Type, View, item};
 use offshoot_treatment::{Cost, Fails, Reads, Start, Takes};
 
@@ -44,15 +44,17 @@ pub const ENUMERATE: Entry = Entry {
     doc: "Each item with its place, counted from 0.",
     cost: Cost::Heavy,
     fails: Fails::Never,
-    takes: Takes::Declared,
+    takes: Takes::FilesToKeep,
     reads: Reads::All,
     start: |start| {
-        let from = Encoding::of(&start.inputs[0]);
-        per_item(start, move |batch, index, _, out| {
-            item::put_record_prefix(2, out);
-            item::put_view(View::Int(index as i64), out);
-            from.copy_as_part(batch, out);
-            Ok(())
+        keeping_files(start, Keeps::UntilGiven, |start| {
+            let from = Encoding::of(&start.inputs[0]);
+            per_item(start, move |batch, index, _, out| {
+                item::put_record_prefix(2, out);
+                item::put_view(View::Int(index as i64), out);
+                from.copy_as_part(batch, out);
+                Ok(())
+            })
         })
     },
 };
@@ -62,12 +64,14 @@ pub const FLATTEN: Entry = Entry {
     doc: "The items of each list in turn. `lines() | map(line => words(line)) | flatten()` gives every word.",
     cost: Cost::Heavy,
     fails: Fails::Never,
-    takes: Takes::Declared,
+    takes: Takes::FilesToKeep,
     reads: Reads::All,
     start: |start| {
-        let to = Encoding::of_values(start.output)?;
-        per_item(start, move |batch, _, arena, out| {
-            item::take_view(batch, arena).items().try_for_each(|item| to.put(item, out))
+        keeping_files(start, Keeps::UntilGiven, |start| {
+            let to = Encoding::of_values(start.output)?;
+            per_item(start, move |batch, _, arena, out| {
+                item::take_view(batch, arena).items().try_for_each(|item| to.put(item, out))
+            })
         })
     },
 };

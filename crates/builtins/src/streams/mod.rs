@@ -1,5 +1,6 @@
 //! Built-ins over the items of any stream.
 
+mod batches;
 mod concat;
 mod listing;
 mod mapping;
@@ -10,6 +11,7 @@ mod zip;
 pub(crate) use reduce::ListBuilder;
 
 pub(crate) const ALL: &[crate::Entry] = &[
+    batches::BATCHES,
     concat::CONCAT,
     concat::COPY,
     mapping::ENUMERATE,

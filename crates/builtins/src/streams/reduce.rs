@@ -137,15 +137,15 @@ impl Stage for Collect {
     }
 
     fn save(&self) -> Option<Self::State> {
-        Some((self.list.encoded.small()?, self.list.count, self.list.footprint))
+        self.list.save()
     }
 
-    fn restore(&mut self, (encoded, count, footprint): Self::State) {
-        self.list = ListBuilder { encoded: Vec::from(encoded).into(), count, footprint };
+    fn restore(&mut self, state: Self::State) {
+        self.list = ListBuilder::restored(state);
     }
 
     fn is_sound(&self, start: &Start<'_>) -> bool {
-        self.list.encoded.small().and_then(|it| item::count(&it, item_type(&start.inputs[0]))) == Some(self.list.count)
+        self.list.is_sound(item_type(&start.inputs[0]))
     }
 }
 
@@ -164,6 +164,22 @@ impl ListBuilder {
         item::put_view(item, self.encoded.end());
         self.count += 1;
         Ok(())
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn save(&self) -> Option<(Bytes, usize, usize)> {
+        Some((self.encoded.small()?, self.count, self.footprint))
+    }
+
+    pub fn restored((encoded, count, footprint): (Bytes, usize, usize)) -> Self {
+        Self { encoded: Vec::from(encoded).into(), count, footprint }
+    }
+
+    pub fn is_sound(&self, ty: &offshoot_graph::Type) -> bool {
+        self.encoded.small().and_then(|it| item::count(&it, ty)) == Some(self.count)
     }
 
     /// Appends the list to `out`, and starts an empty one.

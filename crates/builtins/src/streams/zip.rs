@@ -1,7 +1,7 @@
 //! Pairs the items of two streams.
 
 use crate::Entry;
-use crate::support::{Encoding, emit, over_headers, room, state};
+use crate::support::{Encoding, Keeps, emit, keeping_files, room, state};
 use bytes::{Buf, Bytes};
 use offshoot_graph::{Piece, item};
 use offshoot_treatment::{Cost, Fails, Fault, Input, Memory, Output, Reads, Takes, Treatment, Want};
@@ -11,10 +11,10 @@ pub const ZIP: Entry = Entry {
     doc: "Pairs the items of two streams, until the shorter one ends.",
     cost: Cost::Heavy,
     fails: Fails::Never,
-    takes: Takes::Declared,
+    takes: Takes::FilesToKeep,
     reads: Reads::All,
     start: |start| {
-        over_headers(start, |start| {
+        keeping_files(start, Keeps::UntilGiven, |start| {
             let encodings = [0, 1].map(|side| Encoding::of(&start.inputs[side]));
             let unread: [Bytes; 2] = state::decode(start)?.unwrap_or_default();
             state::require(unread.iter().zip(start.inputs).all(|(unread, shape)| state::is_readable(unread, shape)))?;

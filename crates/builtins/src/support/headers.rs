@@ -1,11 +1,12 @@
 //! Lets a treatment over items take files.
 //!
 //! The treatment sees each file's record as one item. If its output is files too, it must answer a record at once,
-//! with that record or with nothing, and the whole file follows its answer.
+//! with that record or with nothing, and the whole file follows its answer. A parcel is one item, with all its files.
 
+use super::state::Added;
 use super::{Started, state};
 use bytes::Bytes;
-use offshoot_graph::{Piece, Shape, Type, file, item};
+use offshoot_graph::{FileHeader, Piece, Shape, Type, item};
 use offshoot_treatment::{Fault, Input, Memory, Output, Skim, Start, Treatment, Want};
 use std::path::Path;
 
@@ -14,13 +15,14 @@ pub fn over_headers(start: &Start<'_>, start_inner: impl FnOnce(&Start<'_>) -> S
     if !start.inputs.iter().any(is_files) {
         return start_inner(start);
     }
-    let (passing, inner_state): (bool, Option<Bytes>) = state::decode(start)?.unwrap_or_default();
+    let (passing, inner_state, Added(files_left)) = state::decode(start)?.unwrap_or((false, None::<Bytes>, Added(0)));
     state::require(!passing || is_files(start.output))?;
     Ok(Box::new(OverHeaders {
         inner: start_inner(&Start { state: inner_state.as_deref(), ..*start })?,
         takes_files: start.inputs.iter().map(is_files).collect(),
         gives_files: is_files(start.output),
         passing,
+        files_left,
     }))
 }
 
@@ -31,6 +33,8 @@ struct OverHeaders {
     gives_files: bool,
     /// Whether a body is on its way through.
     passing: bool,
+    /// Those of the present parcel that have yet to start.
+    files_left: u64,
 }
 
 impl Treatment for OverHeaders {
@@ -41,20 +45,28 @@ impl Treatment for OverHeaders {
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {
         let from_files = matches!(self.wants(), Want::Input(index) if self.takes_files[index]);
         match input {
+            Input::Piece(start @ Piece::FileStart(_)) if self.files_left > 0 => {
+                self.files_left -= 1;
+                out.pieces.extend(self.passing.then_some(start));
+            }
             Input::Piece(Piece::FileStart(header)) => {
-                let emitted = out.pieces.len();
-                self.inner.step(Input::Piece(Piece::Data(item::to_bytes(&file::record_of(&header)))), out)?;
+                let (emitted, file) = (out.pieces.len(), FileHeader::decode(&header));
+                self.files_left = file.parcel_files();
+                self.inner.step(Input::Piece(Piece::Data(item::to_bytes(&file.to_record()))), out)?;
                 if let (true, [Piece::Data(_)]) = (self.gives_files, &out.pieces[emitted..]) {
                     out.pieces[emitted] = Piece::FileStart(header);
                     self.passing = true;
                 }
             }
             Input::Piece(piece) if self.passing => {
-                self.passing = piece != Piece::FileEnd;
+                self.passing = piece != Piece::FileEnd || self.files_left > 0;
                 out.piece(piece);
             }
             Input::Piece(_) if from_files => {}
-            input => self.inner.step(input, out)?,
+            input => {
+                self.passing = false;
+                self.inner.step(input, out)?;
+            }
         }
         Ok(())
     }
@@ -77,6 +89,6 @@ impl Treatment for OverHeaders {
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        state::encode(&(self.passing, Some(Bytes::from(self.inner.save()?))))
+        state::encode(&(self.passing, Some(Bytes::from(self.inner.save()?)), self.files_left))
     }
 }

@@ -2,6 +2,7 @@
 
 mod encoding;
 mod headers;
+mod keeping;
 mod per_item;
 mod pile;
 mod source;
@@ -10,6 +11,7 @@ pub mod state;
 
 pub use encoding::{Encoding, item_type};
 pub use headers::over_headers;
+pub use keeping::{Keeps, keeping_files};
 use offshoot_graph::{Folding, Lambda, Value};
 use offshoot_treatment::{Fault, Output, Start, Treatment};
 pub use per_item::per_item;

@@ -84,6 +84,20 @@ impl Pile {
         Ok(part)
     }
 
+    /// A copy of up to `length` bytes from `offset`, for one from which nothing is taken. It stops where the disk's end.
+    pub fn read_at(&self, offset: usize, length: usize) -> Result<Vec<u8>, Fault> {
+        let Some((path, _)) = self.on_disk.as_ref().filter(|_| offset < self.disk_bytes()) else {
+            let rest = &self.in_memory[offset - self.disk_bytes()..];
+            return Ok(rest[..length.min(rest.len())].into());
+        };
+        let mut part = vec![0; length.min(self.disk_bytes() - offset)];
+        let read = File::open(path).and_then(|mut file| {
+            file.seek(SeekFrom::Start(offset as u64))?;
+            file.read_exact(&mut part)
+        });
+        read.map(|()| part).map_err(scratch_fault)
+    }
+
     fn read_from_disk(&mut self, bytes_max: usize, into: &mut Vec<u8>) -> io::Result<()> {
         let length = self.disk_bytes().min(bytes_max);
         let Some((path, range)) = &mut self.on_disk else { return Ok(()) };

@@ -24,6 +24,11 @@ pub trait Stage: Send + 'static {
         false
     }
 
+    /// Whether it would throw away what it is fed now.
+    fn drops(&self) -> bool {
+        false
+    }
+
     /// The input has ended.
     fn finish(&mut self, _out: &mut Output) -> Result<(), Fault> {
         Ok(())
@@ -141,7 +146,7 @@ impl<S: Stage> Treatment for Driver<S> {
     }
 
     fn skim(&mut self, length: u64) -> Option<Skim> {
-        self.stage.passes(length).then_some(Skim::Pass)
+        if self.stage.drops() { Some(Skim::Drop) } else { self.stage.passes(length).then_some(Skim::Pass) }
     }
 
     fn save(&self) -> Option<Vec<u8>> {

@@ -5,13 +5,25 @@ use crate::values::*;
 use fastrand::Rng;
 use offshoot_graph::BinaryOp::{Add, Less, Remainder};
 use offshoot_graph::Expr::{self, Const, Var};
+use offshoot_graph::file::FilePlaces;
 use offshoot_graph::{FileHeader, FileKind, Function, Shape, Type, Value};
-use offshoot_treatment::Fails;
+use offshoot_treatment::{Fails, Takes};
 use std::collections::{BTreeMap, BTreeSet};
 
 const SEEDS: u64 = 40;
-const UNSAVED: [&str; 10] =
-    ["_digest", "_evaluate", "_extent", "_fail", "_failure", "_starts", "fold_by", "group_by", "join_by", "sort_by"];
+const UNSAVED: [&str; 11] = [
+    "_digest",
+    "_evaluate",
+    "_extent",
+    "_fail",
+    "_failure",
+    "_starts",
+    "fold_by",
+    "group_by",
+    "join_by",
+    "outer_join_by",
+    "sort_by",
+];
 
 fn some_noise(random: &mut Rng, bits_max: u32) -> Vec<u8> {
     let bits = random.u32(0..=bits_max);
@@ -36,7 +48,7 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
     let same = || input.shape.clone();
     let key = |variable| binary(number_of(variable), Remainder, Const(int(61)));
     let block = || Shape::Block(Type::Int);
-    vec![
+    let mut calls = vec![
         builtin("_copy", [input], same()),
         builtin("_enter", [input], same()),
         builtin("_recover", [input], same()),
@@ -51,6 +63,7 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
         builtin("first", [input], block()),
         builtin("collect", [input], block()).limit(random.usize(..100_000)),
         builtin("enumerate", [input], OTHER),
+        builtin("batches", [input], OTHER).arg(int(random.i64(1..12))),
         builtin("zip", [input, other], OTHER),
         builtin("zip", [other, input], OTHER),
         builtin("to_json", [input], BYTES),
@@ -62,6 +75,38 @@ fn over_items(input: &Stream, other: &Stream, number_of: fn(u32) -> Expr, random
         builtin("group_by", [input], OTHER).lambda(key(0)).limit(8000),
         builtin("fold_by", [input], OTHER).arg(int(0)).lambda(key(1)).lambda(binary(Var(1), Add, number_of(2))),
         builtin("join_by", [input, other], OTHER).lambda(key(0)).lambda(Var(0)).limit(8000),
+        builtin("outer_join_by", [input, other], OTHER).lambda(key(0)).lambda(Var(0)).limit(8000),
+    ];
+    // These are told where their files are: see `over_kept_files`.
+    calls.retain(|call| {
+        input.shape != FILES || REGISTRY.get(call.name).is_some_and(|it| it.takes != Takes::FilesToKeep)
+    });
+    calls
+}
+
+fn over_kept_files(files: &Stream, ints: &Stream, random: &mut Rng) -> Vec<Call> {
+    use Type::{File, Int};
+    let places = |types: &[&Type]| Const(list(types.iter().map(|ty| FilePlaces::of(ty).0).collect::<Vec<_>>()));
+    let pair = |left: &Type, right: &Type| Type::Record(vec![("a".into(), left.clone()), ("b".into(), right.clone())]);
+    let (batch, option, size) = (Type::List(File.into()), Type::Option(File.into()), || field(0, 4));
+    let batching = builtin("batches", [files], FILES).arg(int(random.i64(1..4))).lambda(places(&[&File, &batch]));
+    let batches = batching.run();
+    let flattening = builtin("flatten", [&batches], FILES).lambda(places(&[&batch, &File]));
+    assert!(flattening.run() == *files);
+    let joined = places(&[&File, &File, &pair(&option, &option)]);
+    vec![
+        batching,
+        flattening,
+        builtin("enumerate", [&batches], FILES).lambda(places(&[&batch, &pair(&Int, &batch)])),
+        builtin("skip", [&batches], FILES).arg(int(1)),
+        builtin("count", [&batches], Shape::Block(Int)),
+        builtin("zip", [ints, files], FILES).lambda(places(&[&Int, &File, &pair(&Int, &File)])),
+        builtin("sort_by", [files], FILES).lambda(size()).lambda(places(&[&File, &File])),
+        builtin("group_by", [files], FILES).lambda(field(0, 1)).lambda(places(&[&File, &pair(&batch, &Int)])),
+        builtin("outer_join_by", [files, files], FILES).lambda(size()).lambda(field(0, 2)).lambda(joined),
+        builtin("inside", [&builtin("under", [files], FILES).arg(text("d")).run()], FILES).arg(text("d/dd")),
+        builtin("inside", [files], FILES).arg(text(".")),
+        builtin("_sized", [files], FILES),
     ]
 }
 
@@ -130,6 +175,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
     calls.extend(over_items(&strings, &ints, |variable| call(Function::Len, [Var(variable)]), random));
     calls.extend(over_items(&Stream::of_bytes(some_noise(random, 9)), &ints, Var, random));
     calls.extend(over_items(&files, &ints, |variable| call(Function::Len, [field(variable, 3)]), random));
+    calls.extend(over_kept_files(&files, &ints, random));
     calls
 }
 
@@ -189,6 +235,8 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("parse_json", [&damaged(&json, random)], INTS),
         builtin("_content", [&Stream::of_files(&[(FileHeader::link("a", "b"), Vec::new())])], BYTES),
         builtin("under", [&some_files(random)], FILES).arg(text("a".repeat(4095))),
+        builtin("inside", [&some_files(random)], FILES).arg(text("..")),
+        builtin("outer_join_by", [&ints, &ints], OTHER).lambda(Var(0)).lambda(share(0)),
         builtin("to_json", [&strings], BYTES),
         builtin("first", [&Stream::of_items(INTS, [])], Shape::Block(Type::Int)),
         builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(int(0)).lambda(share(0)),

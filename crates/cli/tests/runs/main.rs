@@ -18,6 +18,7 @@ use own_process::in_own_process;
 mod contract {
     mod cache;
     mod clean_up;
+    mod collections;
     mod commands;
     mod copies;
     mod events;

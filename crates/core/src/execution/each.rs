@@ -92,6 +92,8 @@ struct Item {
     start: Pos,
     frame: FrameId,
     body: Option<StreamId>,
+    /// If it is a parcel: how many of its files have ended, with the one that stands for it, and how many follow that.
+    parcel: Option<(u64, u64)>,
     joins: Vec<Join>,
     done: Option<Checkpoint>,
 }

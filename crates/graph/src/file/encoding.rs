@@ -86,7 +86,8 @@ fn try_decode(encoded: &Bytes) -> Option<FileHeader> {
         layout: whole(layout)?,
         notes: whole(notes.get(1..).unwrap_or_default())?,
     };
-    header.layout.has_sound_holes().then_some(header)
+    let is_readable = header.layout.parcel.as_ref().is_none_or(|parcel| parcel.value().is_some());
+    (is_readable && header.layout.has_sound_holes()).then_some(header)
 }
 
 fn whole<T: DeserializeOwned + Default>(part: &[u8]) -> Option<T> {
@@ -108,6 +109,7 @@ mod tests {
             has_content: true,
             holes: vec![Hole { offset: 0, length: 4096 }, Hole { offset: 8192, length: 1 << 40 }],
             folder_modes: vec![None, Some(0o1777)],
+            parcel: None,
         };
         let notes = FileNotes {
             time: Some(-5),

@@ -4,10 +4,12 @@
 
 mod encoding;
 mod form;
+mod parcel;
 
 pub(crate) use encoding::is_header;
 pub use encoding::{digested_part, record_of};
 pub use form::FileForm;
+pub use parcel::{FilePlaces, Parcel};
 
 use crate::{Type, Value};
 use bytes::Bytes;
@@ -17,6 +19,9 @@ use serde::{Deserialize, Serialize};
 pub const MODE_BITS: u32 = 0o7777;
 /// The most holes that a header lists. Any others travel as zeros.
 pub const HOLES_MAX: usize = 1024;
+
+/// The hidden field of a file's record. Its name sorts last.
+pub const NUMBER_FIELD: &str = "~number";
 
 /// Nanoseconds since 1970.
 pub type FileTime = i64;
@@ -55,6 +60,8 @@ pub struct FileLayout {
     /// Of the folders in its path, outermost first, as far as they are known. A folder that holds something is no
     /// item of its own, so each file carries these, and no filter can lose them.
     pub folder_modes: Vec<Option<u32>>,
+    /// The item that it stands for, if it is no real file.
+    pub parcel: Option<Parcel>,
 }
 
 /// What travels with a file, but is no part of any digest or offset, and may differ between attempts.
@@ -134,16 +141,34 @@ impl FileHeader {
         format!("`{}`", String::from_utf8_lossy(&self.path))
     }
 
-    /// The fields of [`Self::to_record`].
-    pub fn record_fields() -> [(&'static str, Type); 5] {
-        use Type::{Bool, Int, String};
-        [("executable", Bool), ("kind", String), ("mode", Int), ("path", String), ("target", String)]
+    /// The length of its content, unless that is known only at the end of its body. Only a plain file has any.
+    pub fn size(&self) -> Option<u64> {
+        match self.kind {
+            FileKind::File => Some(self.notes.body_bytes?.saturating_add(self.layout.hole_bytes())),
+            FileKind::Symlink | FileKind::Folder => Some(0),
+        }
     }
 
-    /// What a program sees.
+    /// How many files after it belong to the same item.
+    pub fn parcel_files(&self) -> u64 {
+        self.layout.parcel.as_ref().map_or(0, |parcel| parcel.files)
+    }
+
+    /// The fields of [`Self::to_record`]. No program sees the last, which is the file's number in its [`Parcel`].
+    pub fn record_fields() -> [(&'static str, Type); 7] {
+        use Type::{Bool, Int, String};
+        let (size, number) = (("size", Int), (NUMBER_FIELD, Int));
+        [("executable", Bool), ("kind", String), ("mode", Int), ("path", String), size, ("target", String), number]
+    }
+
+    /// What a program sees. The compiler makes sure that a `size` which is read is known.
     pub fn to_record(&self) -> Value {
+        if let Some(value) = self.layout.parcel.as_ref().and_then(Parcel::value) {
+            return value;
+        }
         let [executable, kind, mode, path] = self.basic_fields();
-        Value::Record([executable, kind, mode, path, Value::String(self.layout.target.clone())].into())
+        let (size, target) = (self.size().unwrap_or(0) as i64, Value::String(self.layout.target.clone()));
+        Value::Record([executable, kind, mode, path, Value::Int(size), target, Value::Int(0)].into())
     }
 
     fn basic_fields(&self) -> [Value; 4] {

@@ -6,6 +6,7 @@ use super::drafts::node;
 use super::inference::Checked;
 use super::lambdas::close_lambdas;
 use super::operand::Operand;
+use super::parcels::file_places;
 use super::treatments::Instance;
 use super::types::Ty;
 use super::visibility::Reach;
@@ -13,7 +14,7 @@ use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span, suggest};
 use crate::syntax::ast;
 use offshoot_graph::{Expr, Function, Op, Place, Value};
-use offshoot_treatment::{Hidden, Role};
+use offshoot_treatment::{Hidden, Role, Takes};
 use std::rc::Rc;
 
 /// The calls that the compiler itself defines.
@@ -63,6 +64,9 @@ impl Checker<'_> {
         let is_after = |argument: &Given| is_sink && argument.name.is_some_and(|name| &*name.text == "after");
         let after = arguments.iter().position(is_after).map(|place| self.after(arguments.remove(place)));
         self.check_arguments(&mut arguments);
+        if !redefined && let Some(result) = self.call_on_parcel(name, &arguments) {
+            return Some(result);
+        }
         let only = if let [only] = arguments.as_slice() { only.operand().cloned() } else { None };
         match (name, only.filter(|_| !redefined).map(Operand::first_part)) {
             ("len", Some(Operand::Streams(_, streams))) => {
@@ -147,6 +151,7 @@ impl Checker<'_> {
         let Checked { operands, lambdas, types, result } = checked;
         let (name, lengths) = (&*call.name.text, operands.iter().flat_map(Operand::lengths).collect());
         self.bound(&result, call.span)?;
+        let streams: Vec<_> = operands.iter().map(Operand::ty).chain([result.clone()]).collect();
         let (args, inputs): (Vec<_>, Vec<_>) = operands.into_iter().map(Operand::split).unzip();
         let (mut args, inputs) = (args.into_iter().flatten().collect::<Vec<_>>(), inputs.concat());
         match callee {
@@ -164,7 +169,9 @@ impl Checker<'_> {
             }
             Callee::Builtin => {
                 self.check_location(call, &args)?;
-                let op = Op::Builtin { name: name.into(), lambdas: close_lambdas(lambdas, &mut args) };
+                let mut lambdas = close_lambdas(lambdas, &mut args);
+                lambdas.extend(file_places(&streams).filter(|_| self.takes(call, callee) == Takes::FilesToKeep));
+                let op = Op::Builtin { name: name.into(), lambdas };
                 let like = self.new_parameter(&result, &mut std::iter::empty());
                 Some(self.emit_at(node(name, op, args, inputs), like, place))
             }

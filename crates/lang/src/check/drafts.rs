@@ -2,6 +2,7 @@
 
 use super::Checker;
 use super::operand::Operand;
+use super::parcels::Parcel;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Draft, Owner, Symbol};
@@ -27,7 +28,8 @@ impl Checker<'_> {
     }
 
     pub fn new_stream(&mut self, item: Ty) -> Operand {
-        let wire = self.builder.symbol(Some(Shape::Stream(item.lower())));
+        let carried = if item.holds_files() { &Ty::File } else { &item };
+        let wire = self.builder.symbol(Some(Shape::Stream(carried.lower())));
         Operand::Stream(item, wire)
     }
 
@@ -39,6 +41,7 @@ impl Checker<'_> {
                 let whole = if self.edition < crate::Edition::Third { Ty::Byte } else { Ty::File };
                 Operand::File([self.new_parameter(&Ty::file_header(), lengths), self.new_stream(whole)].into())
             }
+            _ if ty.holds_files() => Parcel::whole(ty, Expr::Var(self.builder.symbol(None)), self.new_stream(Ty::File)),
             Ty::Bundle(parts) => Operand::Bundle(
                 parts.iter().map(|(name, ty)| (name.clone(), self.new_parameter(ty, lengths))).collect(),
             ),

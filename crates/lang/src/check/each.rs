@@ -85,7 +85,7 @@ impl Checker<'_> {
     /// Prepares an item's result to be joined to those of the others.
     fn joinable(&mut self, result: Operand, span: Span) -> Option<Operand> {
         match result {
-            Operand::File(_) => self.coerce(result, &Ty::stream(Ty::File), span),
+            Operand::File(_) | Operand::Parcel(_) => self.coerce(result, &Ty::stream(Ty::File), span),
             Operand::Bundle(parts) => {
                 all(parts.into_iter().map(|(name, part)| Some((name, self.joinable(part, span)?)))).map(Operand::Bundle)
             }

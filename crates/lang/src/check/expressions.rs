@@ -7,6 +7,7 @@ use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span, suggest, suggest_or_list};
 use crate::limits::{FIELDS_MAX, NESTING_MAX};
 use crate::syntax::ast::{self, ExprKind};
+use offshoot_graph::file::NUMBER_FIELD;
 use offshoot_graph::{Expr, Function, Value};
 
 impl Checker<'_> {
@@ -197,6 +198,12 @@ impl Checker<'_> {
     }
 
     fn field(&mut self, whole: Operand, name: &ast::Name) -> Option<Operand> {
+        let whole = match whole {
+            Operand::Parcel(file) if file.ty == Ty::File && &*name.text == "data" => {
+                Operand::File([file.value.clone(), self.files_of(&file).unwrap_or(Operand::Nothing)].into())
+            }
+            whole => whole,
+        };
         if let Some(file) = file_with_data(&whole, &name.text) {
             return match *file {
                 Operand::Stream(Ty::File, whole) if self.context.pure.is_none() => {
@@ -215,7 +222,7 @@ impl Checker<'_> {
         let ty = whole.ty();
         let names: Vec<&str> = match &ty {
             Ty::Record(fields) | Ty::Bundle(fields) => fields.iter().map(|(name, _)| &**name).collect(),
-            Ty::File => vec!["path", "data", "executable", "kind", "mode", "target"],
+            Ty::File => vec!["path", "data", "executable", "kind", "mode", "size", "target"],
             _ => Vec::new(),
         };
         let help = match ty {
@@ -241,6 +248,9 @@ impl Checker<'_> {
                 Some(Operand::Value(Ty::Option(value), Expr::Call(Function::Get, vec![map, index])))
             }
             Operand::Value(Ty::Never, _) => Some(whole),
+            Operand::Parcel(parcel) if matches!(parcel.ty, Ty::List(_)) => {
+                Some(parcel.part(parcel.ty.parts()[0], self.index(parcel.value.clone(), span, index)?, false))
+            }
             Operand::Streams(_, streams) => self.pick_stream(streams, index),
             _ => self.fail(self.mismatch(span, "a list or a map", &whole)),
         }
@@ -279,7 +289,8 @@ pub fn part_named(whole: Operand, name: &str) -> Option<Operand> {
             Some(place) => Some(parts.swap_remove(place).1),
             None => part_named(parts.swap_remove(0).1, name),
         },
-        Operand::File(parts) => part_named(parts[0].clone(), name),
+        Operand::File(parts) => part_named(parts[0].clone(), name).filter(|_| name != NUMBER_FIELD),
+        Operand::Parcel(parcel) => parcel.field(name),
         Operand::Value(Ty::Record(fields), record) => {
             let place = fields.iter().position(|(own, _)| &**own == name)?;
             let value = match record {

@@ -34,14 +34,16 @@ impl Checker<'_> {
         let (first_inside, named_before) = (self.builder.next_symbol(), self.named_blocks.len());
         let (draft, like) =
             self.drafting(|checker| match checker.within(context, |it| it.stage(body, Piped::none(used)))? {
-                file @ Operand::File(_) => checker.coerce(file, &Ty::stream(Ty::File), body.span),
+                file @ (Operand::File(_) | Operand::Parcel(_)) => {
+                    checker.coerce(file, &Ty::stream(Ty::File), body.span)
+                }
                 result => Some(result),
             });
         let (mut draft, like) = self.resume(draft, |checker| Some(checker.export(like?)));
         // A block from outside skips it by being named, whether or not anything is made of it.
         draft.named.extend(self.named_blocks[named_before..].iter().filter(|&&block| block < first_inside));
         let (like, mut scope) = (like?, self.scope("", draft, Owner::Try, Place::Here));
-        if matches!(like.ty(), Ty::Bundle(parts) if parts.iter().any(|(_, ty)| *ty == Ty::File)) {
+        if matches!(like.ty(), Ty::Bundle(parts) if parts.iter().any(|(_, ty)| ty.holds_files())) {
             return self.fail(Diagnostic::at(body.span, "a `try` can give a stream of files, but not one `File`"));
         }
         let result = self.outputs(&mut scope.outputs, like);

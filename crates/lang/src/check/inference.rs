@@ -87,7 +87,7 @@ impl Checker<'_> {
         Some(Checked { operands, lambdas, types, result: signature.result.substitute(&known) })
     }
 
-    fn takes(&self, call: &ast::Call, callee: Callee) -> Takes {
+    pub fn takes(&self, call: &ast::Call, callee: Callee) -> Takes {
         let builtin = self.registry.get(&call.name.text).filter(|_| callee == Callee::Builtin);
         builtin.map_or(Takes::Declared, |builtin| builtin.takes)
     }
@@ -181,11 +181,13 @@ impl Checker<'_> {
             return self.fail(Diagnostic::at(call.span, title).help(help));
         }
         let types: Vec<_> = types.into_iter().map(|ty| ty.or(Some(Ty::Never))).collect();
-        if types.contains(&Some(Ty::File)) {
+        if types.iter().flatten().any(Ty::holds_files) {
             let declared = signature.parameters.iter().map(|parameter| &parameter.ty).chain([&signature.result]);
+            let mut declared = declared.map(|ty| ty.substitute(&types));
+            let takes_files = matches!(self.takes(call, callee), Takes::Files | Takes::FilesToKeep);
             let allowed = match callee {
-                Callee::Treatment(_) => declared.into_iter().all(|ty| ty.substitute(&types).is_well_formed()),
-                _ => self.takes(call, callee) == Takes::Files && signature.result.substitute(&types) != Ty::File,
+                Callee::Treatment(_) => declared.all(|ty| ty.is_well_formed()),
+                _ => takes_files && declared.all(|ty| !ty.holds_files()),
             };
             if !allowed {
                 return self.fail(file_held(call.span, format!("`{name}` can't be used on files")));

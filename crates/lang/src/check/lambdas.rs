@@ -3,6 +3,7 @@
 use super::arguments::Given;
 use super::declarations::Signature;
 use super::operand::{Operand, file_held};
+use super::parcels::Parcel;
 use super::types::Ty;
 use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span};
@@ -70,6 +71,7 @@ impl Checker<'_> {
                 Ty::File => {
                     Operand::File([Operand::Value(Ty::file_header(), Expr::Var(variable)), Operand::Nothing].into())
                 }
+                _ if ty.holds_files() => Parcel::whole(ty, Expr::Var(variable), Operand::Nothing),
                 // No argument said what it is, as happens when they are empty.
                 _ if ty.contains(|part| matches!(part, Ty::Variable(..))) => {
                     Operand::Value(Ty::Never, Expr::Var(variable))
@@ -106,7 +108,7 @@ impl Checker<'_> {
 
     fn pure_result(&mut self, what: &str, operand: Operand, span: Span) -> Option<(Ty, Expr)> {
         match operand {
-            Operand::File(_) => self.fail(file_held(span, format!("{what} can't give a `File`"))),
+            Operand::File(_) | Operand::Parcel(_) => self.fail(file_held(span, format!("{what} can't give a `File`"))),
             Operand::Bundle(_) => {
                 let error = self.mismatch(span, "a value", &operand);
                 self.fail(error.help("several values form a record, `{ a: x, b: y }`"))

@@ -19,6 +19,7 @@ mod locations;
 mod names;
 mod operand;
 mod operators;
+mod parcels;
 mod placement;
 mod recursion;
 mod treatments;

@@ -1,6 +1,7 @@
 //! What an expression stands for while the program is compiled, and the conversions between types.
 
 use super::Checker;
+use super::parcels::Parcel;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
@@ -17,6 +18,7 @@ pub enum Operand {
     Stream(Ty, Symbol),
     /// The header, and then the body, which is `Nothing` in a lambda.
     File(Box<[Operand; 2]>),
+    Parcel(Box<Parcel>),
     Bundle(Vec<(Rc<str>, Operand)>),
     /// A list of streams, with the type of their items.
     Streams(Ty, Vec<Operand>),
@@ -29,6 +31,7 @@ impl Operand {
             Self::Value(ty, _) => ty.clone(),
             Self::Stream(item, _) => Ty::stream(item.clone()),
             Self::File(_) => Ty::File,
+            Self::Parcel(parcel) => parcel.ty.clone(),
             Self::Bundle(parts) => Ty::Bundle(parts.iter().map(|(name, part)| (name.clone(), part.ty())).collect()),
             Self::Streams(item, _) => Ty::list(Ty::stream(item.clone())),
             Self::Nothing => Ty::Nothing,
@@ -47,6 +50,10 @@ impl Operand {
         match self {
             Self::Value(..) | Self::Stream(..) => change(self),
             Self::File(parts) => Self::File(parts.map(|part| part.map_leaves(change)).into()),
+            Self::Parcel(parcel) => {
+                let (value, files) = (parcel.value.map_leaves(change), parcel.files.map_leaves(change));
+                Self::Parcel(Parcel { value, files, ..*parcel }.into())
+            }
             Self::Bundle(parts) => {
                 Self::Bundle(parts.into_iter().map(|(n, part)| (n, part.map_leaves(change))).collect())
             }
@@ -141,6 +148,10 @@ impl Checker<'_> {
             (Operand::Value(ty, expr), _) if wanted.is_value() => {
                 Operand::Value(wanted.clone(), convert(expr, &ty, wanted)?)
             }
+            (Operand::Parcel(parcel), Ty::File) if parcel.ty == Ty::File => {
+                Operand::File([parcel.value.clone(), self.files_of(&parcel)?].into())
+            }
+            (Operand::Parcel(parcel), Ty::Stream(item)) if **item == Ty::File => self.files_of(&parcel)?,
             (Operand::File(parts), _) if matches!(parts[1], Operand::Nothing) => return None,
             (file @ Operand::File(_), Ty::File) => file,
             (Operand::File(parts), Ty::Stream(item)) if **item == Ty::File => match *parts {
@@ -156,7 +167,9 @@ impl Checker<'_> {
     pub fn value(&mut self, operand: Operand, span: Span) -> Option<(Ty, Expr)> {
         match operand.first_part() {
             Operand::Value(ty, expr) => Some((ty, expr)),
-            Operand::File(_) => self.fail(file_held(span, "a `File` can't be used as a value")),
+            held @ (Operand::File(_) | Operand::Parcel(_)) => {
+                self.fail(file_held(span, format!("a `{}` can't be used as a value", held.ty())))
+            }
             other => self.fail(self.mismatch(span, "a value", &other).maybe_help(bridge(&other.ty(), &Ty::Never))),
         }
     }

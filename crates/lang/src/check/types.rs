@@ -55,6 +55,24 @@ impl Ty {
         Self::Record(fields.map(|(name, ty)| (name.into(), Self::from(&ty))).into())
     }
 
+    /// What a program sees of an item: the same, with a header in place of each file.
+    pub fn seen(&self) -> Self {
+        match self {
+            Self::File => Self::file_header(),
+            _ => self.with_parts(self.parts().into_iter().map(Self::seen).collect()),
+        }
+    }
+
+    /// Whether it is a file, or a list, option or record that has some among its values.
+    pub fn holds_files(&self) -> bool {
+        match self {
+            Self::File => true,
+            Self::List(item) | Self::Option(item) => item.holds_files(),
+            Self::Record(fields) => !self.is_value() && fields.iter().all(|(_, ty)| ty.is_item()),
+            _ => false,
+        }
+    }
+
     pub fn parts(&self) -> Vec<&Self> {
         match self {
             Self::List(item) | Self::Option(item) | Self::Stream(item) => vec![item],
@@ -117,7 +135,7 @@ impl Ty {
 
     /// Whether a stream can carry it.
     pub fn is_item(&self) -> bool {
-        *self == Self::File || self.is_value()
+        self.is_value() || self.holds_files()
     }
 
     pub fn is_stream_list(&self) -> bool {
@@ -139,7 +157,7 @@ impl Ty {
         match (self, other) {
             // These two travel in their own form, and not as encoded items.
             (Self::Stream(a), Self::Stream(b))
-                if [a, b].iter().any(|item| matches!(***item, Self::Byte | Self::File)) =>
+                if [a, b].iter().any(|item| ***item == Self::Byte || item.holds_files()) =>
             {
                 (a == b).then(|| self.clone())
             }
@@ -186,6 +204,9 @@ impl Ty {
                 known[*index] = Some(earlier.common(actual).unwrap_or(earlier));
             }
             (Self::Stream(item), Self::File) => item.infer(actual, known),
+            (Self::Stream(item), Self::List(file) | Self::Option(file)) if **file == Self::File => {
+                item.infer(file, known)
+            }
             (Self::Option(item), _) if !matches!(actual, Self::Option(_)) => item.infer(actual, known),
             _ => self.pairs(actual).into_iter().flatten().for_each(|(pattern, part)| pattern.infer(part, known)),
         }

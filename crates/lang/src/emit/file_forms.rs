@@ -15,12 +15,13 @@ const MAKERS: [&str; 2] = ["read_files", "untar"];
 const CHANGED: [&str; 3] = ["gzip", "write_files", "_missing_read_files"];
 /// They read files all together, or pass them on so. Any other step is taken to part them.
 const KEEP_TOGETHER: [&str; 3] = ["tar", "concat", "under"];
-const FORWARDERS: [Hidden; 8] = [
+const FORWARDERS: [Hidden; 9] = [
     Hidden::Copy,
     Hidden::Enter,
     Hidden::Item,
     Hidden::Recover,
     Hidden::Salvage,
+    Hidden::Sized,
     Hidden::Unless,
     Hidden::Until,
     Hidden::WholeFiles,

@@ -1,7 +1,7 @@
 //! The passes over a whole program, once every graph is closed.
 
 use super::verify::{Rules, verify};
-use super::{Owner, file_forms, guards, numbered, plain_bodies, walk};
+use super::{Owner, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
 use crate::Edition;
 use offshoot_graph::{FileForm, Graph, GraphId, Op};
 use offshoot_treatment::{Hidden, Registry};
@@ -38,6 +38,9 @@ pub fn finish(
     }
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
+    if file_form != FileForm::First {
+        file_sizes::provide(&mut graphs, registry);
+    }
     file_forms::choose(&mut graphs, &entries, file_form);
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;

@@ -6,6 +6,7 @@
 
 mod catching;
 mod file_forms;
+mod file_sizes;
 mod finish;
 mod guards;
 mod local_paths;

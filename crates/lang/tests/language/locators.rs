@@ -45,6 +45,10 @@ fn bodies_are_fetched_late_and_staged_early() {
         (r#"read_files("{s3}/*") on engine() | filter(f => true) | write_files("out")"#, "[] filter"),
         // An outer stream reaches each engine once, which a fetch for every item wouldn't.
         ("let all = read(\"{s3}/a\")\nrange(9) | each(n => all | work()) | write(\"out\")", "{[]}"),
+        // What keeps files keeps only their locators.
+        (r#"read_files("in/*") | sort_by(f => f.size) | batches(9) | each(b => tar(b)) | write("o")"#, "{_fetch}"),
+        (r#"read_files("{s3}/*") | batches(9) | each(b => tar(b) on engine()) | write("o")"#, "{[_fetch]}"),
+        (r#"zip(read_files("in/*"), bytes("") | file("a")) | each(p => tar(p.left)) | write("o")"#, "{}"),
         // A second reader needs the bytes.
         ("let made = work(bytes(\"a\"))\nmade | write(\"{s3}/a\")\nmade | write(\"b\")", "[]"),
         (r#"concat(read_files("{s3}/*"), read_files("{s3}2/*")) | tar() on engine() | write("o")"#, "concat [_fetch]"),

@@ -19,6 +19,24 @@ impl Generator {
         self.bind_placed(scope, Kind::Lines, lines.size + 1, &format!("{} | {steps}", lines.name));
     }
 
+    /// Steps that keep files, and items that hold them.
+    pub(super) fn rearrange(&mut self, scope: &mut Scope) {
+        let (files, place) = (self.read(scope, Kind::Files), self.place(scope));
+        let (name, key) = (&files.name, "f => f.path");
+        let steps = match self.dice.range(0..=6) {
+            0 => format!("{name} | sort_by(f => -f.size)"),
+            1 => format!("{name} | batches(2){place} | flatten()"),
+            2 => format!("{name} | batches(3) | enumerate(){place} | each(b => b.item, width: 2)"),
+            3 => format!(
+                "{name} | group_by(f => f.size % 2){place} | each(g => items(g.items) | filter(f => f.size >= 0))"
+            ),
+            4 => format!("{name} | under(\"a/b\"){place} | inside(\"a\") | filter(f => f.size % 5 != 0)"),
+            5 => format!("zip({name}, range(3)){place} | each(p => p.left)"),
+            _ => format!("outer_join_by({name} | skip(1), {name} | take(2), {key}, {key}){place} | each(p => p.left)"),
+        };
+        self.bind(scope, Kind::Files, files.size, &steps);
+    }
+
     /// A recursion with two calls at each level, of which the second may read the first.
     pub(super) fn tree(&mut self, scope: &mut Scope) {
         let (name, data, depth) = (self.name("t"), self.read(scope, Kind::Bytes), self.dice.range(1..=3));

@@ -14,7 +14,7 @@ impl Generator {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
         let settles = self.has(Feature::Settling) && !self.real_commands && !scope.is_search;
-        let steps: [(bool, usize, Step); 26] = [
+        let steps: [(bool, usize, Step); 27] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
@@ -39,6 +39,7 @@ impl Generator {
             (self.has(Feature::Try), 2, Self::rejection),
             (io && scope.allows_sinks() && self.has(Feature::Try) && !self.has(Feature::KeepGoing), 1, Self::refusal),
             (self.has(Feature::Hoarding), 4, Self::gather),
+            (self.has(Feature::Hoarding) && self.has(Feature::Files), 4, Self::rearrange),
             (nest && self.has(Feature::Hoarding), 2, Self::tree),
             (nest && self.has(Feature::Hoarding), 2, Self::lookup),
         ];

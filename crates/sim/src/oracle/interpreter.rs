@@ -370,13 +370,16 @@ fn entries(shape: &Shape, stream: &Stream) -> Vec<(Value, Option<Stream>)> {
     if *shape != Shape::Stream(Type::File) {
         return items(stream).into_iter().map(|item| (item, None)).collect();
     }
-    let file = |pieces: &[Piece]| {
-        let [Piece::FileStart(header), ..] = pieces else { return None };
-        let caught = stream.caught.filter(|_| pieces.last() != Some(&Piece::FileEnd));
-        Some((
-            FileHeader::decode(header).to_record(),
-            Some(Stream { pieces: pieces.into(), caught, retried: stream.retried }),
-        ))
+    let mut files = stream.pieces.split_inclusive(|piece| *piece == Piece::FileEnd);
+    let next_item = || {
+        let first @ [Piece::FileStart(header), ..] = files.next()? else { return None };
+        let header = FileHeader::decode(header);
+        let pieces: Vec<Piece> = match &header.layout.parcel {
+            Some(parcel) => files.by_ref().take(parcel.files as usize).flatten().cloned().collect(),
+            None => first.into(),
+        };
+        let caught = stream.caught.filter(|_| pieces.last().is_some_and(|last| *last != Piece::FileEnd));
+        Some((header.to_record(), Some(Stream { pieces: pieces.into(), caught, retried: stream.retried })))
     };
-    stream.pieces.split_inclusive(|piece| *piece == Piece::FileEnd).filter_map(file).collect()
+    std::iter::from_fn(next_item).collect()
 }

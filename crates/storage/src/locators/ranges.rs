@@ -29,14 +29,13 @@ struct Ranges {
     uncut: VecDeque<Run>,
     /// Bytes of the open file. They wait for its end, so that its record doesn't depend on how they came.
     held: Vec<u8>,
+    /// The records of the open file. They wait too, so that its header can say its size.
+    located: Vec<u8>,
     is_done: bool,
 }
 
 impl Ranges {
     fn cut(&mut self, mut run: Run, out: &mut Output) -> Result<()> {
-        if self.filled == 0 {
-            out.piece(FileHeader::plain(format!("{:08}", self.number)).to_piece());
-        }
         let room = self.size - self.filled;
         let (taken, has_more) = match &mut run {
             Run::Bytes(bytes) => {
@@ -47,7 +46,7 @@ impl Ranges {
             Run::At(Locator::Object { url, etag, range }) if self.held.is_empty() => {
                 let taken = room.min(range.end - range.start);
                 let first = range.start..range.start + taken;
-                out.data(Locator::Object { url: url.clone(), etag: etag.clone(), range: first }.to_record());
+                self.located.extend(Locator::Object { url: url.clone(), etag: etag.clone(), range: first }.to_record());
                 range.start += taken;
                 (taken, !range.is_empty())
             }
@@ -64,6 +63,10 @@ impl Ranges {
     }
 
     fn end_file(&mut self, out: &mut Output) {
+        let mut header = FileHeader::plain(format!("{:08}", self.number));
+        header.notes.body_bytes = Some(self.filled);
+        out.piece(header.to_piece());
+        out.data(std::mem::take(&mut self.located));
         out.data(record_of_bytes(&std::mem::take(&mut self.held)));
         out.piece(Piece::FileEnd);
         (self.number, self.filled) = (self.number + 1, 0);

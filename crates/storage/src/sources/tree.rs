@@ -53,6 +53,13 @@ impl LocalGlob {
         self.only.as_ref().map_or_else(|| is_absent(&self.base), |only| !only.is_symlink() && is_absent(only))
     }
 
+    /// The plain file that is all it can match, by its canonical path.
+    fn only_file(&self) -> Option<PathBuf> {
+        let name =
+            self.only.as_ref().filter(|only| only.symlink_metadata().is_ok_and(|it| it.is_file()))?.file_name()?;
+        self.glob.matches(offshoot_os::os_str_bytes(name)).then(|| self.base.join(name))
+    }
+
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
         self.glob.walk(&self.base, after)
     }
@@ -66,7 +73,11 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         let missing = source.only.as_ref().unwrap_or(&source.base);
         missing.symlink_metadata().and_then(|_| missing.metadata()).cant(&format!("read `{name}` in"), missing)?;
     }
-    root.claims.lock().read_glob(&source.base, key, source.glob.clone());
+    match source.only_file() {
+        // Unlike a glob, this takes no memory, and a program may read any number of files one by one.
+        Some(file) => root.claims.lock().read(&file)?,
+        None => root.claims.lock().read_glob(&source.base, key, source.glob.clone()),
+    }
     files::start(&start, |position| {
         let reader = (!is_absent).then(|| TreeReader::new(source.walk(position.after.as_deref()), form, key));
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);

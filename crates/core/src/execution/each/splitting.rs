@@ -8,7 +8,7 @@ use crate::execution::hand_offs::pool_owner;
 use crate::execution::{Consumer, NodeId, Parent};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, Remaking, StreamId, Streams};
-use offshoot_graph::{Piece, Shape, Type, Value, file, item};
+use offshoot_graph::{FileHeader, Piece, Shape, Type, Value, file, item};
 
 /// How many times its width an `each` holds for a slow reader, counting the items that are running.
 const BACKLOG_WIDTHS: u64 = 2;
@@ -112,11 +112,15 @@ impl Execution {
         let eager = number > each.front;
         let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
         let plan = self.plans[&plan_id].clone();
-        let body = matches!(piece, Piece::FileStart(_)).then(|| {
+        let header = if let Piece::FileStart(header) = piece { Some(FileHeader::decode(header)) } else { None };
+        let parcel = header.as_ref().and_then(|header| Some((0, header.layout.parcel.as_ref()?.files)));
+        let body = header.map(|_| {
             let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
             self.streams.set_retained(body, restarts);
             self.streams.set_remaking(body, Remaking::Restarting);
-            self.produce_file_edge(body, piece.clone());
+            if parcel.is_none() {
+                self.produce_file_edge(body, piece.clone());
+            }
             body
         });
         let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.stream_of(reader));
@@ -139,7 +143,7 @@ impl Execution {
         }
         self.frames[frame].charge.add(piece.size() as u64);
         let each = self.each(id);
-        each.items.push_back(Item { start, frame, body, joins, done: None });
+        each.items.push_back(Item { start, frame, body, parcel, joins, done: None });
         each.running += 1;
         each.filling = body;
         if each.stopping {
@@ -183,7 +187,15 @@ impl Execution {
             let from = self.streams.pos(reader);
             self.streams.advance(reader, pos);
             if matches!(part, Part::Here(Piece::FileEnd)) {
-                self.produce_file_edge(body, Piece::FileEnd);
+                let parcel = self.each(id).items.back_mut().and_then(|item| item.parcel.as_mut());
+                let (ended, files) =
+                    parcel.map_or((1, 1), |(ended, files)| (std::mem::replace(ended, *ended + 1), *files));
+                if ended > 0 {
+                    self.produce_file_edge(body, Piece::FileEnd);
+                }
+                if ended < files {
+                    continue;
+                }
                 self.streams.end_stream(body, End::Full);
                 self.each(id).filling = None;
                 self.wake(id);

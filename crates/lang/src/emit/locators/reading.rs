@@ -10,6 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A request for less than this costs more than sending the bytes along.
 const RANGE_BYTES_MIN: i64 = 64 << 10;
 
+/// They keep files for a while. Locators take less room there than bodies, so a body counts as not yet needed.
+const KEEPERS: [&str; 8] =
+    ["batches", "enumerate", "flatten", "group_by", "join_by", "outer_join_by", "sort_by", "zip"];
+/// They make one stream of several.
+const JOINERS: [&str; 4] = ["concat", "join_by", "outer_join_by", "zip"];
+
 /// Where the locators on a wire come from.
 #[derive(Clone)]
 struct Origin {
@@ -35,7 +41,7 @@ enum Use {
 
 struct Search<'a> {
     wiring: &'a Wiring,
-    /// The `concat`s that would mix locators with bytes, or with those of another kind.
+    /// The [`JOINERS`] that would mix locators with bytes, or with those of another kind.
     mixers: BTreeSet<Step>,
     /// What [`Self::is_all_needed`] has given.
     needs: BTreeMap<(Wire, bool), bool>,
@@ -98,9 +104,17 @@ impl<'a> Search<'a> {
                     let origin = findings.located.get(&(step.0, wire));
                     origin.filter(|_| !findings.fetched.contains(&(step.0, wire))).map(|it| it.place.is_empty())
                 };
-                wiring.node(*step).inputs.iter().map(kind).collect::<BTreeSet<_>>().len() > 1
+                wiring
+                    .node(*step)
+                    .inputs
+                    .iter()
+                    .filter(|&&wire| wiring.is_files((step.0, wire)))
+                    .map(kind)
+                    .collect::<BTreeSet<_>>()
+                    .len()
+                    > 1
             };
-            let mixers: Vec<Step> = wiring.calls_of(&["concat"]).into_iter().filter(mixes).collect();
+            let mixers: Vec<Step> = wiring.calls_of(&JOINERS).into_iter().filter(mixes).collect();
             if mixers.is_empty() {
                 return findings;
             }
@@ -182,11 +196,18 @@ impl<'a> Search<'a> {
                     Use::Passes { to, drops: false, leaves: is_hand_off(node) }
                 })
             }
-            (_, "count" | "fold" | "map", _) if is_files => Use::Ignores,
-            (_, "filter" | "skip" | "take", _) if is_files => Use::Passes { to: onward(), drops: true, leaves: false },
-            (_, "concat", _) if is_files && !self.mixers.contains(&step) => passes(onward()),
+            (_, "count" | "fold" | "fold_by" | "map", _) if is_files => Use::Ignores,
+            _ if self.mixers.contains(&step) => Use::Opens,
+            (_, name, _)
+                if is_files && (KEEPERS.contains(&name) || ["filter", "inside", "skip", "take"].contains(&name)) =>
+            {
+                Use::Passes { to: onward(), drops: true, leaves: false }
+            }
+            (_, "concat", _) if is_files => passes(onward()),
             (_, "chunks", _) if matches!(node.args[0], Expr::Const(Value::Int(..RANGE_BYTES_MIN))) => Use::Opens,
-            (_, "chunks" | "under", _) | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item)) => passes(onward()),
+            (_, "chunks" | "under", _) | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item | Hidden::Sized)) => {
+                passes(onward())
+            }
             // It fills holes in, which only local files have.
             (.., Some(Hidden::Content)) if !is_local => passes(onward()),
             _ => Use::Opens,
@@ -197,7 +218,9 @@ impl<'a> Search<'a> {
         let Reader::Node { node, .. } = reader else { return true };
         match &self.wiring.node((graph, node)).op {
             Op::Builtin { name, lambdas } => {
-                !["concat", "under"].contains(&&**name) && !lambdas.iter().any(Expr::can_fail)
+                !JOINERS.contains(&&**name)
+                    && !["inside", "under"].contains(&&**name)
+                    && !lambdas.iter().any(Expr::can_fail)
             }
             _ => true,
         }

@@ -86,9 +86,8 @@ fn feeders(wiring: &Wiring, (graph, reader): Reading) -> Option<(Vec<Reading>, S
         }
         _ if port > 0 => None,
         (_, "filter" | "skip" | "take", _) if wiring.is_files(wire) => inputs(step, 0..1),
-        (_, "file" | "under", _) | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item | Hidden::Until)) => {
-            inputs(step, 0..1)
-        }
+        (_, "file" | "inside" | "under", _)
+        | (.., Some(Hidden::Copy | Hidden::Enter | Hidden::Item | Hidden::Until)) => inputs(step, 0..1),
         (_, "concat", _) => inputs(step, 0..node.inputs.len()),
         (.., Some(Hidden::Unless)) => inputs(step, 0..node.inputs.len() - 1),
         _ => None,
