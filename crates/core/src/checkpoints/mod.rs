@@ -118,7 +118,10 @@ pub(crate) fn push(checkpoints: &mut Vec<Arc<Checkpoint>>, checkpoint: Arc<Check
     while checkpoints.pop_if(|last| last.progress() >= progress).is_some() {}
     checkpoints.push(checkpoint);
     if checkpoints.len() > CHECKPOINTS_MAX {
-        remove_least_missed(checkpoints, checkpoints.len() - DENSE_CHECKPOINTS, |_| true);
+        // The step goes back there if the item that it is in is lost, and what came before may be acknowledged.
+        let item_start = checkpoints.iter().rfind(|it| it.aligned && !it.done).map(|it| it.progress());
+        let may_go = |checkpoint: &Checkpoint| Some(checkpoint.progress()) != item_start;
+        remove_least_missed(checkpoints, checkpoints.len() - DENSE_CHECKPOINTS, may_go);
     }
 }
 

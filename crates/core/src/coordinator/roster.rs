@@ -125,20 +125,18 @@ impl Coordinator {
         self.outbox.act(Action::Event(Event::EngineStarted { engine, parent, depth, pid, subgraph, attempt }));
     }
 
-    /// Tells the orchestrator what is lacking, and has pools let go of idle engines if it is room.
+    /// Tells the orchestrator what is lacking, has pools let go of idle engines if it is room, and tells them who only
+    /// waits for a start.
     pub fn review_shortage(&mut self) {
         let engines = self.broker.unmet();
         if std::mem::replace(&mut self.lacks_engines, !engines.is_empty()) || !engines.is_empty() {
             self.outbox.act(Action::Order(Order::Unmet { engines }));
         }
         if self.broker.is_blocked() {
-            let parents = self.members.values().filter(|member| !member.children.is_empty());
-            parents
-                .map(|member| member.peer)
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|to| self.tell(to, FromRoot::Shed));
+            let parents = self.members.values().filter(|member| !member.children.is_empty()).map(|it| it.peer);
+            Vec::from_iter(parents).into_iter().for_each(|to| self.tell(to, FromRoot::Shed));
         }
+        self.broker.expectant().into_iter().for_each(|engine| self.tell_parent(engine, FromRoot::Expectant { engine }));
     }
 
     fn parent_of(&self, engine: EngineId) -> Option<Peer> {

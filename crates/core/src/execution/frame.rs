@@ -137,9 +137,13 @@ impl Execution {
             .then(|| self.frame_path(id))
             .filter(|path| self.checkpoints.has_any_under(path));
         for step in 0..plan.standing {
-            let checkpoints =
-                path.as_ref().map(|path| self.checkpoints.checkpoints(&[&path[..], &[step as u64]].concat()));
+            let own_path = path.as_ref().map(|path| [&path[..], &[step as u64]].concat());
+            let history = own_path.filter(|path| self.checkpoints.has_any_under(path));
+            let checkpoints = history.as_ref().map(|path| self.checkpoints.checkpoints(path));
             let node = self.add_node(id, step, checkpoints.unwrap_or_default());
+            if history.is_none() {
+                self.nodes[node].inputs().iter().for_each(|&reader| self.streams.set_new(reader));
+            }
             self.frames[id].nodes.push(node);
         }
         self.start_copies(id, path.is_some());

@@ -4,7 +4,7 @@ use super::recovery::Going;
 use super::{Event, Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::checkpoints::cuts::{Choice, Facts, Keeping, Search, Use, position};
-use crate::checkpoints::{Checkpoint, Cut, Pos, Uncaught};
+use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Uncaught};
 use crate::plan::{Duty, Group, Plan, Terminal};
 use crate::wire::{Commit, ToOwner};
 use offshoot_graph::WireId;
@@ -254,7 +254,7 @@ impl Execution {
         (state.committing, state.committed, state.eager) = (Some(id), choice, false);
         state.not_before = if group.live { self.now } else { self.now + COMMIT_INTERVAL };
         self.commits.insert(id, Committing { frame, group: number, is_final, kept, frozen });
-        self.pass_commit(frame, Commit { origin: self.outbox.me, id, cut, settled });
+        self.pass_commit(frame, None, Commit { origin: self.outbox.me, id, cut, settled });
     }
 
     /// `resume` runs a failed member again, which may take all of the group back. So its end is never committed.
@@ -315,8 +315,14 @@ impl Execution {
     }
 
     /// Sends a commit on towards the root. Each engine on the way keeps it, so that none restarts below it.
-    pub(super) fn pass_commit(&mut self, frame: FrameId, commit: Commit) {
+    pub(super) fn pass_commit(&mut self, frame: FrameId, hand_off: Option<NodeId>, commit: Commit) {
         let top = self.frames[frame].top;
+        let scope_of = |frame: FrameId| match self.frames[frame].parent {
+            Parent::Scope { node, .. } => Some(node),
+            _ => None,
+        };
+        let around: Vec<NodeId> = hand_off.into_iter().chain(self.ancestry(frame).filter_map(scope_of)).collect();
+        around.into_iter().for_each(|scope| self.drop_overtaken(scope, &commit.cut));
         if !commit.settled.is_empty() {
             // An earlier word that one of them isn't settled must not arrive after this.
             self.pass_updates(top, false);
@@ -328,6 +334,18 @@ impl Execution {
             commit.updates().for_each(|update| self.checkpoints.apply(update));
         }
         self.tell_owner(top, ToOwner::Commit(commit));
+    }
+
+    /// Steps inside a scope are being committed without it. The root would refuse a later cut that had them further back.
+    fn drop_overtaken(&mut self, scope: NodeId, cut: &Cut) {
+        let is_overtaken = |(path, old): &(Path, Arc<Checkpoint>)| {
+            cut.iter().any(|(other, new)| other == path && new.progress() > old.progress())
+        };
+        for checkpoint in &mut self.nodes[scope].checkpoints {
+            if !checkpoint.done && checkpoint.inner.iter().any(is_overtaken) {
+                Arc::make_mut(checkpoint).inner.retain(|entry| !is_overtaken(entry));
+            }
+        }
     }
 
     pub(super) fn on_committed(&mut self, id: u64, accepted: bool) {

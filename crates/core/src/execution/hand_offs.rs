@@ -213,7 +213,7 @@ impl Execution {
                 self.on_attempt_finished(id, Arc::unwrap_or_clone(checkpoint));
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
-            ToOwner::Commit(commit) => self.pass_commit(node.frame, commit),
+            ToOwner::Commit(commit) => self.pass_commit(node.frame, Some(id), commit),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
             ToOwner::TurnOver { length } => self.placement.on_turn_over(hand_off, length),
             ToOwner::GivenBack => self.placement.on_given_back(hand_off),
@@ -250,7 +250,7 @@ impl Execution {
         for hand_off in self.placement.hand_offs_on(engine) {
             for &reader in self.nodes[self.hand_offs[hand_off]].inputs() {
                 let stream = self.streams.stream_of(reader);
-                self.streams.keep_whole(stream);
+                self.streams.deposit(stream);
                 let hands_off = |node: NodeId| self.nodes[node].step().contents.has(Contents::HAND_OFF);
                 if self.streams.is_inbound(stream)
                     || matches!(self.producers[stream], Producer::Node(node) if hands_off(node))

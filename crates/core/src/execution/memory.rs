@@ -3,6 +3,7 @@
 use super::{Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::budget::Rank;
+use crate::wire::Place;
 use offshoot_treatment::Fault;
 use slotmap::SecondaryMap;
 use std::cmp::Reverse;
@@ -51,6 +52,8 @@ pub(super) struct Waiters {
     tickets: u64,
     /// The node whose turn has come, while it runs.
     admitted: Option<(NodeId, Queue)>,
+    /// Later work whose turn came when it had to read from the spool first. Its next request is granted.
+    owed: SecondaryMap<NodeId, ()>,
     review_at: Option<Time>,
     later_admitted_at: Time,
     /// Whether a call may expand although the engine is busy.
@@ -118,7 +121,7 @@ impl Execution {
         for frame in self.ancestry(id) {
             let is_first = match &self.frames[frame].parent {
                 &Parent::Item { node, number, .. } => self.is_first_item(node, number),
-                Parent::Guest(guest) if !guest.place.items.is_empty() => !self.has_guest_before(&guest.place.items),
+                Parent::Guest(guest) if !guest.place.items.is_empty() => !self.has_guest_before(&guest.place),
                 _ => continue,
             };
             (is_oldest, firsts) = if is_first { (is_oldest, firsts + 1) } else { (false, 0) };
@@ -126,10 +129,11 @@ impl Execution {
         (if is_oldest { Rank::Oldest } else { Rank::Later { firsts } }, firsts)
     }
 
-    fn has_guest_before(&self, items: &[u64]) -> bool {
+    /// An item of a later `each` isn't older, whatever its number: it may be waiting for this one.
+    fn has_guest_before(&self, place: &Place) -> bool {
         self.guests.values().any(|&frame| match &self.frames[frame].parent {
-            Parent::Guest(other) => {
-                other.place.items.iter().zip(items).find(|(a, b)| a != b).is_some_and(|(a, b)| a < b)
+            Parent::Guest(other) if other.place.path < place.path => {
+                other.place.items.iter().zip(&place.items).find(|(a, b)| a != b).is_some_and(|(a, b)| a < b)
             }
             _ => false,
         })
@@ -172,13 +176,13 @@ impl Execution {
             return Ok(true);
         }
         let (rank, _) = self.rank_of(self.nodes[id].frame);
-        let admitted = self.admitted_from(id);
+        let (admitted, is_owed) = (self.admitted_from(id), self.waiters.owed.remove(id).is_some());
         let queue = match rank {
             Rank::Oldest if is_call && admitted.is_none() && self.must_calls_queue(bytes) => Queue::Calls,
             _ if self.may_keep(bytes, rank) => return Ok(self.stop_waiting_to_keep(id)),
             Rank::Oldest if self.values.drop_unused() => return self.ask(id, bytes, is_call),
             Rank::Oldest => return Err(self.lack_of_memory()),
-            _ if admitted == Some(Queue::Later) => return Ok(true),
+            _ if is_owed || admitted == Some(Queue::Later) => return Ok(self.stop_waiting_to_keep(id)),
             _ => Queue::Later,
         };
         self.wait_in(queue, id, bytes);
@@ -333,6 +337,7 @@ impl Execution {
         };
         let found = self.waiters.queue(Queue::Later).find(is_in_the_way);
         if let Some((id, _)) = found {
+            self.waiters.owed.insert(id, ());
             self.admit(id, Queue::Later);
         }
     }

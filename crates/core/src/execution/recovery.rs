@@ -5,6 +5,7 @@ use crate::checkpoints::{self, Checkpoint, Pos};
 use crate::execution::Execution;
 use crate::plan::Contents;
 use crate::streams::StreamId;
+use offshoot_graph::Op;
 use std::sync::Arc;
 
 /// Why a node goes back.
@@ -182,6 +183,10 @@ impl Execution {
             return self.streams.restart_at(out, Pos::START);
         }
         let port = node.port_of(out);
+        // It runs again for one reader, and others that have yet to ask shouldn't cost a third run.
+        if matches!(node.step().node.op, Op::Command(_)) {
+            node.outs.iter().for_each(|&out| self.streams.keep_whole(out));
+        }
         self.go_back(id, Going::ToReplay, |checkpoint| checkpoint.outs[port].offset <= offset);
     }
 

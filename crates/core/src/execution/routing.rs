@@ -137,6 +137,7 @@ impl Execution {
             | SourceNeeded(stream)
             | Diverged(stream)
             | Overflowed(stream)
+            | NoRoomForTurns(stream)
             | RemadeTooOften(stream, _)
                 if !self.streams.contains(stream) => {}
             Asked(stream, _) if !self.streams.contains(stream) => {}
@@ -159,6 +160,14 @@ impl Execution {
                 self.fail(Outcome::of(&name, Status::Diverged, message));
             }
             Overflowed(stream) => self.fail_for_overflow(stream),
+            NoRoomForTurns(stream) => {
+                let message = format!(
+                    "there is no engine for its reader while it runs, and the spool ({} bytes) can't hold its output until \
+                     there is: raise --spool, or give the run more engines",
+                    self.streams.spool_quota()
+                );
+                self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
+            }
             RemadeTooOften(stream, times) => {
                 let message =
                     format!("its output was made again {times} times, and each time a reader lost part of it");
@@ -185,6 +194,7 @@ impl Execution {
             FromRoot::Frozen { id } => self.placement.on_frozen(id),
             FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),
             FromRoot::Shed => self.placement.shed_idle_members(),
+            FromRoot::Expectant { engine } => self.placement.excuse_child(engine),
             FromRoot::Unload { engine } => self.unload(engine),
             FromRoot::KeepInputs { engine } => self.keep_inputs(engine),
             FromRoot::Claimed { id } => self.on_claimed(id),

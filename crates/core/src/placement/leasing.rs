@@ -86,6 +86,11 @@ impl Placement {
         }
     }
 
+    /// Its wait is about to end, so none of its items need give way.
+    pub fn excuse_child(&mut self, engine: EngineId) {
+        self.children.entry(engine).and_modify(|child| child.worked_at = self.now);
+    }
+
     pub fn on_lease(&mut self, from: Peer, message: Lease) {
         match message {
             Lease::Adopt => {

@@ -78,6 +78,8 @@ pub(crate) enum Event {
     Diverged(StreamId),
     /// The spool dropped data that can't be made again.
     Overflowed(StreamId),
+    /// Its producer and its reader have one engine between them, and the spool can't hold it meanwhile.
+    NoRoomForTurns(StreamId),
     /// Data that differs each time has been made again this many times, and a reader lacks some of it once more.
     RemadeTooOften(StreamId, u32),
     /// Some chunks that were only on other engines have been read, or copied here.
@@ -266,7 +268,11 @@ impl Streams {
         let keeps_fetched =
             stream.buffer.has_references() && stream.readers.iter().any(|&it| self.readers[it].keeps_fetched);
         let is_tentative = stream.readers.iter().any(|&it| self.readers[it].is_tentative);
-        if stream.retained || is_tentative || keeps_fetched || stream.may_be_copied(self.now, &self.limits) {
+        // It may have its place from an earlier attempt, and is then about to be sent back.
+        let is_doubtful = |&it: &ReaderId| self.readers[it].check != Check::Good && !self.is_idle(it);
+        let has_doubt = stream.nondeterministic && stream.readers.iter().any(is_doubtful);
+        if stream.retained || is_tentative || has_doubt || keeps_fetched || stream.may_be_copied(self.now, &self.limits)
+        {
             Some(0)
         } else if stream.nondeterministic {
             rereads.min()

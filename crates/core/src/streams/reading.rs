@@ -47,6 +47,7 @@ impl Streams {
             fetched_to: 0,
             read_back_to: 0,
             is_tentative: false,
+            is_new: false,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -73,7 +74,7 @@ impl Streams {
         let reader = &mut self.readers[id];
         let stream = &mut self.streams[reader.stream];
         (reader.pos, reader.pin, reader.barrier) = (pos, pos.offset, pos.offset);
-        (reader.fetched_to, reader.read_back_to) = (0, 0);
+        (reader.fetched_to, reader.read_back_to, reader.is_new) = (0, 0, false);
         reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
         (reader.rolled_back, reader.news_from) = (None, Some(stream.served));
         stream.furthest = stream.furthest.max(pos.offset);
@@ -122,6 +123,17 @@ impl Streams {
     /// The reader's step has gone back.
     pub fn clear_rollback(&mut self, id: ReaderId) {
         self.readers[id].rolled_back = None;
+    }
+
+    /// Says that the reader will seek the start, though its step may have to wait first.
+    pub fn set_new(&mut self, id: ReaderId) {
+        self.readers[id].is_new = self.readers[id].mode == Mode::Unsought;
+    }
+
+    /// Whether a command that went on from the middle for one reader would have to start again for another.
+    pub fn will_be_needed_whole(&self, id: StreamId) -> bool {
+        let is_new = |reader: &Reader| reader.is_new && reader.mode == Mode::Unsought && !reader.abandoned;
+        self.streams[id].remaking >= super::Remaking::Costly && self.counted_readers(id).any(is_new)
     }
 
     pub fn set_tentative(&mut self, id: ReaderId, is_tentative: bool) {

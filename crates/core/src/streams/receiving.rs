@@ -69,6 +69,7 @@ impl Streams {
             |reader: &Reader| stream.nondeterministic && reader.mode == Mode::Stopped && reader.check != Check::Good;
         let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
         let start = claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank()).filter(|_| !is_for_absent_reader);
+        let start = start.map(|pos| if !pos.ended() && self.will_be_needed_whole(id) { Pos::START } else { pos });
         if let Some(start) =
             start.filter(|&start| start != stream.head && stream.buffer.base().is_none() && !stream.is_block())
         {

@@ -1,10 +1,10 @@
 //! Brings a stream's readers and its producer into agreement: checks, rewinds and rollbacks.
 
 use super::buffer::{Found, Part};
+use super::stream::Deposit;
 use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
 use offshoot_graph::Piece;
-use offshoot_graph::{Shape, Type};
 use std::time::Duration;
 
 /// Readers that take turns to fall behind would have a repeatable command run again for each spoolful.
@@ -62,9 +62,10 @@ impl Streams {
         let stream = &self.streams[stream_id];
         let head = stream.head;
         let verdict = |agrees| if agrees { Verdict::Agrees } else { Verdict::Differs };
-        // No digest covers the times of files, so a reader that got this far without this attempt has another's.
-        let has_times = *stream.shape == Shape::Stream(Type::File) && !stopped && pos.rank() > stream.served;
-        if let Some(offset) = stream.fresh_from.filter(|&offset| has_times && pos.is_past(offset)) {
+        // A reader that got this far without this attempt goes back even if the bytes agree. No digest covers the times of
+        // files, and what it skipped would be gone when those behind it asked.
+        let is_of_another = !stopped && pos.rank() > stream.served;
+        if let Some(offset) = stream.fresh_from.filter(|&offset| is_of_another && pos.is_past(offset)) {
             return Verdict::Stale(offset);
         }
         if pos == head || Some(pos) == stream.fixed {
@@ -127,8 +128,14 @@ impl Streams {
     /// Rewinds the producer if a reader wants what the stream no longer holds.
     pub(super) fn remake_missing(&mut self, id: StreamId) {
         let stream = &self.streams[id];
+        // A producer that has more to do shouldn't do that first, only to be sent back for a reader that comes late.
+        let is_under_way = stream.head.offset > 0 && !stream.head.ended();
+        let lacks_start = || matches!(stream.buffer.find(0), Found::Missing) && self.will_be_needed_whole(id);
         let lacking = stream.readers.iter().copied().filter(|&reader| {
             let reader = &self.readers[reader];
+            if reader.is_new && reader.mode == Mode::Unsought {
+                return is_under_way && !reader.abandoned && lacks_start();
+            }
             let hungry = reader.waiting == Waiting::Data;
             let gone = if reader.pos.offset < stream.head.offset {
                 matches!(stream.buffer.find(reader.pos.offset), Found::Missing)
@@ -162,6 +169,9 @@ impl Streams {
             // Making it again may roll back what this reader's own start depends on, and then it would ask once more.
             let stream = &mut self.streams[id];
             (stream.retained, stream.remakes) = (stream.retained || stream.remakes > 0, stream.remakes + 1);
+        }
+        if self.streams[id].deposit == Deposit::Spoiled {
+            self.streams[id].deposit = Deposit::Missed;
         }
         if self.is_inbound(id) { self.refetch(id) } else { self.events.push_back(Event::Missing(id, offset)) }
     }

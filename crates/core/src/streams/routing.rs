@@ -3,6 +3,7 @@
 //! Addresses travel along the tree and data doesn't. An engine that would only pass a stream from one other engine
 //! to another is *bypassed*: it hands on the producer's address in place of its own.
 
+use super::stream::Deposit;
 use super::{Event, Inbound, ReaderId, StreamId, Streams};
 use crate::checkpoints::{End, Ending, Pos};
 use crate::wire::Source;
@@ -45,6 +46,17 @@ impl Streams {
     /// From now on nothing is let go for having been read.
     pub fn keep_whole(&mut self, id: StreamId) {
         self.streams[id].retained = true;
+    }
+
+    /// Keeps the stream for a reader that gives its place to an earlier step. If the spool has already failed it in that,
+    /// the two can neither run together nor take turns.
+    pub fn deposit(&mut self, id: StreamId) {
+        self.keep_whole(id);
+        match self.streams[id].deposit {
+            Deposit::None => self.streams[id].deposit = Deposit::Kept,
+            Deposit::Missed => self.events.push_back(Event::NoRoomForTurns(id)),
+            Deposit::Kept | Deposit::Spoiled => {}
+        }
     }
 
     /// Whether it would go round this engine, if both of its ends were elsewhere.

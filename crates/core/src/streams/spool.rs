@@ -3,6 +3,7 @@
 //! The spool is a cache. A page that is lost, damaged or evicted leaves a gap, and a reader that reaches a gap has
 //! the data made again. Pages that every reader has passed are evicted first.
 
+use super::stream::Deposit;
 use super::{Mode, StreamId, Streams};
 use crate::{Action, Time};
 use offshoot_graph::Piece;
@@ -230,7 +231,11 @@ impl Streams {
             Some((self.pin(id).min(stream.head.offset).checked_sub(oldest)?, id, oldest))
         };
         let Some((_, id, oldest)) = self.streams.keys().filter_map(passed).max() else { return false };
-        self.streams[id].buffer.trim(oldest, &mut self.spool.dropped);
+        let stream = &mut self.streams[id];
+        stream.buffer.trim(oldest, &mut self.spool.dropped);
+        if stream.deposit == Deposit::Kept {
+            stream.deposit = Deposit::Spoiled;
+        }
         self.drop_pages();
         self.account(id);
         true

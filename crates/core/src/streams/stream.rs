@@ -26,6 +26,17 @@ pub(crate) enum Remaking {
     Restarting,
 }
 
+/// What has come of keeping a stream for a reader that had to give up its engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Deposit {
+    None,
+    Kept,
+    /// A full spool has dropped some of it.
+    Spoiled,
+    /// And the reader has asked for that.
+    Missed,
+}
+
 #[derive(Debug)]
 pub(super) struct Stream {
     pub shape: Arc<Shape>,
@@ -52,6 +63,7 @@ pub(super) struct Stream {
     pub has_costly_readers: bool,
     pub remaking: Remaking,
     pub retained: bool,
+    pub deposit: Deposit,
     pub direct: bool,
     /// Whether a step on this engine reads its bytes.
     pub opened: bool,
@@ -135,6 +147,8 @@ pub(super) struct Reader {
     pub read_back_to: u64,
     /// Its consumer may give way to another with no fault, so all that it reads is retained.
     pub is_tentative: bool,
+    /// Its step has no checkpoint and has yet to begin, so it will seek the start.
+    pub is_new: bool,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.
@@ -173,6 +187,7 @@ impl Stream {
             has_costly_readers: false,
             remaking: Remaking::Cheap,
             retained: matches!(*wire.shape, Shape::Block(_)),
+            deposit: Deposit::None,
             direct: true,
             opened: false,
             shared: false,

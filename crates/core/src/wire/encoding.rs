@@ -27,11 +27,6 @@ impl Message {
         }
     }
 
-    /// Whether it says that a queued item has left its sender.
-    pub fn gives_item_back(&self) -> bool {
-        matches!(self.0, Body::ToOwner { news: super::ToOwner::GivenBack, .. })
-    }
-
     /// Whether it is large stream data, which may overtake or fall behind other messages.
     pub fn is_bulk(&self) -> bool {
         self.pieces().iter().map(Piece::size).sum::<usize>() >= BULK_BYTES_MIN

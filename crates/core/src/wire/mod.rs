@@ -527,6 +527,10 @@ pub(crate) enum FromRoot {
     StopCommands,
     /// Let go of idle engines: the run needs their places.
     Shed,
+    /// This child waits for an engine that is starting, so it doesn't stand still.
+    Expectant {
+        engine: EngineId,
+    },
     /// This child holds a place that is needed, so take its output whether or not anything reads it yet.
     Unload {
         engine: EngineId,

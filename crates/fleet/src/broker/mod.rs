@@ -18,7 +18,7 @@ mod timing;
 
 use crate::forecast::SiteId;
 use crate::{Decision, EngineId, Notice, Policy, Want};
-use claims::{Claim, Claims};
+use claims::{Claim, Claims, Standing};
 use clock::Clock;
 use offshoot_graph::Needs;
 use scarcity::Scarcity;
@@ -220,6 +220,14 @@ impl Broker {
             let queue = self.claims.queue(needs);
             !(queue.essential.is_empty() && queue.required.is_empty()) && self.shortage(needs).is_some()
         })
+    }
+
+    /// The engines that wait for a child which is starting, and those above them.
+    pub fn expectant(&self) -> std::collections::BTreeSet<EngineId> {
+        let coming = |needs| self.stock.kinds.get(needs).map_or(0, |kind| kind.unused());
+        let served = self.claims.queued_kinds().flat_map(|it| self.claims.queue(it).order.iter().take(coming(it)));
+        let waiting = served.filter(|it| it.standing < Standing::Optional).map(|it| self.claims[it.claim].want.parent);
+        waiting.flat_map(|parent| self.claims.lineage(parent)).filter_map(|id| self.claims[id].engine).collect()
     }
 
     /// How many wants of each kind have no engine, not even one that is starting.

@@ -15,8 +15,6 @@ pub struct Effort {
     pub starts: BTreeMap<String, u64>,
     pub rejections: BTreeMap<String, u64>,
     pub events: Vec<Event>,
-    /// Whether a pool has taken back an item that it had sent ahead.
-    pub has_recalled: bool,
 }
 
 impl Effort {
@@ -34,14 +32,7 @@ impl Effort {
         let starts = self.events.iter().filter(|event| matches!(event, Event::EngineStarted { .. })).count() as u64;
         let detail = format_args!("{starts} events for {} hand-offs", reference.hand_offs);
         Failure::unless(starts >= reference.hand_offs, Check::Events, "a hand-off has no engine_started", detail)?;
-        let is_thrifty = outcome.bytes_redone == 0 || self.has_taken_back_a_guess();
-        Failure::unless(is_thrifty, Check::Waste, "bytes were redone without a fault", outcome)
-    }
-
-    /// Whether a step that was sent to an engine ahead of its time was taken back. Its built-ins may have begun there.
-    fn has_taken_back_a_guess(&self) -> bool {
-        let is_put_off = |event: &Event| matches!(event, Event::EngineRequested { attempt: 2.., .. });
-        self.has_recalled || self.events.iter().any(is_put_off)
+        Failure::unless(outcome.bytes_redone == 0, Check::Waste, "bytes were redone without a fault", outcome)
     }
 
     /// Whether any command took back what it had printed.

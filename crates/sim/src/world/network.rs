@@ -78,7 +78,6 @@ impl Network {
 
 impl World<'_> {
     pub(super) fn send(&mut self, from: EngineId, to: EngineId, mut message: Message) {
-        self.effort.has_recalled |= message.gives_item_back();
         let (timing, has_data) = (&self.scenario.timing, message.pieces_mut().is_some_and(|pieces| !pieces.is_empty()));
         let bulk = message.is_bulk() || (timing.overtaking && has_data && self.dice.percent(70));
         let mut time = self.soon(if bulk { timing.bulk } else { timing.control });

@@ -132,6 +132,11 @@ impl<'a> Scene<'a> {
         self.world.history.get(command).map_or(0, Vec::len)
     }
 
+    /// The most that any command has started under the latest root.
+    pub fn most_starts_since_resume(&self) -> u64 {
+        self.world.effort.starts.values().copied().max().unwrap_or(0)
+    }
+
     /// How many attempts at the command are running.
     pub fn running(&self, command: &str) -> usize {
         self.attempts_at(command).len()

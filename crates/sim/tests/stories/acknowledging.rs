@@ -72,3 +72,19 @@ fn nothing_is_acknowledged_that_could_not_go_on_without_a_value_that_is_lost() {
         run.finish();
     });
 }
+
+#[test]
+fn a_cut_leaves_out_a_sink_that_has_gone_on_without_it() {
+    story(
+        r#"
+        let log = exec(["log", "prelude=2", "differs_from=0", "same_length=1"]) | chunks(9) | each(file => file.data)
+        log | write("first")
+        exec(["build", "prelude=300", "differs_from=0", "works_ms=2000"]) | chunks(400) | each(part => {
+            let saved = try { log | append("log") on pool(size: 1) }
+            concat(part.data, "{saved.value ?? 0}" | bytes()) | write("both") on pool(size: 1)
+            part.data | write("part")
+        } on engine())
+        "#,
+    )
+    .weathers(&[], 30);
+}

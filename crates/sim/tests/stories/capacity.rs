@@ -1,7 +1,9 @@
 //! A run finishes on as many engines as its hand-offs are deep.
 
 use crate::story;
+use offshoot_core::Event;
 use offshoot_sim::Hazard;
+use std::time::Duration;
 
 /// Random pipelines, joins, fans and nests, whose streams are larger than any window.
 struct Writer {
@@ -103,4 +105,49 @@ fn a_step_that_is_put_off_for_a_command_finds_its_input_when_it_returns() {
     )
     .with(|it| it.weather.capacity = Some(1))
     .weathers(&[Hazard::RootCrash], 40);
+}
+
+#[test]
+fn steps_that_can_neither_run_together_nor_take_turns_end_the_run() {
+    story(
+        r#"
+        let data = random_bytes(400) on engine()
+        let thrice = data | exec(["thrice", "differs_from=0"], pipes: (p: data, q: data)) on engine()
+        thrice | write("data")
+    "#,
+    )
+    .with(|it| {
+        (it.weather.capacity, it.weather.deadline) = (Some(1), Some(Duration::from_secs(100)));
+        (it.settings.limits.buffer_bytes, it.weather.disk_full_percent) = (16, 40);
+    })
+    .tell(|run| {
+        run.until(|run| !run.outcomes().is_empty() || run.starts("thrice") > 4);
+        assert!(run.starts("thrice") <= 4);
+    });
+}
+
+#[test]
+fn an_item_that_waits_for_a_slow_start_keeps_its_slot() {
+    story(
+        r#"
+        range(2) | each(n => {
+            let gate = exec(["gate{n}"], repeatable: true)
+            if gate.status == 0 {
+                {
+                    let own = exec(["own{n}"], repeatable: true)
+                    if own.status == 0 { random_bytes(9) on engine(cpus: n + 2) } else { random_bytes(0) }
+                } on pool(size: 1)
+            } else { random_bytes(0) }
+        }, width: 2) | write("data")
+        "#,
+    )
+    .with(|it| (it.settings.lease, it.timing.boot) = (Duration::from_secs(2), Duration::from_secs(100)))
+    .tell(|run| {
+        run.keep_running("gate0");
+        run.until(|run| run.starts("own1") == 1);
+        run.let_exit("gate0");
+        run.finish();
+
+        assert!(!run.events().iter().any(|event| matches!(event, Event::SubgraphMoved { .. })));
+    });
 }

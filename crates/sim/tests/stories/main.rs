@@ -9,6 +9,7 @@ mod engines;
 mod moving;
 mod queueing;
 mod repeating;
+mod resuming;
 mod retrying;
 mod room;
 mod searching;

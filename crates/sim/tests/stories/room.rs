@@ -76,3 +76,24 @@ fn small_pieces_that_a_lagging_reader_has_passed_are_let_go() {
         })
         .weathers(&[Hazard::HandOff], 60);
 }
+
+#[test]
+fn an_item_does_not_wait_for_memory_behind_one_of_a_later_each() {
+    story(
+        r#"
+        treatment stage(data: Stream<Byte>, at: String, size: Int) -> Stream<Byte> {
+            data | chunks(size) | each(part => {
+                part.data | exec(["{at}{part.path}", "differs_from=0", "same_length=1"], pipes: (p: part.data, q: part.data), cache: true)
+            }, width: 2) on engine()
+        }
+        ---
+        let first = random_bytes(600) | stage("a", 200) | stage("b", 5000)
+        first | write("data")
+        "#,
+    )
+    .with(|it| (it.settings.limits.work_bytes, it.settings.limits.buffer_bytes) = (1024, 64))
+    .tell(|run| {
+        run.until(|run| !run.outcomes().is_empty());
+        assert!(run.now() < Duration::from_secs(1), "{:?}", run.now());
+    });
+}

@@ -1,15 +1,17 @@
 //! A sink stages in one place, whichever attempt it is, and never below what is acknowledged.
 
 use crate::story;
+use offshoot_core::Status;
 use offshoot_sim::{Hazard, Story};
 use std::time::Duration;
 
-/// Each item gives a few bytes at once, and its command's output when its gate has exited. The second is so long that
-/// `xor` thins out its mark between the two. If that item is lost, `xor` goes back into the first, and so does the sink.
+/// Each item gives a few bytes at once, and its command's output when its gate has exited. The second has so many
+/// items of its own that `xor` thins out its mark between the two. If that item is lost, `xor` goes back into the first, and so does the sink.
 const ITEMS: &str = r#"
     range(2) | each(n => {
         let gate = exec(["gate{n}"], repeatable: true)
-        concat(random_bytes(300), exec(["item{n}", "prelude={100 + n * 30000}", "differs_from=0"], after: [gate]))
+        let output = exec(["item{n}", "prelude={100 + n * 30000}", "differs_from=0"], after: [gate])
+        concat(random_bytes(300), output | chunks(200) | each(part => part.data))
     })
 "#;
 
@@ -32,6 +34,22 @@ fn a_retraction_that_reaches_below_what_is_acknowledged_takes_nothing_back() {
 
         run.lose("item1");
         run.finish();
+    });
+}
+
+#[test]
+fn losing_a_long_item_takes_its_readers_back_no_further_than_its_start() {
+    let items = ITEMS.replace(" | chunks(200) | each(part => part.data)", "");
+    let beside = r#"exec(["deploy", "once=1"], once: true)"#;
+    marking_often(&format!(r#"{beside}; {items} | xor(1) on engine() | write("data")"#)).tell(|run| {
+        ["deploy", "gate1", "item1"].into_iter().for_each(|command| run.keep_running(command));
+        run.until(|run| run.acknowledged("data") > 0);
+        run.let_exit("gate1");
+        run.until(|run| run.staged("data") > 30_700);
+        run.lose("item1");
+        run.finish();
+
+        assert_eq!(run.outcomes()[0].status, Status::Succeeded);
     });
 }
 

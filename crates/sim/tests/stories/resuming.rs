@@ -1,0 +1,43 @@
+//! After a `resume`, a command starts once, however late its readers say where they are.
+
+use crate::story;
+
+fn assert_starts_once(program: &str) {
+    story(program).at_every_step(|run| {
+        run.kill(run.root());
+        run.finish();
+        assert!(run.most_starts_since_resume() <= 1);
+    });
+}
+
+#[test]
+fn a_reader_goes_back_to_before_where_an_item_begins_to_differ() {
+    assert_starts_once(
+        r#"
+        range(1) | each(n => concat(random_bytes(150), exec(["item", "prelude=200", "differs_from=0", "works_ms=300"])))
+            on engine() | lines() | unlines() | write("data")
+        "#,
+    );
+}
+
+#[test]
+fn a_reader_that_waits_for_a_value_is_thought_of_from_the_start() {
+    assert_starts_once(
+        r#"
+        let output = exec(["build", "prelude=300", "works_ms=300"], repeatable: true) on engine()
+        let size = output | append("log")
+        output | xor(size % 32) | write("data")
+        "#,
+    );
+}
+
+#[test]
+fn a_command_that_runs_again_for_one_output_keeps_the_other() {
+    assert_starts_once(
+        r#"
+        let build = exec(["build", "prelude=100"], repeatable: true)
+        let size = build.stderr | exec(["slow", "works_ms=300"]) | write("log")
+        build.stdout | xor(1) | exec(["test"], after: [size]) | write("data")
+        "#,
+    );
+}
