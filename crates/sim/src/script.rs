@@ -2,6 +2,7 @@
 
 use crate::dice::{DIGEST_START, digest};
 use bytes::Bytes;
+use offshoot_graph::file::digested_part;
 use offshoot_graph::{CommandSpec, FileHeader, Piece};
 
 /// The most that an unrepeatable command prints after its input has ended.
@@ -103,7 +104,12 @@ impl Process {
     }
 
     pub fn read(&mut self, piece: &Piece) {
-        let (Piece::Data(data) | Piece::FileStart(data)) = piece else { return };
+        let data: &[u8] = match piece {
+            Piece::Data(data) => data,
+            // Its notes may differ between attempts.
+            Piece::FileStart(header) => digested_part(header),
+            Piece::FileEnd => return,
+        };
         let wanted = self.script.head.map_or(u64::MAX, |head| head - self.input_bytes);
         let data = &data[..wanted.min(data.len() as u64) as usize];
         self.input_bytes += data.len() as u64;
