@@ -19,7 +19,7 @@ pub struct Needs {
     pub image: Option<String>,
 }
 
-/// [`Needs`] before it is evaluated.
+/// [`Needs`] before it is evaluated. But for `tags`, each may give an optional value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NeedsExpr {
     pub tags: Option<Expr>,
@@ -43,8 +43,12 @@ impl Needs {
 impl NeedsExpr {
     pub fn evaluate(&self, eval: impl Fn(&Expr) -> Result<Value, EvalError>) -> Result<Needs, EvalError> {
         let value = |expr: &Option<Expr>| expr.as_ref().map(&eval).transpose();
-        let text = |expr| Ok(value(expr)?.as_ref().map(Value::to_text));
-        let amount = |what, expr| value(expr)?.map(|amount| amount.at_least(0, what)).transpose();
+        let single = |expr| match value(expr)? {
+            Some(Value::List(optional)) => Ok(optional.first().cloned()),
+            plain => Ok(plain),
+        };
+        let text = |expr| Ok(single(expr)?.as_ref().map(Value::to_text));
+        let amount = |what, expr| single(expr)?.map(|amount| amount.at_least(0, what)).transpose();
         let mut tags: Vec<String> = value(&self.tags)?.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
         tags.sort();
         tags.dedup();

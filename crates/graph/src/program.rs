@@ -91,6 +91,13 @@ pub struct Node {
     pub outputs: Vec<WireId>,
 }
 
+impl Node {
+    /// The output of a linked `each` that its own items read parts of, whether or not any step reads it.
+    pub fn output_for_items(&self) -> Option<WireId> {
+        matches!(self.op, Op::Each { is_linked: true, .. }).then(|| self.outputs[0])
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     /// Gives `args[0]` as a block.
@@ -116,6 +123,9 @@ pub enum Op {
         /// If it stops with its readers: what becomes of a failure in an item that one needs. The failures are then its
         /// last output, and its body's.
         stop_early: Option<OnFailure>,
+        /// Whether items wait for one another. Each is then a record whose first field has the numbers of earlier items.
+        /// It starts once their first outputs, which are files, have ended, and its body's first input is those, joined.
+        is_linked: bool,
     },
 }
 
@@ -131,5 +141,8 @@ pub enum Place {
         needs: Box<NeedsExpr>,
         size: Expr,
         slots: Expr,
+        /// For a pool with a name: a variable that is passed on unchanged from the `values` of the graph that declares it,
+        /// and never into a hand-off. Its value tells the declarations of a program apart.
+        named: Option<Expr>,
     },
 }

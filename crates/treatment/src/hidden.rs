@@ -38,6 +38,7 @@ hidden! {
     MissingRead "_missing_read"
     MissingReadFiles "_missing_read_files"
     Narrow "_narrow"
+    Order "_order"
     Ranges "_ranges"
     Recover "_recover"
     Refile "_refile"

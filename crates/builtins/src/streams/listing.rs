@@ -34,7 +34,11 @@ pub const ITEMS: Entry = Entry {
     },
 };
 
-fn fill<'a>(mut items: impl Iterator<Item = View<'a>>, to: Encoding, out: &mut Output) -> Result<u64, Fault> {
+pub(super) fn fill<'a>(
+    mut items: impl Iterator<Item = View<'a>>,
+    to: Encoding,
+    out: &mut Output,
+) -> Result<u64, Fault> {
     let (mut batch, mut count) = (Vec::new(), 0);
     while batch.len() < room(out)
         && let Some(item) = items.next()

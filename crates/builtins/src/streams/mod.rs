@@ -4,6 +4,7 @@ mod batches;
 mod concat;
 mod listing;
 mod mapping;
+mod order;
 mod reduce;
 mod window;
 mod zip;
@@ -26,6 +27,7 @@ pub(crate) const ALL: &[crate::Entry] = &[
     reduce::FOLD,
     listing::ITEMS,
     listing::RANGE,
+    order::ORDER,
     window::SKIP,
     window::TAKE,
     zip::ZIP,

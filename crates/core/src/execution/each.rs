@@ -4,8 +4,10 @@
 //! that wait only for a slow reader downstream are held back. The node checkpoints between items and puts a barrier in
 //! its outputs there, so that redoing one item takes nothing downstream further back.
 
+mod gathering;
 mod joining;
 mod lingering;
+mod linking;
 mod settling;
 mod splitting;
 mod stopping;
@@ -72,6 +74,8 @@ pub(crate) struct Each {
     /// With `stop_early`: whether a reader needs the head item, and how that has failed.
     head_is_needed: bool,
     head_failure: Option<Failure>,
+    /// If its items wait for one another.
+    links: Option<Box<linking::Links>>,
 }
 
 impl Each {
@@ -90,7 +94,9 @@ fn head_of(checkpoint: &Checkpoint) -> u64 {
 struct Item {
     /// Where it begins in the stream of items.
     start: Pos,
-    frame: FrameId,
+    /// Only a linked item may have none.
+    frame: Option<FrameId>,
+    /// Its file, or the results of the items that it names.
     body: Option<StreamId>,
     /// If it is a parcel: how many of its files have ended, with the one that stands for it, and how many follow that.
     parcel: Option<(u64, u64)>,
@@ -157,11 +163,13 @@ impl Execution {
             cut_short: false,
             head_is_needed: false,
             head_failure: None,
+            links: node.step().node.output_for_items().map(|_| Box::default()),
         }));
         self.run_each(id);
     }
 
     pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
+        each.links.into_iter().for_each(|links| self.drop_links(*links));
         // The last first, or a queued item would get the turn of the one before it.
         let items = each.lingering.into_iter().map(|joined| joined.item).chain(each.items);
         items.rev().for_each(|item| self.drop_item(id, item));
@@ -169,7 +177,7 @@ impl Execution {
     }
 
     fn drop_item(&mut self, id: NodeId, item: Item) {
-        self.drop_frame(item.frame, Producer::Node(id));
+        item.frame.into_iter().for_each(|frame| self.drop_frame(frame, Producer::Node(id)));
         for join in item.joins {
             let stream = self.streams.stream_of(join.reader);
             self.remove_reader(join.reader);
@@ -179,6 +187,10 @@ impl Execution {
     }
 
     pub(super) fn run_each(&mut self, id: NodeId) {
+        if self.is_linked(id) {
+            self.split_items(id);
+            self.run_links(id);
+        }
         if self.each(id).ended_until.is_some() {
             return self.finish_each(id);
         }
@@ -219,6 +231,11 @@ impl Execution {
         let item = &mut each.items[(number - each.head) as usize];
         each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
         item.done = done;
+        if each.links.is_some() {
+            self.note_linked_item_done(id, number);
+        }
+        let each = self.each(id);
+        let item = &each.items[(number - each.head) as usize];
         // What a finished item read needn't be kept any longer.
         let body = item.body.filter(|_| !runs_once && each.rereads == 0);
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
@@ -236,7 +253,7 @@ impl Execution {
         let done = each.items.range((from - each.head) as usize..).take_while(|item| item.done.is_some());
         let front = from + done.count() as u64;
         each.front = front;
-        if front != before {
+        if front != before && each.links.is_none() {
             self.set_eager(id, before, before > front);
             self.set_eager(id, front, false);
         }
@@ -252,6 +269,9 @@ impl Execution {
 
     /// Passes on to the items that more of what they rest on is settled.
     pub(super) fn follow_settled_items(&mut self, id: NodeId) {
+        if self.is_linked(id) {
+            return self.follow_settled_links(id);
+        }
         self.checkpoint_each(id);
         let read = self.streams.pos(self.items_reader(id));
         let each = self.each(id);
@@ -262,7 +282,7 @@ impl Execution {
             if let Some(body) = body.filter(|_| self.streams.is_settled_at(self.items_reader(id), end)) {
                 self.streams.settle_so_far(body);
             }
-            if self.frames[frame].plan.rests_on_premises() {
+            if let Some(frame) = frame.filter(|&frame| self.frames[frame].plan.rests_on_premises()) {
                 self.follow_premises(frame);
             }
         }
@@ -287,7 +307,7 @@ impl Execution {
     /// If no more items will start, how many are running.
     pub(super) fn last_items(&self, id: NodeId) -> Option<u64> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        each.exhausted.then_some(each.running)
+        (each.exhausted && each.links.as_ref().is_none_or(|links| links.unstarted == 0)).then_some(each.running)
     }
 
     /// Where the head item begins in the stream of items.
@@ -303,6 +323,7 @@ impl Execution {
         let is_outer_settled = node.inputs()[1..].iter().all(|&witness| self.streams.is_settled(witness));
         if each.checkpointed == each.head
             || each.stopping
+            || each.links.is_some()
             || !is_outer_settled
             || !each.sinks.is_empty()
             || each.has_failed()
@@ -344,7 +365,7 @@ impl Execution {
         let State::Each(each) = &self.nodes[id].state else { return false };
         let read = self.streams.pos(self.items_reader(id)).with_end(End::NotYet);
         let joined_cut = each.cut_short && each.items.is_empty();
-        !joined_cut && !each.items.front().map_or(read, |item| item.start).is_past(offset)
+        each.links.is_none() && !joined_cut && !each.items.front().map_or(read, |item| item.start).is_past(offset)
     }
 
     /// Starts again the items that were read from `offset` on.

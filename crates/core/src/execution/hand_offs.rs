@@ -1,6 +1,7 @@
 //! A scope that runs on another engine: shipping it, telling it where its inputs are, and hearing from it.
 
 use super::agenda::Errand;
+use super::named_pools::pool_name;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::EngineId;
@@ -24,6 +25,7 @@ impl Execution {
         self.unplace(id);
         let subgraph = self.subgraph(id);
         let hand_off = self.placement.hand_off(subgraph, home);
+        self.await_pooled_inputs(id, hand_off);
         self.attach(id, hand_off);
     }
 
@@ -40,6 +42,8 @@ impl Execution {
             items: self.item_numbers(id),
             runs_once: self.nodes[id].step().contents.has(Contents::ONCE),
             runs_commands: self.nodes[id].step().contents.has(Contents::COMMAND),
+            step: (body, self.frames[self.nodes[id].frame].depth),
+            supply: self.supply_of(id),
             may_queue: self.may_queue(id),
             may_overlap: self.may_overlap(id),
             nests: self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF)),
@@ -194,7 +198,8 @@ impl Execution {
                 }
                 _ => {}
             },
-            Producer::Item(..) => unreachable!("an item's body is made here"),
+            // A linked item's frame has been dropped since.
+            Producer::Item(..) => {}
         }
     }
 
@@ -269,6 +274,8 @@ impl Execution {
             let placeable = matches!(&step.op, Op::Scope { place, .. } if *place != Place::Root)
                 // Only its commands leave, since only they take what it asks for with them.
                 && (matches!(step.op, Op::Scope { place: Place::Deferred, .. }) || self.deferring(id).is_none());
+            // A pool's users stay with it.
+            let placeable = placeable && (pool_name(step).is_some() || !node.step().contents.has(Contents::POOLED));
             let running = matches!(node.state, State::Scope(_)) && !node.done;
             placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
         });
@@ -287,13 +294,14 @@ impl Execution {
     pub(super) fn pool_for(&mut self, id: NodeId, needs: Needs, size: usize, slots: usize) -> PoolId {
         let node = &self.nodes[id];
         let (mut tenure, mut width, mut last_items) = (Tenure::Item, 1_usize, None);
-        let mut steps = vec![node.index];
+        let (mut steps, has_missed, mut foreseen) = (vec![node.index], node.step().contents.has(Contents::DEFERS), 0);
         for frame in self.ancestry(node.frame) {
             if let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent {
                 steps.push(self.nodes[node].index);
             }
             match &self.frames[frame].parent {
-                &Parent::Item { node, .. } => {
+                &Parent::Item { node, number, .. } => {
+                    foreseen = foreseen.max(self.items_foreseen(node, number, has_missed, size));
                     tenure = Tenure::Each { each: pool_owner(node), innermost: tenure == Tenure::Item };
                     (width, last_items) = (width.saturating_mul(self.width_of(node) as usize), self.last_items(node));
                 }
@@ -301,12 +309,17 @@ impl Execution {
                 _ => {}
             }
         }
-        let step = (self.frames[self.frames[node.frame].top].plan_id, steps);
+        let mut step = (self.frames[self.frames[node.frame].top].plan_id, steps);
+        if let Some(name) = pool_name(&node.step().node) {
+            (tenure, step, width, last_items) =
+                (self.declaration(node.frame, name), Default::default(), usize::MAX, None);
+            foreseen = if has_missed { foreseen } else { size };
+        }
         let item =
             self.item_with_all_commands_in(id).filter(|_| matches!(tenure, Tenure::Each { innermost: true, .. }));
         item.into_iter().for_each(|(each, number)| self.note_item_in_pool(each, number));
         let keeps_width = item.is_some();
-        self.placement.pool_for(PoolUse { step, tenure, needs, size, slots, width, keeps_width, last_items })
+        self.placement.pool_for(PoolUse { step, tenure, needs, size, slots, width, foreseen, keeps_width, last_items })
     }
 
     /// Tells the pools of an `each` whether more items may come.

@@ -24,6 +24,7 @@ mod guests;
 mod hand_offs;
 mod live;
 mod memory;
+mod named_pools;
 mod names;
 mod node;
 mod queueing;
@@ -86,7 +87,8 @@ enum Producer {
     Node(NodeId),
     /// An input of a graph that was handed to this engine.
     Port(FrameId, u32),
-    /// The body of a file that is this item of an `each`.
+    /// The body of a file that is this item of an `each`. Of a linked item: its first input, or an output while it has
+    /// no frame.
     Item(NodeId, u64),
 }
 
@@ -124,6 +126,8 @@ pub(crate) struct Execution {
     /// A reader that only keeps data has none.
     consumers: SecondaryMap<ReaderId, Consumer>,
     hand_offs: SecondaryMap<HandOffId, NodeId>,
+    /// The hand-offs in named pools that read each stream which may come from such a pool.
+    pooled_readers: BTreeMap<StreamId, BTreeSet<HandOffId>>,
     guests: SecondaryMap<GuestId, FrameId>,
     /// The guests that have each lane's turn or wait for it, in order.
     lanes: BTreeMap<u64, Vec<FrameId>>,
@@ -181,6 +185,7 @@ impl Execution {
             producers: SecondaryMap::new(),
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),
+            pooled_readers: BTreeMap::new(),
             guests: SecondaryMap::new(),
             lanes: BTreeMap::new(),
             commands: BTreeMap::new(),

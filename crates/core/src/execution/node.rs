@@ -158,6 +158,7 @@ impl Execution {
     pub(super) fn remove_node(&mut self, id: NodeId) {
         self.halt(id);
         self.release_pools(id);
+        self.release_named_pools(id);
         if self.nodes[id].is_sink() {
             self.on_sink_dropped(id);
         }
@@ -455,6 +456,7 @@ impl Execution {
         // An `each` may be staying for its last items only because this still ran.
         let step_ran_commands = step.contents.has(Contents::COMMAND);
         self.review_shares(id);
+        self.release_named_pools(id);
         self.frames[frame].unfinished -= 1;
         if self.frames[frame].unfinished == 0 {
             self.review(frame);

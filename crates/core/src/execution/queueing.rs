@@ -24,8 +24,11 @@ impl Execution {
                 Parent::Scope { node, branch: None } if is_alone => id = node,
                 // A sink that shows its bytes as they come would show that items overlap.
                 Parent::Item { node, number, .. } if is_alone && holds(&frame.plan, Contents::LIVE_SINK) == 0 => {
-                    return matches!(self.nodes[node].step().node.op, Op::Each { stop_early: None, .. })
-                        .then_some((node, number));
+                    return matches!(
+                        self.nodes[node].step().node.op,
+                        Op::Each { stop_early: None, is_linked: false, .. }
+                    )
+                    .then_some((node, number));
                 }
                 _ => return None,
             }

@@ -49,6 +49,7 @@ impl Execution {
                 Task::Node(node) => self.run_node(node),
                 Task::Stream(stream) => {
                     self.streams.serve(stream);
+                    self.follow_pooled_input(stream);
                     if let Some(&Producer::Port(guest, _)) = self.producers.get(stream) {
                         self.follow_input(guest, stream);
                     }
@@ -120,6 +121,9 @@ impl Execution {
             Fetched => self.wake_lingering(),
             Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),
             Readable(reader) | Checked(reader) | RolledBack(reader) | Delivering(reader) => {
+                if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {
+                    self.stir_link(node, reader);
+                }
                 match (event, self.consumers.get(reader)) {
                     (Readable(_), Some(&Consumer::Node(node))) => self.wake(node),
                     (Checked(_), Some(&Consumer::Node(node))) => self.follow_settled(node),
@@ -149,6 +153,7 @@ impl Execution {
             }
             Missing(stream, offset) => match self.producers[stream] {
                 Producer::Node(node) => self.rewind_node(node, stream, offset),
+                Producer::Item(node, number) if self.is_linked(node) => self.remake_for_link(node, number, stream),
                 Producer::Item(node, number) => self.reread_item(node, number),
                 Producer::Port(..) => unreachable!("a port is inbound"),
             },

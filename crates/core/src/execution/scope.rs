@@ -55,6 +55,10 @@ impl Execution {
             Place::Deferred => {
                 self.deferring(id).map_or(Ok(None), |outer| self.home_of(outer, &self.evaluator(outer)))?
             }
+            // Only a miss counts as one of its pool's items.
+            Place::Pool { needs, .. } if self.nodes[id].step().contents.has(Contents::DEFERS) && !self.single => {
+                values.needs(needs).map(|_| None)?
+            }
             _ => self.home_of(id, values)?.filter(|_| !self.nodes[id].step().contents.has(Contents::DEFERS)),
         };
         let Some(home) = home else {
@@ -73,7 +77,7 @@ impl Execution {
         Ok(match &plan.steps[self.nodes[id].index].node.op {
             _ if self.single => None,
             Op::Scope { place: Place::Engine(needs), .. } => Some(Home::Engine(values.needs(needs)?)),
-            Op::Scope { place: Place::Pool { needs, size, slots }, .. } => {
+            Op::Scope { place: Place::Pool { needs, size, slots, .. }, .. } => {
                 let (size, slots) = (values.at_least(1, "size", size)?, values.at_least(1, "slots", slots)?);
                 Some(Home::Pool(self.pool_for(id, values.needs(needs)?, size as usize, slots as usize)))
             }
@@ -100,6 +104,7 @@ impl Execution {
     pub(super) fn halt_scope(&mut self, id: NodeId, scope: Scope) {
         if let Some(hand_off) = scope.hand_off {
             self.hand_offs.remove(hand_off);
+            self.forget_pooled_inputs(id, hand_off);
             self.placement.withdraw(hand_off);
         }
         self.leave_site(id, scope.site);

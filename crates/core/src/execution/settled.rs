@@ -20,12 +20,11 @@ impl Execution {
             Parent::Run(_) => Premises::SETTLED,
             Parent::Guest(guest) => guest.premises,
             &Parent::Scope { node, .. } => self.inner_premises(node),
-            &Parent::Item { node, read, .. } => {
+            &Parent::Item { node, number, read, .. } => {
                 let premises = self.inner_premises(node);
-                Premises {
-                    settled: premises.settled && self.streams.is_settled_at(self.items_reader(node), read),
-                    ..premises
-                }
+                let is_settled = self.streams.is_settled_at(self.items_reader(node), read)
+                    && self.follows_settled_results(node, number);
+                Premises { settled: premises.settled && is_settled, ..premises }
             }
         };
         Premises { settled: premises.settled || !frame.plan.blanket, ..premises }
@@ -88,7 +87,9 @@ impl Execution {
     /// More of a stream is settled.
     pub(super) fn on_settled(&mut self, stream: StreamId) {
         for reader in self.streams.readers_of(stream) {
-            if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {
+            if let Some(&Consumer::Node(node)) = self.consumers.get(reader)
+                && !self.stir_link(node, reader)
+            {
                 self.follow_settled(node);
             }
         }

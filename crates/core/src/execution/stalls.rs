@@ -50,6 +50,7 @@ impl Execution {
             State::Scope(ref scope) => scope.hand_off.is_some_and(|id| self.placement.is_in_full_pool(id)),
             // Its items may wait for their sinks' results, and so for the end of this very input.
             State::Each(ref each) if self.plans[&each.body].has_gates && !self.streams.is_settled(reader) => true,
+            State::Each(_) if self.reads_for_later_item(id, reader) => true,
             State::Each(_) => {
                 node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.stream_of(outer)))
             }

@@ -20,6 +20,9 @@ pub(crate) struct Subgraph {
     /// Whether it holds a `once` command, which a restart must not cut short.
     pub runs_once: bool,
     pub runs_commands: bool,
+    /// What the items of one step have in common: its plan and its depth.
+    pub step: (PlanId, u32),
+    pub supply: super::Supply,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
     /// Whether an attempt may start before the last has certainly stopped.
@@ -78,6 +81,8 @@ pub(super) struct HandOff {
     pub goes_alone: bool,
     pub turn_at: Time,
     pub has_straggled: bool,
+    /// In a named pool: whether an input that it was started on is being made again.
+    pub has_lost_input: bool,
     losses: u32,
 }
 
@@ -108,6 +113,7 @@ impl Placement {
             goes_alone: false,
             turn_at: self.now,
             has_straggled: false,
+            has_lost_input: false,
             losses: 0,
         })
     }

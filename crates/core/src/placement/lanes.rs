@@ -161,14 +161,22 @@ impl Placement {
     fn lane_for(&self, pool: &Pool, id: HandOffId) -> Option<(EngineId, u64)> {
         let items_of = |id: HandOffId| &self.hand_offs[id].subgraph.items;
         let hand_off = &self.hand_offs[id];
-        if pool.is_mixed || !self.shares_lane(id) || !hand_off.subgraph.may_queue || !hand_off.failed_on.is_empty() {
+        if pool.is_mixed
+            || self.is_early(id)
+            || !self.shares_lane(id)
+            || !hand_off.subgraph.may_queue
+            || !hand_off.failed_on.is_empty()
+        {
             return None;
         }
         let members = pool.staying().filter(|(_, member)| !pool.takes_no_items(member));
         let lanes = members.flat_map(|(&engine, member)| member.lanes.iter().map(move |lane| (engine, lane)));
         let open = lanes.filter(|(_, (_, lane))| {
             let last = lane[lane.len() - 1];
-            lane.len() <= pool.depth() && self.shares_lane(last) && items_of(last) < items_of(id)
+            lane.len() <= pool.depth()
+                && self.shares_lane(last)
+                && !self.is_early(last)
+                && items_of(last) < items_of(id)
         });
         open.min_by_key(|(_, (_, lane))| (lane.len(), items_of(lane[0]))).map(|(engine, (&number, _))| (engine, number))
     }

@@ -33,6 +33,7 @@ impl Placement {
     /// `busy` says whether this engine has itself made progress since the last beat.
     pub fn beat(&mut self, busy: bool) {
         self.next_beat = self.now + self.lease_length / ASKS_A_LEASE;
+        self.relieve_still_pools();
         self.preempt_pools();
         let working = self.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
             child.working = false;

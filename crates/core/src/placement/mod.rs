@@ -5,6 +5,7 @@
 //! a subgraph off is its *owner*, and the one that runs it is its *delegate*: a child or, for sources and sinks, the
 //! root. To its owner the subgraph is a *hand-off*, and to its delegate a *guest*. Each *attempt* at it has a number.
 
+mod admission;
 mod guests;
 mod hand_offs;
 mod holders;
@@ -16,6 +17,7 @@ mod pools;
 mod stragglers;
 mod validation;
 
+pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};
 pub(crate) use pools::{PoolUse, Tenure};
 

@@ -1,4 +1,4 @@
-//! Pools: engines that the items of an `each` share.
+//! Pools: engines that the items of an `each` share, or all the steps that are given its name.
 
 use super::hand_offs::HandOff;
 use super::{Event, HandOffId, Home, Placement, PoolId, Purpose, Subgraph};
@@ -24,6 +24,8 @@ pub(crate) enum Tenure {
     Each { each: u64, innermost: bool },
     /// Its `each` is on another engine, which gave this one a single item.
     Item,
+    /// Until the steps that can use it have finished. It is this variable of a frame here.
+    Named { frame: u64, variable: u32 },
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +67,8 @@ pub(crate) struct PoolUse {
     pub slots: usize,
     /// The most items that run at once.
     pub width: usize,
+    /// How many more items are expected.
+    pub foreseen: usize,
     /// Whether all the commands of its `each` are here, so that the pool can keep them to `width` in its place.
     pub keeps_width: bool,
     /// If its `each` will start no more items, how many are running.
@@ -77,6 +81,8 @@ pub(super) struct Pool {
     pub members: BTreeMap<EngineId, Member>,
     /// By their item numbers, so the most urgent is first.
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
+    /// Those that wait for their inputs first. See [`super::admission`].
+    pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     pub wants: Vec<Request>,
     /// Whether its items have had different needs. Each still gets an engine of just its kind.
     pub is_mixed: bool,
@@ -143,16 +149,16 @@ impl Placement {
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             return id;
         }
-        let (members, waiting, wants, is_mixed, placed_at, turn_length, record, is_due, bad_members) =
-            Default::default();
+        let (members, waiting, wants, is_mixed, turn_length, record, is_due, bad_members) = Default::default();
         self.pools.insert(Pool {
             usage,
             members,
             waiting,
+            early: BTreeSet::new(),
             wants,
             is_mixed,
             items: 1,
-            placed_at,
+            placed_at: self.now,
             turn_length,
             record,
             is_due,
@@ -197,7 +203,7 @@ impl Placement {
 
     /// Whether the hand-off is in a pool where it would wait for other items, and not for an engine.
     pub fn is_in_full_pool(&self, id: HandOffId) -> bool {
-        matches!(self.hand_offs[id].home, Home::Pool(pool) if self.is_pool_full(pool))
+        matches!(self.hand_offs[id].home, Home::Pool(pool) if self.is_pool_full(pool) || self.is_early(id))
     }
 
     fn is_pool_full(&self, id: PoolId) -> bool {
@@ -252,13 +258,15 @@ impl Placement {
 
     pub(super) fn wait_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
         let items = self.hand_offs[hand_off].subgraph.items.clone();
-        self.pools[id].waiting.insert((items, hand_off));
+        let (is_early, pool) = (self.is_early(hand_off), &mut self.pools[id]);
+        if is_early { &mut pool.early } else { &mut pool.waiting }.insert((items, hand_off));
         self.review_pool(id);
     }
 
     pub(super) fn stop_waiting_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
-        let items = self.hand_offs[hand_off].subgraph.items.clone();
-        self.pools[id].waiting.remove(&(items, hand_off));
+        let entry = (self.hand_offs[hand_off].subgraph.items.clone(), hand_off);
+        self.pools[id].waiting.remove(&entry);
+        self.pools[id].early.remove(&entry);
         self.review_pool(id);
     }
 
@@ -313,6 +321,7 @@ impl Placement {
             let lane = self.outbox.new_id();
             self.enter_lane(id, hand_off, engine, lane);
         }
+        self.serve_early_users(id);
         self.send_ahead(id);
         self.recall_queued(id);
         self.ask_for_items(id);
@@ -340,7 +349,7 @@ impl Placement {
             .collect()
     }
 
-    fn may_restart(&self, hand_off: HandOffId) -> bool {
+    pub(super) fn may_restart(&self, hand_off: HandOffId) -> bool {
         !self.hand_offs[hand_off].subgraph.runs_once
     }
 
@@ -359,14 +368,15 @@ impl Placement {
             return self.grow_mixed_pool(id, stranded);
         }
         let waiting = pool.waiting.first().map(|&(_, hand_off)| hand_off);
-        let Some(hand_off) = waiting.or(stranded.first().copied()).or_else(|| pool.queued().next()) else { return };
+        let unstarted = || pool.queued().chain(pool.early.first().map(|&(_, hand_off)| hand_off)).next();
+        let Some(hand_off) = waiting.or(stranded.first().copied()).or_else(unstarted) else { return };
         let staying = pool.staying().count();
         // A required request that was made for a later item would wait behind steps that need this one.
         let items = &self.hand_offs[hand_off].subgraph.items;
         let mut essential = staying == 0 && !pool.waiting.is_empty() && !pool.wants.iter().any(|it| it.serves(items));
         let unstarted = (pool.waiting.len() + pool.queued().count()).min(pool.spare_width());
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
-        let foreseen = pool.items.min(pool.usage.width).saturating_sub(staying);
+        let foreseen = pool.items.saturating_add(pool.usage.foreseen).min(pool.usage.width).saturating_sub(staying);
         let goal = placeless.max(foreseen).min(pool.usage.size.saturating_sub(staying));
         let outranked = pool.wants.iter().position(|request| !request.optional).or(pool.wants.len().checked_sub(1));
         let replaced = outranked.filter(|_| essential).map(|at| pool.wants.remove(at));
@@ -432,7 +442,7 @@ impl Placement {
         let no_more_items = match pool.usage.tenure {
             Tenure::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
             Tenure::Item => true,
-            Tenure::Each { .. } | Tenure::Engine => false,
+            Tenure::Each { .. } | Tenure::Engine | Tenure::Named { .. } => false,
         };
         if pool.usage.tenure == Tenure::Item && users == 0 {
             return self.remove_pool(id);
@@ -450,7 +460,7 @@ impl Placement {
         idle.into_iter().for_each(|engine| self.release_child(engine));
     }
 
-    fn stands_still(&self, pool: &Pool) -> bool {
+    pub(super) fn stands_still(&self, pool: &Pool) -> bool {
         let worked = pool.members.keys().map(|engine| self.children[engine].worked_at);
         self.now >= worked.fold(pool.placed_at, Time::max) + PREEMPT_PATIENCE.max(self.lease_length)
     }

@@ -47,6 +47,8 @@ impl Contents {
     pub const SEARCH: Self = Self(1 << 21);
     /// A caught command with an input. It takes back what it has printed if that fails.
     pub const TAKES_BACK: Self = Self(1 << 22);
+    /// A hand-off to a pool that has a name.
+    pub const POOLED: Self = Self(1 << 27);
     /// A `cache: true` command, or an errand for one.
     pub const CACHED: Self = Self(1 << 28);
     /// Only of a step itself: a hand-off that waits for a miss.
@@ -165,6 +167,9 @@ impl<'a> Inventory<'a> {
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::EXCLUSIVE, !command.has(Duplicate))
                 .with(Contents::RETRIES, command.has(Retries)),
+            Op::Scope { place: Place::Pool { named: Some(_), .. }, .. } => {
+                inside.with(Contents::HAND_OFF.with(Contents::POOLED, true), !self.single)
+            }
             Op::Scope { place: Place::Engine(_) | Place::Pool { .. } | Place::Deferred, .. } => {
                 inside.with(Contents::HAND_OFF, !self.single)
             }

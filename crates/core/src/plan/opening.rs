@@ -53,6 +53,8 @@ fn across<'a>(plans: &'a [Plan], id: usize, step: &'a Step, body: usize) -> impl
     // The body of an `each` over values has no wire for its item.
     let inputs = step.node.inputs.iter().rev().zip((0..plans[body].inputs).rev());
     let inward = inputs.filter(move |&(_, inner)| is_opened(body, inner)).map(move |(&outer, _)| (id, outer));
-    let outputs = step.node.outputs.iter().zip(&plans[body].outputs);
+    // Other items get a linked item's result from where it was made, whoever reads it here.
+    let skipped = usize::from(step.node.output_for_items().is_some());
+    let outputs = step.node.outputs.iter().zip(&plans[body].outputs).skip(skipped);
     inward.chain(outputs.filter(move |&(&outer, _)| is_opened(id, outer)).map(move |(_, &inner)| (body, inner)))
 }

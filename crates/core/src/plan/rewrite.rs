@@ -28,10 +28,11 @@ impl Draft {
         self.add_wire(self.graph.wires[wire as usize].clone())
     }
 
-    /// How many readers each wire has, counting the graph's outputs.
+    /// How many readers each wire has, counting the graph's outputs and the items of a linked `each`.
     pub fn reader_counts(&self) -> Vec<u32> {
         let mut counts = vec![0; self.graph.wires.len()];
         let wires = self.graph.nodes.iter().flat_map(reads).chain(self.graph.outputs.iter().copied());
+        let wires = wires.chain(self.graph.nodes.iter().flat_map(Node::output_for_items));
         wires.for_each(|wire| counts[wire as usize] += 1);
         counts
     }

@@ -11,6 +11,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let all = |read: &[WireId]| read.iter().fold(C::default(), |all, &wire| all.with(wires[wire as usize].risks, true));
     let caught = C::BREAKS_OFF.with(C::STILLBORN, true);
     let (blocks, inputs) = (all(&node.blocks), all(&node.inputs));
+    let is_pooled = [own, blocks, inputs].iter().any(|it| it.has(C::POOLED));
     // A command sees to its own inputs.
     let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true);
     let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
@@ -19,6 +20,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let guards = Hidden::of(&node.op) == Some(Hidden::Unless) && node.inputs.len() > 1 && !inputs.has(caught);
     own.only(passed)
         .with(inputs, true)
+        .with(C::POOLED, is_pooled)
         .with(C::BREAKS_OFF, guards)
         .with(C::STILLBORN, blocks.has(caught))
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))

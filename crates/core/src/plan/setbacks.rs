@@ -15,7 +15,8 @@ pub(super) struct Setback {
     /// Whether it may be taken back for good.
     taken_back: bool,
     /// Whether a command is upstream of it, however many hand-offs lie between: those have ended by the time it is
-    /// wanted again, and so has the command's own engine.
+    /// wanted again, and so has the command's own engine. A step in a named pool counts too, since it would need a
+    /// slot again.
     from_command: bool,
     reread: bool,
 }
@@ -56,7 +57,7 @@ pub(super) fn find(graph: &Graph, inventory: &Inventory<'_>, inputs: &[Setback])
         let output = Setback {
             retried: retried || own.has(Contents::RETRIES),
             taken_back: taken_back > 0 || own.has(Contents::TAKES_BACK),
-            from_command: own.has(Contents::COMMAND) || read().any(|it| it.from_command),
+            from_command: own.has(Contents::COMMAND.with(Contents::POOLED, true)) || read().any(|it| it.from_command),
             reread: false,
         };
         // A built-in with one input goes back only as far as that does. A command goes back to its start.

@@ -88,6 +88,14 @@ pub(super) fn find_needs(plans: &mut [Plan]) {
         let goals: Vec<WireId> = plan.steps.iter().filter(waits).flat_map(|step| reads(&step.node)).collect();
         goals.into_iter().for_each(|goal| need_cone(plan, goal));
     }
+    // A linked item's gates wait for the results of other items as well.
+    let linked = plans.iter().flat_map(|plan| &plan.steps).filter(|step| step.node.output_for_items().is_some());
+    for body in Vec::from_iter(linked.flat_map(|step| super::bodies(&step.node.op))) {
+        let plan = &mut plans[body as usize];
+        if plan.has_gates {
+            need_cone(plan, plan.outputs[0]);
+        }
+    }
 }
 
 /// To settle `goal`, all that it is made from is committed. So whatever else reads any of that needs a copy.

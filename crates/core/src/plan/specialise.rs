@@ -273,6 +273,11 @@ impl Planner<'_> {
         demands.iter_mut().zip(follows).for_each(|(demand, follows)| demand.follows_sink = follows);
         for node in draft.graph.nodes.iter().rev() {
             let contents = self.inventory.of(&node.op);
+            if let Some(results) = node.output_for_items() {
+                let demand = &mut demands[results as usize];
+                demand.feeds_once |= contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING);
+                demand.heeded |= contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
+            }
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
             let stored =
                 contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING) || feeds_once(node, &demands);
@@ -356,7 +361,7 @@ impl Planner<'_> {
                 input_setbacks: node.inputs.iter().map(|&wire| demands[wire as usize].setback.inside()).collect(),
                 input_risks: node.inputs.iter().map(|&wire| wires[wire as usize].risks).collect(),
                 is_optional: outer.is_optional
-                    || matches!(node.op, Op::Each { stop_early, .. } if stops(stop_early) && !node.outputs.is_empty()),
+                    || matches!(node.op, Op::Each { stop_early, is_linked: false, .. } if stops(stop_early) && !node.outputs.is_empty()),
                 outputs: uses,
                 is_copier: false,
                 is_deferred: defers.unwrap_or(outer.is_deferred),
@@ -388,6 +393,16 @@ impl Planner<'_> {
             Op::If { then, otherwise, .. } => {
                 *then = self.id(*then, context.clone());
                 *otherwise = self.id(*otherwise, context);
+            }
+            Op::Each { body, is_linked: true, .. } => {
+                // An item's first input is made of other items' results, and it starts only if those are sound.
+                let results = &wires[node.outputs[0] as usize];
+                context.args += 1;
+                context.blanket |= context.nondeterministic_inputs[0] || results.nondeterministic;
+                (context.nondeterministic_inputs[0], context.itemised_inputs[0]) = (results.nondeterministic, false);
+                context.input_setbacks[0] = Setback::default();
+                context.input_risks[0] = results.risks.only(Contents::POOLED);
+                *body = self.id(*body, context);
             }
             Op::Each { body, .. } => {
                 context.args += 1;

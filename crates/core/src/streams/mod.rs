@@ -225,6 +225,11 @@ impl Streams {
         self.streams[id].nondeterministic
     }
 
+    /// Whether its head is its producer's word, and not only a reader's claim.
+    pub fn is_confirmed(&self, id: StreamId) -> bool {
+        !self.streams[id].presumed
+    }
+
     pub fn is_inbound(&self, id: StreamId) -> bool {
         self.streams[id].inbound.is_some()
     }
@@ -246,7 +251,7 @@ impl Streams {
 
     /// Says whether the producer should run ahead into the spool.
     pub fn set_eager(&mut self, id: StreamId, eager: bool) {
-        self.streams[id].eager = eager || self.streams[id].taken_in;
+        self.streams[id].eager = eager || self.streams[id].taken_in || self.streams[id].is_wanted_whole;
     }
 
     /// Adds a barrier that an earlier attempt put there.

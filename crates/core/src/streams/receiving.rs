@@ -55,7 +55,7 @@ impl Streams {
         else {
             return;
         };
-        let is_for_absent_reader = stream.taken_in && self.has_unsought(id);
+        let is_for_absent_reader = (stream.taken_in || stream.is_wanted_whole) && self.has_unsought(id);
         if !stream.is_block()
             && !stream.head.ended()
             && !is_for_absent_reader

@@ -43,6 +43,13 @@ impl Streams {
         self.touch(id);
     }
 
+    /// Like [`Self::take_in`], but references will do.
+    pub fn await_whole(&mut self, id: StreamId) {
+        let stream = &mut self.streams[id];
+        (stream.direct, stream.eager, stream.is_wanted_whole) = (false, true, true);
+        self.touch(id);
+    }
+
     /// From now on nothing is let go for having been read.
     pub fn keep_whole(&mut self, id: StreamId) {
         self.streams[id].retained = true;

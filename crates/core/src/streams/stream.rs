@@ -75,6 +75,8 @@ pub(super) struct Stream {
     pub eager: bool,
     /// It is eager for good, and is fetched even before any reader asks, so that its producer's engine can end.
     pub taken_in: bool,
+    /// The same, so that a reader can start. Its bytes may stay where they are.
+    pub is_wanted_whole: bool,
     /// The window that it would like.
     pub window: u64,
     /// Where the latest rollback was: only this stream's own readers can have seen what came after.
@@ -194,6 +196,7 @@ impl Stream {
             log: None,
             eager: false,
             taken_in: false,
+            is_wanted_whole: false,
             window,
             fresh_from: None,
             produced: 0,

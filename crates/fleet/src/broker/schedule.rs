@@ -62,7 +62,10 @@ impl Schedule {
         let commands = forecast.commands.iter().enumerate().map(|(id, command)| (command.name.clone(), id)).collect();
         let (mut sites, mut later) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (id, site) in forecast.sites.iter().enumerate() {
-            sites.entry(site.name.clone()).or_default().push(id);
+            site.other_names
+                .iter()
+                .chain([&site.name])
+                .for_each(|name| sites.entry(name.clone()).or_default().push(id));
             if !site.after.is_empty() || site.is_in_branch {
                 later.insert(id, Later::default());
             }

@@ -11,6 +11,8 @@ pub(super) struct Pool {
     pub site: SiteId,
     pub size: u64,
     pub slots: u64,
+    /// It then has its whole size, however few use it at first.
+    pub is_named: bool,
 }
 
 /// What the subgraphs on one engine need at once.
@@ -57,7 +59,8 @@ impl Demand {
     fn fill_pools(mut self) -> Self {
         for (pool, items) in std::mem::take(&mut self.pools) {
             let mut items = items.into_iter();
-            for _ in 0..pool.size.min((items.len() as u64).div_ceil(pool.slots)) {
+            let wanted = if pool.is_named { ENGINES_MAX } else { (items.len() as u64).div_ceil(pool.slots) };
+            for _ in 0..pool.size.min(wanted) {
                 let mut engine = Demand::default();
                 items.by_ref().take(pool.slots as usize).for_each(|item| engine.add(item));
                 self.add_engine(pool.site, engine);

@@ -48,6 +48,8 @@ pub(crate) struct Command {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Site {
     pub name: String,
+    /// Those of the other hand-offs to its pool.
+    pub other_names: Vec<String>,
     pub needs: Needs,
     /// The most at once.
     pub engines: u32,

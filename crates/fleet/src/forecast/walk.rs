@@ -23,6 +23,7 @@ pub(super) struct Walk<'a> {
     forecast: Forecast,
     commands: BTreeMap<String, CommandId>,
     sites: BTreeMap<(String, Needs), SiteId>,
+    named_pools: BTreeMap<(u64, Needs), SiteId>,
     /// Each command visited, what it waited for, and whether its process would start before that.
     visits: Vec<(CommandId, Gates, bool)>,
 }
@@ -51,8 +52,8 @@ impl Context {
 
 impl<'a> Walk<'a> {
     pub fn new(program: &'a Program, size_of: &'a dyn Fn(&[u8]) -> Option<u64>) -> Self {
-        let (steps, forecast, commands, sites, visits) = Default::default();
-        Self { program, size_of, steps, forecast, commands, sites, visits }
+        let (steps, forecast, commands, sites, named_pools, visits) = Default::default();
+        Self { program, size_of, steps, forecast, commands, sites, named_pools, visits }
     }
 
     pub fn main(mut self, arguments: &[Value], demand: &mut Demand) -> Forecast {
@@ -126,8 +127,8 @@ impl<'a> Walk<'a> {
                     Some(one?.iter().zip(&other?).map(|(one, other)| one.either(other)).collect())
                 }
             },
-            Op::Each { body, width, .. } => {
-                let items = Items { width: count(variables, width)?, are_files: is_of_files };
+            Op::Each { body, width, is_linked, .. } => {
+                let items = Items { width: count(variables, width)?, are_files: is_of_files || *is_linked };
                 self.each(*body, context, items, args, &inputs, demand)
             }
             Op::Scope { body, place: Place::Here | Place::Root | Place::Deferred } => {
@@ -141,10 +142,12 @@ impl<'a> Walk<'a> {
                 demand.add_engine(site, inner);
                 outputs
             }
-            Op::Scope { body, place: Place::Pool { needs, size, slots } } => {
-                let (size, slots) = (count(variables, size)?, count(variables, slots)?);
-                let (site, inner, outputs) = self.hand_off(*body, context, variables.needs(needs)?, args, inputs);
-                demand.add_pool_item(Pool { site, size, slots }, inner);
+            Op::Scope { body, place: Place::Pool { needs, size, slots, named } } => {
+                let (size, slots, needs) = (count(variables, size)?, count(variables, slots)?, variables.needs(needs)?);
+                let name = named.as_ref().and_then(|name| variables.amount(name));
+                name.into_iter().for_each(|name| self.share_site(name, context, &needs));
+                let (site, inner, outputs) = self.hand_off(*body, context, needs, args, inputs);
+                demand.add_pool_item(Pool { site, size, slots, is_named: name.is_some() }, inner);
                 outputs
             }
         }
@@ -176,6 +179,16 @@ impl<'a> Walk<'a> {
         let id = self.commands.get(&context.name).copied();
         self.visits.push((id.unwrap_or(TIMED_MAX), after.clone(), files.is_none() && after != context.after));
         Some(Flow::of_command(id?, &after, command.has(CommandOption::Emit)))
+    }
+
+    /// All the users of a named pool are one site, which is that of the first.
+    fn share_site(&mut self, pool: u64, context: &Context, needs: &Needs) {
+        let id = *self.named_pools.entry((pool, needs.clone())).or_insert(self.forecast.sites.len());
+        if let Some(site) = self.forecast.sites.get_mut(id)
+            && self.sites.insert((context.name.clone(), needs.clone()), id).is_none()
+        {
+            site.other_names.push(context.name.clone());
+        }
     }
 
     fn hand_off(
@@ -212,8 +225,12 @@ impl<'a> Walk<'a> {
             |gate: &_| outputs.is_some() && !awaited.is_empty() && awaited.iter().all(|it| it.contains(gate));
         site.after.retain(|gate| context.after.contains(gate) || is_awaited(gate));
         site.is_inert &= !visits.iter().any(|(.., starts_early)| *starts_early);
-        site.is_guess |= context.is_guess;
-        site.is_in_branch |= context.branches > 0 && id < TIMED_MAX;
+        // A named pool is asked for whole as soon as any step uses it.
+        let (is_named, is_in_branch) =
+            (self.named_pools.values().any(|&it| it == id), context.branches > 0 && id < TIMED_MAX);
+        site.is_guess |= context.is_guess && !is_named;
+        site.is_in_branch =
+            if is_named && id != fresh { site.is_in_branch && is_in_branch } else { site.is_in_branch || is_in_branch };
         (id, demand, outputs)
     }
 

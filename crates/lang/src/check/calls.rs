@@ -40,7 +40,7 @@ impl Checker<'_> {
     }
 
     /// A file's own treatments and those that it uses come first, so that a new built-in never changes its meaning.
-    fn treatment_named(&self, name: &ast::Name) -> Option<Result<usize, Box<Diagnostic>>> {
+    pub fn treatment_named(&self, name: &ast::Name) -> Option<Result<usize, Box<Diagnostic>>> {
         let find = |furthest| self.declarations.treatments.find(name, furthest, &self.declarations.visibility);
         let is_free = || self.built_in_names().all(|known| known != &*name.text);
         find(Reach::Used).or_else(|| find(Reach::Indirect).filter(|_| is_free()))
@@ -135,7 +135,8 @@ impl Checker<'_> {
 
     fn unknown_callee<T>(&mut self, name: &ast::Name) -> Option<T> {
         let help = match &*name.text {
-            "engine" | "pool" => Some(format!("`{}(...)` follows `on`", name.text)),
+            "engine" => Some("`engine(...)` follows `on`".into()),
+            "pool" => Some("`pool(...)` follows `on`, or is all of a `let`".into()),
             text => suggest(text, self.callable_names(name)),
         };
         self.fail(Diagnostic::at(name.span, format!("unknown treatment or function `{}`", name.text)).maybe_help(help))
@@ -178,6 +179,7 @@ impl Checker<'_> {
             Callee::Treatment(treatment) => {
                 let body =
                     self.instantiate(Instance { treatment, types, lengths, caught: self.context.caught }, call.span)?;
+                place.iter().for_each(|(_, span)| self.keep_pools_here(&args, *span));
                 let place = place.map_or(Place::Here, |(place, _)| place);
                 Some(self.emit(node(name, Op::Scope { body, place }, args, inputs), &result))
             }

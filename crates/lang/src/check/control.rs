@@ -27,7 +27,7 @@ impl Checker<'_> {
         for (statement, count) in block.statements.iter().zip(1..) {
             let used = used && count == block.statements.len();
             result = match statement {
-                Statement::Expr(expr) => self.stage(expr, Piped::none(used)),
+                Statement::Expr(expr) => self.stage(expr, Piped::none(used)).and_then(|it| self.no_pool(it, expr.span)),
                 Statement::Let { name, ty, value } => {
                     let operand = self.binding(name, ty.as_ref(), value);
                     self.names.bind(&name.text, operand);
@@ -41,7 +41,7 @@ impl Checker<'_> {
 
     fn binding(&mut self, name: &ast::Name, ty: Option<&ast::Type>, value: &ast::Expr) -> Option<Operand> {
         let wanted = ty.map(|ty| self.resolve(ty));
-        let (mut draft, operand) = self.drafting(|checker| match (checker.expr(value)?, wanted) {
+        let (mut draft, operand) = self.drafting(|checker| match (checker.bound_value(value)?, wanted) {
             (operand, Some(wanted)) => checker.coerce(operand, &wanted?, value.span),
             (operand, None) => Some(operand),
         });

@@ -184,6 +184,7 @@ impl<'a> Checker<'a> {
         }
         let help = match ty.contains(|part| *part == Ty::File) {
             true => "a file's body is never held in memory, so only a stream can carry a `File`",
+            false if ty.contains(|part| *part == Ty::Pool) => super::pools::USES,
             false => "streams, lists and records hold values; several connections form a bundle, `(a: ..., b: ...)`",
         };
         self.fail(Diagnostic::at(span, format!("there is no such type as `{ty}`")).help(help))
@@ -217,6 +218,8 @@ impl<'a> Checker<'a> {
         }
         let place = match self.declarations.types.find(name, Reach::Indirect, &self.declarations.visibility) {
             Some(found) => found.map_err(|error| self.report(*error)).ok()?,
+            // A program's own type of this name comes first.
+            None if &*name.text == "Pool" => return Some(Ty::Pool),
             None => return self.unknown_type(name),
         };
         let state = &mut self.declarations.named_types[place];

@@ -49,6 +49,7 @@ impl Checker<'_> {
                 let streams = (0..lengths.next().unwrap_or(1)).map(|_| self.new_parameter(stream, lengths)).collect();
                 Operand::Streams(stream.parts()[0].clone(), streams)
             }
+            Ty::Pool => self.pool_parameter(),
             Ty::Nothing => Operand::Nothing,
             _ => Operand::Value(ty.clone(), Expr::Var(self.builder.symbol(None))),
         }

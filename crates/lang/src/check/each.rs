@@ -2,6 +2,7 @@
 
 use super::arguments::{Given, Piped};
 use super::drafts::node;
+use super::linking::{files_back, own_item};
 use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context, all};
@@ -16,25 +17,40 @@ const MATRIX_LISTS_MAX: usize = 16;
 
 impl Checker<'_> {
     pub fn each(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
-        let [items, body, width, keep_going, stop_early] =
-            self.assign_fixed(call, piped.input, ["items", "body", "width", "keep_going", "stop_early"], 2, 0)?;
+        let names = ["items", "body", "width", "keep_going", "stop_early", "label", "after"];
+        let [items, body, width, keep_going, stop_early, label, after] =
+            self.assign_fixed(call, piped.input, names, 2, 0)?;
         let (keep_going, stop_early) = (self.flag(keep_going, "keep_going"), self.flag(stop_early, "stop_early"));
         let (items, width, body) = (self.items(items?), self.count_setting(width, "width"), body?);
-        let (names, body) = self.lambda_syntax(&body, 1)?;
+        let is_linked = after.is_some();
+        if let Some(after) = after.as_ref().filter(|_| stop_early == Some(true)) {
+            return self.fail(Diagnostic::at(after.span, "items that wait for one another can't stop early"));
+        }
+        let items = match &after {
+            Some(after) => items.and_then(|items| self.ordered_items(items, label.as_ref(), after)),
+            None => items,
+        };
+        let takes_files = is_linked && body.lambda().is_some_and(|(names, _)| names.len() > 1);
+        let (names, body) = self.lambda_syntax(&body, 1 + usize::from(takes_files))?;
+        let earlier = is_linked.then(|| self.new_stream(Ty::File));
         let item = items.as_ref().map(|(ty, _)| self.new_parameter(ty, &mut std::iter::empty()));
 
         let mark = self.names.mark();
-        self.names.bind(&names[0].text, item.clone());
+        self.names.bind(&names[0].text, item.clone().map(|item| if is_linked { own_item(item) } else { item }));
+        names[1..].iter().for_each(|name| self.names.bind(&name.text, earlier.clone()));
         let outer = if stop_early == Some(true) { self.catching() } else { self.context };
         let context = Context { conditional: true, in_each: true, ..outer };
         let (mut draft, result) = self.drafting(|checker| {
-            let result = checker.within(context, |checker| checker.stage(body, Piped::none(piped.used)))?;
-            let result = checker.joinable(if piped.used { result } else { Operand::Nothing }, body.span)?;
-            Some(checker.export(result))
+            let used = piped.used || is_linked;
+            let result = checker.within(context, |checker| checker.stage(body, Piped::none(used)))?;
+            let result = checker.joinable(if used { result } else { Operand::Nothing }, body.span)?;
+            let (result, files_at) = if is_linked { checker.files_first(result, body.span)? } else { (result, 0) };
+            Some((checker.export(result), files_at))
         });
         self.names.forget(mark);
 
-        let ((_, items), width, result, (value, file_body)) = (items?, width?, result?, item?.split());
+        let ((_, items), width, (result, files_at), (value, mut file_body)) = (items?, width?, result?, item?.split());
+        file_body.extend(earlier.and_then(|files| files.symbol()));
         let value: Vec<_> = value.iter().flat_map(walk::variables).collect();
         let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
         let inner =
@@ -46,9 +62,9 @@ impl Checker<'_> {
         };
         let body = self.builder.add(draft, &inner, owner);
         self.searches.extend((owner == Owner::Search).then_some((body, call.name.span)));
-        let op = Op::Each { body, width, stop_early: None };
+        let op = Op::Each { body, width, stop_early: None, is_linked };
         let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
-        Some(self.join_results(each, result, piped.place))
+        Some(files_back(self.join_results(each, result, piped.place), files_at))
     }
 
     /// How many items an `each` with `stop_early` runs is down to timing, so none may leave anything behind.
@@ -93,7 +109,7 @@ impl Checker<'_> {
                 let error = Diagnostic::at(span, "the body of an `each` can't give a list of streams");
                 self.fail(error.help("join them with `concat(list)`, or give a bundle"))
             }
-            _ => Some(result),
+            _ => self.no_pool(result, span),
         }
     }
 
@@ -123,7 +139,7 @@ impl Checker<'_> {
             checker.export(bytes)
         });
         let body = self.builder.add(draft, &Ports { args: vec![text], inputs: Vec::new() }, Owner::Other);
-        let op = Op::Each { body, width: Expr::Const(Value::Int(1)), stop_early: None };
+        let op = Op::Each { body, width: Expr::Const(Value::Int(1)), stop_early: None, is_linked: false };
         self.emit_at(node("bytes", op, Vec::new(), vec![strings]), like, place)
     }
 

@@ -60,7 +60,7 @@ impl Checker<'_> {
         self.fail(Diagnostic::at(call.span, "the type of this lambda's result grows each time that it is applied"))
     }
 
-    fn lambda(&mut self, argument: &Given, types: &[Ty]) -> Option<(Ty, Lambda)> {
+    pub fn lambda(&mut self, argument: &Given, types: &[Ty]) -> Option<(Ty, Lambda)> {
         let (names, body) = self.lambda_syntax(argument, types.len())?;
         let mark = self.names.mark();
         let mut parameters = Vec::new();

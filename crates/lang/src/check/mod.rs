@@ -15,12 +15,14 @@ mod expressions;
 mod failures;
 mod inference;
 mod lambdas;
+mod linking;
 mod locations;
 mod names;
 mod operand;
 mod operators;
 mod parcels;
 mod placement;
+mod pools;
 mod recursion;
 mod treatments;
 mod types;
@@ -76,6 +78,8 @@ struct Checker<'a> {
     named_blocks: Vec<crate::emit::Symbol>,
     /// The body and the place of each `each` with `stop_early`.
     searches: Vec<(GraphId, Span)>,
+    /// The variables that pools are known by.
+    pools: std::collections::HashSet<crate::emit::Symbol>,
     /// See [`WORK_MAX`].
     work: usize,
 }
@@ -103,6 +107,7 @@ pub fn check(
         fail_calls: 0,
         named_blocks: Vec::new(),
         searches: Vec::new(),
+        pools: Default::default(),
         work: 0,
     };
     checker.declare(files);

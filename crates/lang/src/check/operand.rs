@@ -19,6 +19,8 @@ pub enum Operand {
     /// The header, and then the body, which is `Nothing` in a lambda.
     File(Box<[Operand; 2]>),
     Parcel(Box<Parcel>),
+    /// The variable that it is known by, and then a record of its settings.
+    Pool(Box<[Operand; 2]>),
     Bundle(Vec<(Rc<str>, Operand)>),
     /// A list of streams, with the type of their items.
     Streams(Ty, Vec<Operand>),
@@ -32,6 +34,7 @@ impl Operand {
             Self::Stream(item, _) => Ty::stream(item.clone()),
             Self::File(_) => Ty::File,
             Self::Parcel(parcel) => parcel.ty.clone(),
+            Self::Pool(_) => Ty::Pool,
             Self::Bundle(parts) => Ty::Bundle(parts.iter().map(|(name, part)| (name.clone(), part.ty())).collect()),
             Self::Streams(item, _) => Ty::list(Ty::stream(item.clone())),
             Self::Nothing => Ty::Nothing,
@@ -54,6 +57,7 @@ impl Operand {
                 let (value, files) = (parcel.value.map_leaves(change), parcel.files.map_leaves(change));
                 Self::Parcel(Parcel { value, files, ..*parcel }.into())
             }
+            Self::Pool(parts) => Self::Pool(parts.map(|part| part.map_leaves(change)).into()),
             Self::Bundle(parts) => {
                 Self::Bundle(parts.into_iter().map(|(n, part)| (n, part.map_leaves(change))).collect())
             }
@@ -158,6 +162,7 @@ impl Checker<'_> {
                 [_, whole @ Operand::Stream(Ty::File, _)] => whole,
                 [header, body] => self.helper(Hidden::Refile.name(), header.split().0, body.split().1, Ty::File),
             },
+            (pool @ Operand::Pool(_), Ty::Pool) => pool,
             (Operand::Nothing, Ty::Nothing) => Operand::Nothing,
             _ => return None,
         })
@@ -239,6 +244,7 @@ fn bridge(found: &Ty, wanted: &Ty) -> Option<String> {
         (Ty::String | Ty::Float, Ty::Int) => "`to_int(...)` converts it",
         (Ty::Int, Ty::Byte) => "`to_byte(...)` converts it",
         (Ty::Int, Ty::Duration) => "a time has a unit, as in `90s` or `5m`",
+        (Ty::Pool, _) => super::pools::USES,
         (Ty::Nothing, _) => "a treatment has a result only with `->`, and an `if` only with `else`",
         _ => return None,
     };

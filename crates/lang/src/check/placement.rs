@@ -1,4 +1,4 @@
-//! Checks `on engine(...)` and `on pool(...)`.
+//! Checks `on`, and the place that follows it.
 
 use super::Checker;
 use super::arguments::{Given, Piped};
@@ -9,38 +9,49 @@ use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Draft, Owner, Ports, walk};
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{NeedsExpr, Node, Op, Place};
+use offshoot_graph::{Expr, NeedsExpr, Node, Op, Place};
 use std::collections::BTreeSet;
 
 impl Checker<'_> {
-    pub fn hand_off(&mut self, moved: &ast::Expr, call: &ast::Call, piped: Piped) -> Option<Operand> {
+    pub fn hand_off(&mut self, moved: &ast::Expr, place: &ast::Expr, piped: Piped) -> Option<Operand> {
         if let Some((_, outer)) = piped.place {
-            return self.fail(Diagnostic::at(outer, "this is already handed off").related(call.span, "here"));
+            return self.fail(Diagnostic::at(outer, "this is already handed off").related(place.span, "here"));
         }
         // If the place is wrong, the rest is still checked, as if it stayed here.
-        let place = self.place(call).map(|place| (place, call.span));
+        let found = if let ExprKind::Call(call) = &place.kind { self.place(call) } else { self.named_pool(place) };
+        let place = found.map(|found| (found, place.span));
         self.stage(moved, Piped { place, ..piped })
     }
 
+    fn require_names(&mut self, call: &ast::Call) -> Option<()> {
+        let Some(unnamed) = call.arguments.iter().find(|argument| argument.name.is_none()) else { return Some(()) };
+        let error = Diagnostic::at(unnamed.value.span, format!("the arguments of `{}` are named", call.name.text));
+        self.fail(error.help("as in `engine(cpus: 4)` or `pool(size: 8)`"))
+    }
+
     fn place(&mut self, call: &ast::Call) -> Option<Place> {
-        if let Some(unnamed) = call.arguments.iter().find(|argument| argument.name.is_none()) {
-            let error = Diagnostic::at(unnamed.value.span, format!("the arguments of `{}` are named", call.name.text));
-            return self.fail(error.help("as in `engine(cpus: 4)` or `pool(size: 8)`"));
-        }
         if &*call.name.text == "engine" {
+            self.require_names(call)?;
             let needs =
                 self.assign_fixed(call, None, ["tags", "os", "cpus", "memory", "disk", "gpus", "image"], 0, 0)?;
             return Some(Place::Engine(self.needs(needs)?.into()));
         }
         if !self.context.in_each {
-            let help = "a pool is shared by the items of an `each`; `on engine(...)` hands off one call";
+            let help = "other steps share a pool by its name: `let workers = pool(...)`, and then `on workers`";
             return self.fail(Diagnostic::at(call.name.span, "`on pool` works only inside `each`").help(help));
         }
+        let (needs, size, slots) = self.pool_settings(call)?;
+        Some(Place::Pool { needs: needs.into(), size, slots, named: None })
+    }
+
+    /// Its needs, size and slots.
+    pub fn pool_settings(&mut self, call: &ast::Call) -> Option<(NeedsExpr, Expr, Expr)> {
+        self.require_names(call)?;
         let names = ["size", "slots", "tags", "os", "cpus", "memory", "disk", "gpus", "image"];
         let [size, slots, needs @ ..] = self.assign_fixed(call, None, names, 1, 0)?;
         let (size, slots, needs) =
             (self.count_setting(size, "size"), self.count_setting(slots, "slots"), self.needs(needs));
-        Some(Place::Pool { needs: needs?.into(), size: size?, slots: slots? })
+        Some((needs?, size?, slots?))
     }
 
     fn needs(&mut self, [tags, os, cpus, memory, disk, gpus, image]: [Option<Given>; 7]) -> Option<NeedsExpr> {
@@ -59,20 +70,23 @@ impl Checker<'_> {
         }
         let (draft, like) = self.drafting(|checker| {
             let result = checker.stage(expr, Piped::none(piped.used))?;
+            let result = checker.no_pool(result, expr.span)?;
             Some(checker.export(result))
         });
         let (like, scope) = (like?, self.scope(BLOCK_LABEL, draft, Owner::Other, place));
+        self.keep_pools_here(&scope.args, span);
         Some(self.emit_like(scope, like))
     }
 
     /// Adds a node that isn't a scope. To be handed off it gets one, which takes its label and waits for its blocks.
     pub fn emit_at(&mut self, mut inner: Node, like: Operand, place: Option<(Place, Span)>) -> Operand {
-        let Some((place, _)) = place else { return self.emit_like(inner, like) };
+        let Some((place, span)) = place else { return self.emit_like(inner, like) };
         let (label, blocks) = (std::mem::take(&mut inner.label), std::mem::take(&mut inner.blocks));
         let args: BTreeSet<_> =
             walk::expressions(&mut inner).into_iter().flat_map(|expr| walk::variables(expr)).collect();
         let inputs: BTreeSet<_> = inner.inputs.iter().copied().collect();
         let ports = Ports { args: args.into_iter().collect(), inputs: inputs.into_iter().collect() };
+        self.keep_pools_here(&ports.arg_exprs(), span);
         let like = self.outputs(&mut inner.outputs, like);
         let draft = Draft { outputs: inner.outputs.clone(), nodes: vec![inner], ..Draft::default() };
         let body = self.builder.add(draft, &ports, Owner::Other);

@@ -17,6 +17,7 @@ pub enum Ty {
     Duration,
     Secret,
     File,
+    Pool,
     List(Rc<Ty>),
     Option(Rc<Ty>),
     Map(Rc<Ty>, Rc<Ty>),
@@ -129,7 +130,7 @@ impl Ty {
 
     pub fn is_value(&self) -> bool {
         !self.contains(|ty| {
-            matches!(ty, Self::File | Self::Stream(_) | Self::Bundle(_) | Self::Lambda(..) | Self::Nothing)
+            matches!(ty, Self::File | Self::Pool | Self::Stream(_) | Self::Bundle(_) | Self::Lambda(..) | Self::Nothing)
         })
     }
 
@@ -277,6 +278,7 @@ impl fmt::Display for Ty {
             | Self::String
             | Self::Duration
             | Self::Secret
+            | Self::Pool
             | Self::File => {
                 write!(f, "{self:?}")
             }

@@ -163,7 +163,9 @@ fn spread(graphs: &[Graph], id: usize, paths: &LocalPaths, needs: &mut Needs) ->
             for (&outer, inner) in node.inputs.iter().rev().zip((0..graphs[body].inputs as usize).rev()) {
                 add(needs, id, outer, needs[body][inner]);
             }
-            if let Op::Each { .. } = node.op {
+            if let Some(files) = node.output_for_items() {
+                add(needs, id, files, needs[body][0].and(Need::of(FileForm::Separable)));
+            } else if let Op::Each { .. } = node.op {
                 add(needs, id, node.inputs[0], Need::of(FileForm::Separable));
             }
         }

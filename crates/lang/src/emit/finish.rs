@@ -3,7 +3,7 @@
 use super::verify::{Rules, verify};
 use super::{Owner, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
 use crate::Edition;
-use offshoot_graph::{FileForm, Graph, GraphId, Op};
+use offshoot_graph::{FileForm, Graph, GraphId, Node, Op};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
 
@@ -51,7 +51,8 @@ pub fn finish(
 fn drop_unread_outputs(graphs: &mut Graphs, id: usize) {
     let mut graph = std::mem::take(&mut graphs[id].0);
     let readers = graph.nodes.iter().flat_map(|node| node.blocks.iter().chain(&node.inputs));
-    let read: HashSet<_> = readers.chain(&graph.outputs).copied().collect();
+    let passed_on = graph.nodes.iter().flat_map(Node::output_for_items);
+    let read: HashSet<_> = readers.chain(&graph.outputs).copied().chain(passed_on).collect();
     for node in &mut graph.nodes {
         let bodies: Vec<_> = walk::bodies(&node.op).into_iter().map(|body| body as usize).collect();
         if bodies.is_empty() || graphs[bodies[0]].1 == Owner::Treatment {

@@ -98,6 +98,10 @@ fn verify_ports(graphs: &[(Graph, Owner)], graph: &Graph, node: &Node, rules: Ru
                 "a command has its outputs",
             )?;
         }
+        Op::Each { is_linked: true, .. } => {
+            require(inputs.first() == Some(&Items) && outputs.first() == Some(&Files), "linked items give files")?;
+            inputs[0] = Files;
+        }
         Op::Each { body, .. } => match inputs.first() {
             Some(Files)
                 if graphs.get(*body as usize).and_then(|(body, _)| body.wires.first())

@@ -27,7 +27,9 @@ pub fn expressions(node: &mut Node) -> Vec<&mut Expr> {
     match &mut node.op {
         Op::Value | Op::Builtin { .. } | Op::Scope { place: Place::Here | Place::Root | Place::Deferred, .. } => {}
         Op::Scope { place: Place::Engine(needs), .. } => found.extend(needed(needs)),
-        Op::Scope { place: Place::Pool { needs, size, slots }, .. } => found.extend(needed(needs).chain([size, slots])),
+        Op::Scope { place: Place::Pool { needs, size, slots, named }, .. } => {
+            found.extend(needed(needs).chain([size, slots]).chain(named))
+        }
         Op::If { condition: expr, .. } | Op::Each { width: expr, .. } => found.push(expr),
         Op::Command(command) => found.extend(command.expressions_mut()),
     }

@@ -209,7 +209,8 @@ fn place_text(place: &Place) -> String {
     let (kind, needs, own) = match place {
         Place::Here | Place::Root | Place::Deferred => return String::new(),
         Place::Engine(needs) => ("engine", needs, Vec::new()),
-        Place::Pool { needs, size, slots } => ("pool", needs, vec![("size", Some(size)), ("slots", Some(slots))]),
+        Place::Pool { named: Some(_), .. } => return " on a named pool".into(),
+        Place::Pool { needs, size, slots, .. } => ("pool", needs, vec![("size", Some(size)), ("slots", Some(slots))]),
     };
     let NeedsExpr { tags, os, cpus, memory, disk, gpus, image } = &**needs;
     let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image"];

@@ -111,7 +111,8 @@ pub enum ExprKind {
     Call(Box<Call>),
     /// Flat, so that a long pipeline isn't a deep tree.
     Pipe(Box<Expr>, Vec<Expr>),
-    On(Box<Expr>, Box<Call>),
+    /// Its place is a call or a name.
+    On(Box<Expr>, Box<Expr>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

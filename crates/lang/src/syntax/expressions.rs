@@ -115,10 +115,7 @@ impl Parser<'_> {
             } else if self.peek().is("[") {
                 ExprKind::Index(expr.into(), self.enclosed(["[", "]"])?.into())
             } else if self.eat("on") {
-                if !self.peek().is("engine") && !self.peek().is("pool") {
-                    return self.expected("`engine(...)` or `pool(...)`");
-                }
-                ExprKind::On(expr.into(), self.call()?.into())
+                ExprKind::On(expr.into(), self.place()?.into())
             } else {
                 break;
             };
@@ -126,6 +123,18 @@ impl Parser<'_> {
             expr = self.finish(start, kind);
         }
         Some(expr)
+    }
+
+    fn place(&mut self) -> Option<Expr> {
+        let (first, is_call) = (self.peek(), self.ahead(1).is("("));
+        let kind = match () {
+            () if is_call && (first.is("engine") || first.is("pool")) => ExprKind::Call(self.call()?.into()),
+            () if self.at_name() && !(is_call && self.ahead(1).span.start == first.span.end) => {
+                ExprKind::Name(self.name()?)
+            }
+            () => return self.expected("`engine(...)`, `pool(...)` or the name of a pool"),
+        };
+        Some(self.finish(first.span, kind))
     }
 
     fn enclosed(&mut self, brackets: [&str; 2]) -> Option<Expr> {

@@ -35,13 +35,15 @@ fn node(node: &Node) -> String {
         Op::Value => "value".into(),
         Op::Builtin { name, lambdas } => format!("{name}{}", part(" => ", joined(lambdas, expr))),
         Op::Scope { body, place: Place::Engine(own) } => format!("g{body} on engine({})", needs(own)),
-        Op::Scope { body, place: Place::Pool { needs: own, size, slots } } => {
-            format!("g{body} on pool({} x {}{})", expr(size), expr(slots), part(", ", needs(own)))
+        Op::Scope { body, place: Place::Pool { needs: own, size, slots, named } } => {
+            let name = part(" ", joined(named, expr));
+            format!("g{body} on pool{name}({} x {}{})", expr(size), expr(slots), part(", ", needs(own)))
         }
         Op::Scope { body, .. } => format!("g{body}"),
         Op::If { condition, then, otherwise } => format!("if {} g{then} else g{otherwise}", expr(condition)),
-        Op::Each { body, width, stop_early } => {
-            format!("each g{body} width {}{}", expr(width), stop_early.map_or("", |_| " stop_early"))
+        Op::Each { body, width, stop_early, is_linked } => {
+            let kind = stop_early.map_or(if *is_linked { " linked" } else { "" }, |_| " stop_early");
+            format!("each g{body} width {}{kind}", expr(width))
         }
         Op::Command(c) => {
             let settings = c.options.iter().map(|(option, value)| match (option.row().name, expr(value)) {

@@ -7,10 +7,12 @@
 mod commands;
 mod failures;
 mod hoarding;
+mod linking;
 mod nesting;
 mod results;
 mod scope;
 mod searches;
+mod sharing;
 mod steps;
 
 use crate::dice::Dice;
@@ -70,6 +72,10 @@ pub enum Feature {
     Races,
     /// What takes memory: built-ins that gather their input, recursion that branches, and tables that items share
     Hoarding,
+    /// Pools with a name
+    Sharing,
+    /// `each` with `after`
+    Linking,
 }
 
 #[derive(Clone, Debug)]
@@ -115,15 +121,19 @@ impl Generated {
 
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut dice = Dice::new(seed, "program");
-    // It is drawn apart, so that a recipe without it gives the programs that seeds were recorded with.
-    let mut features = dice.subset(
-        &recipe.features.iter().copied().filter(|it| ![Feature::Races, Feature::Hoarding].contains(it)).collect(),
-    );
-    if recipe.features.contains(&Feature::Races) && Dice::new(seed, "races").percent(40) {
-        features.insert(Feature::Races);
-    }
-    if recipe.features.contains(&Feature::Hoarding) && Dice::new(seed, "hoarding").percent(25) {
-        features.insert(Feature::Hoarding);
+    // These are drawn apart, so that a recipe without them gives the programs that seeds were recorded with.
+    let apart = [
+        (Feature::Races, "races", 40),
+        (Feature::Hoarding, "hoarding", 25),
+        (Feature::Sharing, "sharing", 25),
+        (Feature::Linking, "linking", 25),
+    ];
+    let mut features =
+        dice.subset(&recipe.features.iter().copied().filter(|it| apart.iter().all(|own| own.0 != *it)).collect());
+    for (feature, purpose, percent) in apart {
+        if recipe.features.contains(&feature) && Dice::new(seed, purpose).percent(percent) {
+            features.insert(feature);
+        }
     }
     // Without cuts, most faults have nothing to hit.
     if recipe.features.contains(&Feature::Engines) && dice.percent(85) {
@@ -205,6 +215,9 @@ impl Generator {
 
     /// What follows a call or a block: often a hand-off.
     fn place(&mut self, scope: &Scope) -> String {
+        if let Some(pool) = scope.pool.as_ref().filter(|_| self.dice.percent(60)) {
+            return format!(" on {pool}");
+        }
         if !self.dice.percent(self.cut_percent) {
             return String::new();
         }

@@ -37,7 +37,7 @@ impl Generator {
         (inner.block(&result), size)
     }
 
-    fn treatment_scope(caller: &Scope, copies: u64, vars: Vec<Var>) -> Scope {
+    pub(super) fn treatment_scope(caller: &Scope, copies: u64, vars: Vec<Var>) -> Scope {
         let (copies, depth, on_failure) = (caller.copies * copies, caller.depth + 1, caller.on_failure);
         Scope { vars, at: "{at}".into(), copies, depth, on_failure, is_search: caller.is_search, ..Scope::main() }
     }
@@ -107,7 +107,7 @@ impl Generator {
     }
 
     /// Gives at most about `count` items, and the scope of the body that is given each as `item`.
-    fn items(&mut self, scope: &mut Scope, item: &str, count: u64) -> (String, Scope) {
+    pub(super) fn items(&mut self, scope: &mut Scope, item: &str, count: u64) -> (String, Scope) {
         let (items, key, var) = match self.dice.range(0..=2) {
             0 => {
                 let count = if self.dice.percent(60) { count.to_string() } else { self.int(scope, count + 1) };

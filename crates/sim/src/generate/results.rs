@@ -79,7 +79,7 @@ impl Generator {
     /// Writes a sink in one of the places where it can stand, and gives the name of its result.
     fn save(&mut self, scope: &mut Scope, data: &str, path: &str) -> String {
         let sink = format!("{}(\"{path}\")", if self.sometimes(Feature::Append, 30) { "append" } else { "write" });
-        let (place, inner_place) = (self.place(scope), self.place(scope));
+        let (place, inner_place) = (self.place(scope), self.place(&Scope { pool: None, ..scope.clone() }));
         let expression = match self.dice.range(0..=5) {
             0 if self.has(Feature::Calls) => format!("{{ {data} | xor(1){inner_place} | {sink} }}{place}"),
             1 if self.has(Feature::Each) => format!("range(1) | each(x => {data} | {sink}{inner_place}) | first()"),

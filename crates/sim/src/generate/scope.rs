@@ -56,6 +56,8 @@ pub struct Scope {
     pub depth: u32,
     /// Whether a pool may stand here.
     pub in_each: bool,
+    /// A pool with a name that its steps may use. No hand-off lies between them and that.
+    pub pool: Option<String>,
     pub on_failure: OnFailure,
     /// Whether it is inside an `each` with `stop_early`.
     pub is_search: bool,
@@ -72,13 +74,14 @@ impl Scope {
             copies: 1,
             depth: 0,
             in_each: false,
+            pool: None,
             on_failure: OnFailure::EndRun,
             is_search: false,
         }
     }
 
     pub fn inner(&self) -> Self {
-        Self { outer: self.vars.len(), lines: Vec::new(), depth: self.depth + 1, ..self.clone() }
+        Self { outer: self.vars.len(), lines: Vec::new(), depth: self.depth + 1, pool: None, ..self.clone() }
     }
 
     /// Inside a `try`, timing decides how far a skipped command gets, so the oracle couldn't say what a sink holds.

@@ -14,7 +14,7 @@ impl Generator {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
         let settles = self.has(Feature::Settling) && !self.real_commands && !scope.is_search;
-        let steps: [(bool, usize, Step); 27] = [
+        let steps: [(bool, usize, Step); 31] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
@@ -42,6 +42,10 @@ impl Generator {
             (self.has(Feature::Hoarding) && self.has(Feature::Files), 4, Self::rearrange),
             (nest && self.has(Feature::Hoarding), 2, Self::tree),
             (nest && self.has(Feature::Hoarding), 2, Self::lookup),
+            (self.has(Feature::Sharing) && scope.pool.is_none(), if scope.depth == 0 { 30 } else { 3 }, Self::pool),
+            (nest && scope.pool.is_some(), 3, Self::sharing_each),
+            (nest && scope.pool.is_some(), 2, Self::sharing_recursion),
+            (nest && self.has(Feature::Linking), if scope.depth == 0 { 12 } else { 3 }, Self::linked_each),
         ];
         let allowed = steps.into_iter().filter(|(allowed, ..)| *allowed);
         let weighted: Vec<Step> = allowed.flat_map(|(_, weight, step)| std::iter::repeat_n(step, weight)).collect();

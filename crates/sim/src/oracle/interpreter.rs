@@ -160,6 +160,7 @@ impl Interpreter<'_> {
                 let chosen = if eval(condition, variables)?.as_bool() { then } else { otherwise };
                 self.graph(*chosen, args, inputs, certain)
             }
+            Op::Each { body, is_linked: true, .. } => self.linked_each(*body, node, &args, &inputs, certain),
             Op::Each { body, stop_early, .. } => {
                 let mut joined = vec![(Vec::new(), None); node.outputs.len()];
                 let (mut retried, hand_offs) = (false, self.reference.hand_offs);
@@ -213,6 +214,39 @@ impl Interpreter<'_> {
                 Ok(joined.into_iter().map(stream).collect())
             }
         }
+    }
+
+    fn linked_each(&mut self, body: GraphId, node: &Node, args: &[Value], inputs: &[Stream], certain: bool) -> Outputs {
+        let (mut results, hand_offs): (Vec<Vec<Stream>>, _) = (Vec::new(), self.reference.hand_offs);
+        let graph = &self.scenario.program.graphs[body as usize];
+        let is_failures = |port: usize| graph.wires[graph.outputs[port] as usize] == Shape::Stream(Failure::ty());
+        for item in items(&inputs[0]) {
+            let earlier = joined(item.as_slice()[0].as_slice().iter().map(|it| &results[it.as_int() as usize][0]));
+            let outer = self.retried;
+            self.retried |= earlier.retried;
+            let outputs = match earlier.caught {
+                Some(level) => Vec::from_iter((0..node.outputs.len()).map(|port| match level {
+                    0 if is_failures(port) => Stream::default(),
+                    _ => Stream::failed(level),
+                })),
+                None => {
+                    let own = [earlier].into_iter().chain(inputs[1..].iter().cloned()).collect();
+                    self.graph(body, args.iter().cloned().chain([item]).collect(), own, certain)?
+                }
+            };
+            results.push(outputs.into_iter().map(|it| Stream { retried: it.retried || self.retried, ..it }).collect());
+            self.retried = outer;
+        }
+        self.reference.hand_offs = hand_offs;
+        let output = |port| {
+            joined(
+                results
+                    .iter()
+                    .map(|outputs: &Vec<Stream>| &outputs[port])
+                    .chain([&Stream { caught: inputs[0].caught, ..Stream::default() }]),
+            )
+        };
+        Ok((0..node.outputs.len()).map(output).collect())
     }
 
     fn builtin(
@@ -350,6 +384,16 @@ type Outputs = Result<Vec<Stream>, String>;
 
 fn eval(expr: &Expr, variables: &[Value]) -> Result<Value, String> {
     offshoot_graph::eval(expr, variables, VALUE_BYTES_MAX).map_err(|error| format!("{error:?}"))
+}
+
+/// End to end, as far as the first failure.
+fn joined<'a>(streams: impl Iterator<Item = &'a Stream>) -> Stream {
+    let (mut pieces, mut caught, mut retried) = (Vec::new(), None, false);
+    for stream in streams {
+        pieces.extend(stream.iter().filter(|_| caught.is_none()).cloned());
+        (caught, retried) = (stream.caught.max(caught), retried || stream.retried);
+    }
+    Stream { pieces: pieces.into(), caught, retried }
 }
 
 fn bytes(data: Bytes) -> Stream {

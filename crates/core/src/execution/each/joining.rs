@@ -2,7 +2,7 @@
 
 use super::lingering::Joined;
 use super::{Item, Join};
-use crate::checkpoints::{End, Pos};
+use crate::checkpoints::{Checkpoint, End, Pos};
 use crate::execution::Execution;
 use crate::execution::NodeId;
 use crate::streams::{Next, Part, ReaderId, Reading};
@@ -27,6 +27,9 @@ impl Execution {
             if !joined || each.items[0].done.is_none() || (each.items.len() == 1 && each.filling.is_some()) {
                 break;
             }
+            if !self.is_head_vouched_for(id) {
+                break;
+            }
             self.note_failures(id);
             let item = self.each(id).items.pop_front().expect("there is a head");
             self.retire(id, item);
@@ -48,13 +51,17 @@ impl Execution {
         {
             return;
         }
-        let (uncaught, outs) = (checkpoint.uncaught.clone(), checkpoint.outs.clone());
+        let checkpoint = checkpoint.clone();
         self.checkpoint_each(id);
-        self.each(id).uncaught.add(&uncaught);
-        for (port, pos) in outs.iter().enumerate().filter(|(_, pos)| pos.end.is_failure()) {
+        self.take_on_failures(id, &checkpoint);
+        self.fail_search(id);
+    }
+
+    fn take_on_failures(&mut self, id: NodeId, checkpoint: &Checkpoint) {
+        self.each(id).uncaught.add(&checkpoint.uncaught);
+        for (port, pos) in checkpoint.outs.iter().enumerate().filter(|(_, pos)| pos.end.is_failure()) {
             self.join_end(id, port, pos.end);
         }
-        self.fail_search(id);
     }
 
     /// Takes on how an item's output, or the stream of items, has ended. Of several caught failures a result ends in the
@@ -136,8 +143,7 @@ impl Execution {
     /// Moves on from a joined item.
     fn retire(&mut self, id: NodeId, item: Item) {
         let checkpoint = item.done.clone().expect("it is done");
-        let outer = &checkpoint.ins[usize::from(item.body.is_some())..];
-        outer.iter().enumerate().for_each(|(at, &seen)| self.witness(self.nodes[id].inputs()[1 + at], seen));
+        self.witness_outer(id, &checkpoint);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
         let each = self.each(id);
         let starts = std::mem::replace(&mut each.head_outs, head_outs);
@@ -158,6 +164,23 @@ impl Execution {
             self.checkpoint_each(id);
         }
         self.note_dirty(id);
+    }
+
+    /// `checkpoint` is an item's last. One that was skipped has read nothing.
+    pub(super) fn witness_outer(&mut self, id: NodeId, checkpoint: &Checkpoint) {
+        let witnesses = self.nodes[id].inputs()[1..].to_vec();
+        witnesses.into_iter().rev().zip(checkpoint.ins.iter().rev()).for_each(|(it, &seen)| self.witness(it, seen));
+    }
+
+    /// Works out anew what the joined items have left in the node, once some are no longer joined.
+    pub(super) fn recount_joined(&mut self, id: NodeId) {
+        let each = self.each(id);
+        (each.uncaught, each.sinks) = Default::default();
+        each.ends.fill(End::Full);
+        for checkpoint in Vec::from_iter(each.lingering.iter().filter_map(|joined| joined.item.done.clone())) {
+            self.take_on_failures(id, &checkpoint);
+            self.each(id).sinks.extend(checkpoint.inner);
+        }
     }
 
     /// Records how a nondeterministic outer connection ended for the first item, so that the node hears if that is

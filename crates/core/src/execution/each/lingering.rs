@@ -39,6 +39,10 @@ impl Execution {
 
     /// Drops the oldest items that are safe, and as many more as leaves `most`.
     pub(super) fn drop_lingering(&mut self, id: NodeId, most: usize) {
+        if self.is_linked(id) {
+            self.lingering_eaches.insert(id);
+            return;
+        }
         while let Some(oldest) = self.each(id).lingering.pop_front() {
             let each = self.each(id);
             let (number, has_room) = (each.head - 1 - each.lingering.len() as u64, each.lingering.len() < most);
@@ -48,7 +52,9 @@ impl Execution {
                 return;
             }
             // Work that is settled gives no cause to copy the node's whole output as well.
-            let worked = self.nodes[id].worked.saturating_sub(self.settled_work_in(oldest.item.frame));
+            let worked = self.nodes[id]
+                .worked
+                .saturating_sub(oldest.item.frame.map_or(Time::ZERO, |it| self.settled_work_in(it)));
             self.nodes[id].worked = worked;
             self.drop_item(id, oldest.item);
         }
@@ -65,8 +71,13 @@ impl Execution {
         self.drop_lingering(id, LINGERING_MAX);
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         let items = || each.lingering.iter().map(|joined| &joined.item);
-        let has_cause = items().any(|item| self.is_item_at_risk(item))
-            || (items().any(|item| self.is_being_settled(item.frame)) && self.is_outlasted(id));
+        let is_at_risk = match each.links {
+            // Linked items keep their results whatever has been read.
+            Some(_) => self.nodes[id].outs.iter().any(|&out| self.streams.is_at_risk(out)),
+            None => items().any(|item| self.is_item_at_risk(item)),
+        };
+        let is_being_settled = || items().filter_map(|item| item.frame).any(|frame| self.is_being_settled(frame));
+        let has_cause = is_at_risk || (is_being_settled() && self.is_outlasted(id));
         if !has_cause || read != End::Full || each.stopping {
             return false;
         }
@@ -78,7 +89,8 @@ impl Execution {
         }
         self.each(id).ended_until = Some(now + LAST_ITEMS_PATIENCE);
         self.alarms.push_back((now + LAST_ITEMS_PATIENCE, id));
-        self.nodes[id].outs.iter().for_each(|&out| self.streams.end_stream(out, End::Full));
+        let ends = self.each(id).ends.clone();
+        self.nodes[id].outs.iter().zip(ends).for_each(|(&out, end)| self.streams.end_stream(out, end));
         self.release_pools(id);
         true
     }
@@ -89,7 +101,8 @@ impl Execution {
         let State::Each(each) = &self.nodes[id].state else { return false };
         let starts = each.lingering.iter().map(|joined| &joined.starts).chain([&each.head_outs]);
         let before = starts.take_while(|starts| starts[port].offset <= offset).count() as u64;
-        let may_rejoin = before > 0 && !each.stopping && !each.has_failed() && self.streams.has_references(out);
+        let is_plain = !each.stopping && !each.has_failed() && self.streams.has_references(out);
+        let may_rejoin = before > 0 && (is_plain || each.links.is_some());
         if may_rejoin {
             self.rejoin(id, each.head - each.lingering.len() as u64 + before - 1);
         }
@@ -114,6 +127,9 @@ impl Execution {
         node.flushed = node.flushed.min(node.checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()));
         node.outs.iter().zip(starts).for_each(|(&out, start)| self.streams.truncate(out, start));
         readers.into_iter().for_each(|reader| self.streams.seek(reader, Pos::START));
+        if self.is_linked(id) {
+            self.recount_joined(id);
+        }
         self.note_dirty(id);
         self.wake(id);
     }

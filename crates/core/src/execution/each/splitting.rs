@@ -5,7 +5,7 @@ use crate::checkpoints::{self, End, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::execution::hand_offs::pool_owner;
-use crate::execution::{Consumer, NodeId, Parent};
+use crate::execution::{Consumer, FrameId, NodeId, Parent};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, Remaking, StreamId, Streams};
 use offshoot_graph::{FileHeader, Piece, Shape, Type, Value, file, item};
@@ -70,8 +70,9 @@ impl Execution {
         if each.exhausted {
             return false;
         }
-        let (reader, has_place) = (self.items_reader(id), self.has_place(id));
-        let has_place = has_place && (self.each(id).items.is_empty() || self.ask_to_add_item(id));
+        let (reader, is_linked) = (self.items_reader(id), self.is_linked(id));
+        let has_place =
+            is_linked || (self.has_place(id) && (self.each(id).items.is_empty() || self.ask_to_add_item(id)));
         let start = self.streams.pos(reader);
         let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
@@ -80,6 +81,10 @@ impl Execution {
             Next::Barrier => return true,
             Next::End => {
                 self.each(id).exhausted = true;
+                // Linked items start only now.
+                if is_linked {
+                    self.wake(id);
+                }
                 return false;
             }
             Next::Pieces(mut pieces) => pieces.swap_remove(0).0,
@@ -96,21 +101,57 @@ impl Execution {
             Piece::FileEnd => unreachable!("a file ends only after it starts"),
         };
         self.streams.advance(reader, start.after_in(self.streams.file_form(self.streams.stream_of(reader)), &piece));
-        self.start_item(id, start, value, &piece);
+        match is_linked {
+            true => self.add_linked_item(id, start, value, &piece),
+            false => self.start_item(id, start, value, &piece),
+        }
         true
     }
 
-    fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
+    /// What stands for an item in paths, if it could differ between attempts.
+    pub(super) fn item_key(&self, id: NodeId, piece: &Piece) -> Option<u64> {
         let items = self.streams.stream_of(self.items_reader(id));
         let digest = || Pos::START.after_in(self.streams.file_form(items), piece).digest;
-        let key = self.streams.is_nondeterministic(items).then(|| checkpoints::key(digest()));
+        self.streams.is_nondeterministic(items).then(|| checkpoints::key(digest()))
+    }
+
+    /// Adds the outputs of an item, and the node's readers of them.
+    pub(super) fn add_joins(&mut self, id: NodeId, producer: Producer, eager: bool) -> Vec<Join> {
+        let body = self.each(id).body;
+        let plan = self.plans[&body].clone();
+        let join = |&wire: &u32| {
+            let output = self.add_stream(producer, &plan.wires[wire as usize]);
+            self.streams.set_eager(output, eager);
+            let reader = self.add_reader(output, Consumer::Node(id));
+            self.streams.seek(reader, Pos::START);
+            Join { reader, barriers: Vec::new(), has_gap: false }
+        };
+        plan.outputs.iter().map(join).collect()
+    }
+
+    pub(super) fn start_item_frame(
+        &mut self,
+        id: NodeId,
+        parent: Parent,
+        value: Value,
+        body: Option<StreamId>,
+        outputs: &[StreamId],
+    ) -> FrameId {
+        let each = self.each(id);
+        let (plan, args) = (each.body, each.args.iter().cloned().chain([value]).collect());
+        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.stream_of(reader));
+        let inputs: Vec<StreamId> = body.into_iter().chain(outer).collect();
+        self.start_frame(plan, parent, args, &inputs, outputs)
+    }
+
+    fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
+        let key = self.item_key(id, piece);
         // Reading a body again starts its item again, which a `once` command wouldn't survive.
         let contents = self.nodes[id].step().contents;
         let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
         let each = self.each(id);
         let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
         let eager = number > each.front;
-        let args: Vec<Value> = each.args.iter().cloned().chain([value]).collect();
         let plan = self.plans[&plan_id].clone();
         let header = if let Piece::FileStart(header) = piece { Some(FileHeader::decode(header)) } else { None };
         let parcel = header.as_ref().and_then(|header| Some((0, header.layout.parcel.as_ref()?.files)));
@@ -123,19 +164,10 @@ impl Execution {
             }
             body
         });
-        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.stream_of(reader));
-        let inputs: Vec<StreamId> = body.into_iter().chain(outer).collect();
-        let output = |&wire: &u32| self.add_stream(Producer::Node(id), &plan.wires[wire as usize]);
-        let outputs: Vec<StreamId> = plan.outputs.iter().map(output).collect();
-        let join = |&output: &StreamId| {
-            self.streams.set_eager(output, eager);
-            let reader = self.add_reader(output, Consumer::Node(id));
-            self.streams.seek(reader, Pos::START);
-            Join { reader, barriers: Vec::new(), has_gap: false }
-        };
-        let joins = outputs.iter().map(join).collect();
+        let joins = self.add_joins(id, Producer::Node(id), eager);
+        let outputs: Vec<StreamId> = joins.iter().map(|join| self.streams.stream_of(join.reader)).collect();
         let read = self.streams.pos(self.items_reader(id));
-        let frame = self.start_frame(plan_id, Parent::Item { node: id, number, key, read }, args, &inputs, &outputs);
+        let frame = self.start_item_frame(id, Parent::Item { node: id, number, key, read }, value, body, &outputs);
         // Steps that start from checkpoints may each go further back later, when the others have passed the start.
         let is_restored = || !self.checkpoints.is_empty() && self.checkpoints.has_any_under(&self.frame_path(frame));
         if let Some(body) = body.filter(|_| is_restored()) {
@@ -143,7 +175,7 @@ impl Execution {
         }
         self.frames[frame].charge.add(piece.size() as u64);
         let each = self.each(id);
-        each.items.push_back(Item { start, frame, body, parcel, joins, done: None });
+        each.items.push_back(Item { start, frame: Some(frame), body, parcel, joins, done: None });
         each.running += 1;
         each.filling = body;
         if each.stopping {

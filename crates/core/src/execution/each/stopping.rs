@@ -29,7 +29,7 @@ impl Execution {
 
     pub(super) fn runs_every_item(&self, id: NodeId) -> bool {
         let has_effects = self.nodes[id].step().contents.has(Contents::EFFECTS);
-        self.results(id).is_empty() || (has_effects && self.search(id).is_none())
+        self.results(id).is_empty() || self.is_linked(id) || (has_effects && self.search(id).is_none())
     }
 
     /// Says whether the node is still running afterwards.
@@ -41,7 +41,7 @@ impl Execution {
         if self.each(id).stopping {
             return unwanted || self.go_on(id);
         }
-        if !unwanted || saves {
+        if !unwanted || saves || self.is_linked(id) {
             return true;
         }
         self.checkpoint_each(id);
@@ -99,6 +99,9 @@ impl Execution {
 
     /// Whether this output of the items is no longer read. Where every failure counts, one that could fail still is.
     pub(super) fn is_let_go(&mut self, id: NodeId, port: usize) -> bool {
+        if self.is_linked(id) {
+            return self.streams.live_readers(self.nodes[id].outs[port]).is_none();
+        }
         let each = self.each(id);
         let (stopping, body) = (each.stopping, each.body);
         let could_fail =

@@ -79,6 +79,7 @@ fn feeders(wiring: &Wiring, (graph, reader): Reading) -> Option<(Vec<Reading>, S
     let (step, port) = wiring.producer(wire)?;
     let node = wiring.node(step);
     match (&node.op, builtin_name(node), Hidden::of(&node.op)) {
+        _ if node.output_for_items() == Some(wire.1) => None,
         (Op::Each { .. } | Op::Scope { .. } | Op::If { .. }, ..) => {
             let results: Vec<_> = wiring.own_bodies(step)?.into_iter().map(|it| (it, Reader::Output(port))).collect();
             let is_alike = |&(body, result): &Reading| wiring.shape(wiring.wire_of(body, result)) == wiring.shape(wire);

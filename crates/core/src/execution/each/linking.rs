@@ -1,0 +1,397 @@
+//! Items that wait for one another, as the packages of a build do.
+//!
+//! Each names earlier items, and starts once their first outputs, their *results*, have ended. Those are to it what
+//! blocks are to a step: it is skipped if one fails, it goes back to waiting if one is rolled back, and nothing in it is
+//! committed alone until they are settled.
+//!
+//! Any item may be needed again, so all of them linger, and the node has no checkpoint but its last. When it starts
+//! again, each item does from the checkpoints inside it.
+
+use super::gathering::Gathering;
+use super::{Each, Item};
+use crate::checkpoints::{Checkpoint, End, Pos};
+use crate::execution::{Consumer, Execution, NodeId, Parent, Producer, State};
+use crate::streams::{Next, ReaderId, Reading, StreamId};
+use crate::wire::Premises;
+use offshoot_graph::{Failure, Piece, Shape, Value};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What an item takes with no frame, for each of its outputs and for each item that it names.
+const OUTPUT_BYTES: u64 = 1536;
+const NAME_BYTES: u64 = 48;
+
+#[derive(Default)]
+pub(super) struct Links {
+    /// By item.
+    pub all: Vec<Link>,
+    watchers: BTreeMap<ReaderId, u64>,
+    /// Items whose watchers have news.
+    due: BTreeSet<u64>,
+    /// Those that wait only for a place.
+    ready: BTreeSet<u64>,
+    /// How many have no frame and aren't done.
+    pub unstarted: u64,
+    /// Those that are done and still have their frames.
+    finished: BTreeSet<u64>,
+    pub gathering: BTreeMap<u64, Gathering>,
+    /// What the items were last told about the stream of items and the node's own premises.
+    told: Option<(Premises, u64, bool)>,
+}
+
+pub(super) struct Link {
+    value: Value,
+    key: Option<u64>,
+    /// Where it ends in the stream of items.
+    read: Pos,
+    /// The items that it names, and those that name it.
+    pub after: Vec<u64>,
+    followers: Vec<u64>,
+    /// It skims the result, and then stays at its end to hear of a rollback.
+    pub watcher: ReaderId,
+    has_ended: bool,
+    is_settled: bool,
+    /// Whether it has had to start again after its frame was dropped.
+    is_revived: bool,
+    /// How many of `after` have yet to end, and to be settled.
+    awaited: usize,
+    pub unsettled: usize,
+}
+
+impl Each {
+    pub(super) fn item(&mut self, number: u64) -> &mut Item {
+        match number.checked_sub(self.head) {
+            Some(at) => &mut self.items[at as usize],
+            None => &mut self.lingering[number as usize].item,
+        }
+    }
+}
+
+impl Execution {
+    pub(super) fn links(&mut self, id: NodeId) -> &mut Links {
+        self.each(id).links.as_mut().expect("its items are linked")
+    }
+
+    pub(super) fn link(&mut self, id: NodeId, number: u64) -> &mut Link {
+        &mut self.links(id).all[number as usize]
+    }
+
+    fn links_of(&self, id: NodeId) -> Option<&Links> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        each.links.as_deref()
+    }
+
+    pub(in crate::execution) fn is_linked(&self, id: NodeId) -> bool {
+        self.links_of(id).is_some()
+    }
+
+    /// Whether the reader gathers a result for an item that names it, which may be waiting for anything.
+    pub(in crate::execution) fn reads_for_later_item(&self, id: NodeId, reader: ReaderId) -> bool {
+        self.links_of(id).is_some_and(|links| links.gathering.values().any(|it| it.reader == Some(reader)))
+    }
+
+    /// Adds an item that has no frame yet.
+    pub(super) fn add_linked_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
+        let (number, key) = (self.links(id).all.len() as u64, self.item_key(id, piece));
+        let after: Vec<u64> = value.as_slice()[0].as_slice().iter().map(|it| it.as_int() as u64).collect();
+        let joins = self.add_joins(id, Producer::Item(id, number), true);
+        joins.iter().for_each(|join| self.streams.set_retained(self.streams.stream_of(join.reader), true));
+        let watcher = self.add_reader(self.streams.stream_of(joins[0].reader), Consumer::Node(id));
+        self.streams.seek(watcher, Pos::START);
+        let bytes = 2 * piece.size() as u64 + joins.len() as u64 * OUTPUT_BYTES + after.len() as u64 * NAME_BYTES;
+        self.nodes[id].charge.add(bytes);
+        let (mut awaited, mut unsettled) = (0, 0);
+        for &earlier in &after {
+            let link = self.link(id, earlier);
+            link.followers.push(number);
+            (awaited, unsettled) = (awaited + usize::from(!link.has_ended), unsettled + usize::from(!link.is_settled));
+            if let (2.., watcher) = (link.followers.len(), link.watcher) {
+                self.streams.set_shared(self.streams.stream_of(watcher));
+            }
+        }
+        let read = self.streams.pos(self.items_reader(id));
+        let each = self.each(id);
+        each.items.push_back(Item { start, frame: None, body: None, parcel: None, joins, done: None });
+        each.running += 1;
+        let (links, (followers, has_ended, is_settled, is_revived)) = (self.links(id), Default::default());
+        links.all.push(Link {
+            value,
+            key,
+            read,
+            after,
+            followers,
+            watcher,
+            has_ended,
+            is_settled,
+            is_revived,
+            awaited,
+            unsettled,
+        });
+        links.watchers.insert(watcher, number);
+        links.unstarted += 1;
+        links.ready.extend((awaited == 0).then_some(number));
+    }
+
+    /// Removes the readers that only links have.
+    pub(super) fn drop_links(&mut self, links: Links) {
+        let gatherers = links.gathering.into_values().filter_map(|gathering| gathering.reader);
+        gatherers.chain(links.watchers.into_keys()).for_each(|reader| self.remove_reader(reader));
+    }
+
+    /// Something has happened to one of the node's readers. Says whether that is a watcher.
+    pub(in crate::execution) fn stir_link(&mut self, id: NodeId, reader: ReaderId) -> bool {
+        let number = self.links_of(id).and_then(|links| links.watchers.get(&reader).copied());
+        if let Some(number) = number {
+            self.links(id).due.insert(number);
+            self.wake(id);
+        }
+        number.is_some()
+    }
+
+    /// Passes on what has become of results, and starts the items that can.
+    pub(super) fn run_links(&mut self, id: NodeId) {
+        loop {
+            while let Some(number) = self.links(id).due.pop_first() {
+                self.watch_result(id, number);
+            }
+            self.shed_frames(id);
+            if !self.start_next(id) {
+                return self.gather_all(id);
+            }
+        }
+    }
+
+    fn watch_result(&mut self, id: NodeId, number: u64) {
+        let watcher = self.link(id, number).watcher;
+        if self.streams.rollback(watcher).is_some() {
+            self.take_result_back(id, number);
+        }
+        if !self.link(id, number).has_ended && self.skim_result(watcher) {
+            self.link(id, number).has_ended = true;
+            for follower in self.link(id, number).followers.clone() {
+                let link = self.link(id, follower);
+                link.awaited -= 1;
+                let is_ready = link.awaited == 0;
+                self.links(id).ready.extend(is_ready.then_some(follower));
+            }
+        }
+        let is_settled = self.streams.is_settled(watcher);
+        let link = self.link(id, number);
+        if is_settled && link.has_ended && !std::mem::replace(&mut link.is_settled, true) {
+            link.followers.clone().into_iter().for_each(|follower| self.note_settled_result(id, follower));
+        }
+    }
+
+    /// Says whether the watcher is at the end. It reads nothing of a result that an earlier attempt had ended.
+    fn skim_result(&mut self, watcher: ReaderId) -> bool {
+        loop {
+            let head = self.streams.head(self.streams.stream_of(watcher));
+            if head.end.is_final() && self.streams.is_confirmed(self.streams.stream_of(watcher)) {
+                self.streams.stop_at(watcher, head);
+                return true;
+            }
+            match self.streams.look(watcher, u64::MAX, Reading::References) {
+                Next::Wait => return false,
+                Next::Barrier | Next::End => {}
+                Next::Pieces(parts) => self.streams.advance(watcher, parts[parts.len() - 1].1),
+            }
+        }
+    }
+
+    fn note_settled_result(&mut self, id: NodeId, follower: u64) {
+        self.link(id, follower).unsettled -= 1;
+        if self.link(id, follower).unsettled == 0 {
+            let Item { frame, body, .. } = *self.each(id).item(follower);
+            body.into_iter().for_each(|body| self.streams.settle_so_far(body));
+            frame.into_iter().for_each(|frame| self.follow_premises(frame));
+        }
+    }
+
+    /// The result will be another, so the items that name it wait again.
+    fn take_result_back(&mut self, id: NodeId, number: u64) {
+        let link = self.link(id, number);
+        let (had_ended, was_settled) = (std::mem::take(&mut link.has_ended), std::mem::take(&mut link.is_settled));
+        let (watcher, followers) = (link.watcher, link.followers.clone());
+        self.streams.seek(watcher, Pos::START);
+        self.links(id).due.insert(number);
+        for follower in followers.into_iter().filter(|_| had_ended) {
+            let link = self.link(id, follower);
+            (link.awaited, link.unsettled) = (link.awaited + 1, link.unsettled + usize::from(was_settled));
+            if link.awaited == 1 {
+                self.unstart(id, follower);
+                self.links(id).ready.remove(&follower);
+                self.outputs_of(id, follower).into_iter().for_each(|out| self.streams.roll_back(out, Pos::START));
+                self.links(id).due.insert(follower);
+            }
+        }
+    }
+
+    fn outputs_of(&mut self, id: NodeId, number: u64) -> Vec<StreamId> {
+        let readers: Vec<_> = self.each(id).item(number).joins.iter().map(|join| join.reader).collect();
+        readers.into_iter().map(|reader| self.streams.stream_of(reader)).collect()
+    }
+
+    /// Leaves the item with no frame, and not done.
+    fn unstart(&mut self, id: NodeId, number: u64) {
+        let item = self.each(id).item(number);
+        if item.frame.is_some() || item.done.is_some() {
+            self.set_item_done(id, number, None);
+            self.drop_linked_frame(id, number);
+            self.links(id).unstarted += 1;
+        }
+    }
+
+    /// Its outputs keep their data.
+    fn drop_linked_frame(&mut self, id: NodeId, number: u64) {
+        self.flush_checkpoints();
+        self.stop_gathering(id, number);
+        let item = self.each(id).item(number);
+        let (frame, body) = (item.frame.take(), item.body.take());
+        frame.into_iter().for_each(|frame| self.drop_frame(frame, Producer::Item(id, number)));
+        body.into_iter().for_each(|body| self.remove_stream(body));
+        self.outputs_of(id, number).into_iter().for_each(|out| self.streams.make_local(out));
+    }
+
+    pub(super) fn note_linked_item_done(&mut self, id: NodeId, number: u64) {
+        let item = self.each(id).item(number);
+        let has_finished = item.done.is_some() && item.frame.is_some();
+        let finished = &mut self.links(id).finished;
+        _ = if has_finished { finished.insert(number) } else { finished.remove(&number) };
+    }
+
+    /// Drops the frames of finished items while memory is short. Where a sink's result waits for commits, only a frame
+    /// can settle its item's result.
+    fn shed_frames(&mut self, id: NodeId) {
+        let body = self.each(id).body;
+        let (has_gates, mut from) = (self.plans[&body].has_gates, 0);
+        while self.budget.is_short_of_frames()
+            && let Some(&number) = self.links(id).finished.range(from..).next()
+        {
+            from = number + 1;
+            let link = self.link(id, number);
+            let (may_go, is_revived, watcher) =
+                (link.has_ended && (link.is_settled || !has_gates), link.is_revived, link.watcher);
+            // A finished frame may still be replaying an output from the run's state.
+            let outputs = self.outputs_of(id, number);
+            let is_whole =
+                |&out: &StreamId| if is_revived { self.streams.holds_all(out) } else { self.streams.head(out).ended() };
+            if !may_go || !outputs.iter().all(is_whole) || !self.streams.finish_reading(watcher) {
+                continue;
+            }
+            let done = self.each(id).item(number).done.clone().expect("it has finished");
+            self.witness_outer(id, &done);
+            let mut settled = outputs;
+            settled.retain(|&out| self.streams.is_wholly_settled(out));
+            self.drop_linked_frame(id, number);
+            settled.into_iter().for_each(|out| self.streams.settle_so_far(out));
+            self.links(id).finished.remove(&number);
+        }
+    }
+
+    /// A reader needs data that an item's input, or the output of one with no frame, no longer holds.
+    pub(in crate::execution) fn remake_for_link(&mut self, id: NodeId, number: u64, stream: StreamId) {
+        if self.each(id).item(number).body == Some(stream) {
+            self.streams.truncate(stream, Pos::START);
+            self.begin_gathering(id, number);
+        } else {
+            self.unstart(id, number);
+            self.streams.restart_at(stream, Pos::START);
+            self.link(id, number).is_revived = true;
+            let is_ready = self.link(id, number).awaited == 0;
+            self.links(id).ready.extend(is_ready.then_some(number));
+        }
+        self.wake(id);
+    }
+
+    /// Starts or skips the first item that is ready, and says whether it did. The first unfinished one always finds a
+    /// place, since later ones may be unable to finish before it.
+    fn start_next(&mut self, id: NodeId) -> bool {
+        let has_memory = self.has_memory_for_item(id);
+        let each = self.each(id);
+        let links = each.links.as_ref().expect("its items are linked");
+        let Some(&number) = links.ready.first().filter(|_| each.exhausted) else { return false };
+        let (front, started) = (each.front, each.running - links.unstarted);
+        let is_kept_free = number != front && each.item(front).frame.is_none();
+        let has_place = started + u64::from(is_kept_free) < each.width;
+        if number != front && !(has_place && has_memory && self.ask_to_add_item(id)) {
+            return false;
+        }
+        let links = self.links(id);
+        links.ready.remove(&number);
+        links.unstarted -= 1;
+        links.due.insert(number);
+        let watchers: Vec<_> =
+            links.all[number as usize].after.iter().map(|&it| links.all[it as usize].watcher).collect();
+        match watchers.into_iter().map(|watcher| self.streams.pos(watcher).end).max().filter(|end| end.is_failure()) {
+            Some(end) => self.skip_item(id, number, end),
+            None => self.start_linked_item(id, number),
+        }
+        true
+    }
+
+    fn start_linked_item(&mut self, id: NodeId, number: u64) {
+        let (plan_id, outputs) = (self.each(id).body, self.outputs_of(id, number));
+        let gathered = self.add_stream(Producer::Item(id, number), &self.plans[&plan_id].clone().wires[0]);
+        let Link { key, read, ref value, .. } = *self.link(id, number);
+        let value = value.clone();
+        let frame =
+            self.start_item_frame(id, Parent::Item { node: id, number, key, read }, value, Some(gathered), &outputs);
+        let item = self.each(id).item(number);
+        (item.frame, item.body) = (Some(frame), Some(gathered));
+        self.begin_gathering(id, number);
+    }
+
+    /// The `try` that catches the failure has heard of it from the item that had it.
+    fn skip_item(&mut self, id: NodeId, number: u64, end: End) {
+        let mut outs = Vec::new();
+        for out in self.outputs_of(id, number) {
+            let is_heard = end == End::Caught(0) && *self.streams.shape(out) == Shape::Stream(Failure::ty());
+            self.streams.truncate(out, Pos::START);
+            self.streams.end_stream(out, if is_heard { End::Full } else { end });
+            if self.link(id, number).unsettled == 0 {
+                self.streams.settle_so_far(out);
+            }
+            outs.push(self.streams.head(out));
+        }
+        self.set_item_done(id, number, Some(Checkpoint { outs, done: true, ..Checkpoint::default() }));
+    }
+
+    /// Whether the head item's result is known to be the one that later items started with.
+    pub(super) fn is_head_vouched_for(&mut self, id: NodeId) -> bool {
+        let each = self.each(id);
+        let Some(link) = each.links.as_ref().map(|links| &links.all[each.head as usize]) else { return true };
+        let (has_ended, watcher) = (link.has_ended, link.watcher);
+        has_ended && self.streams.finish_reading(watcher)
+    }
+
+    /// Whether the results that an item started with are settled.
+    pub(in crate::execution) fn follows_settled_results(&self, id: NodeId, number: u64) -> bool {
+        self.links_of(id).is_none_or(|links| links.all[number as usize].unsettled == 0)
+    }
+
+    /// Passes on to every item that more of the stream of items, or of what the node rests on, is settled.
+    pub(super) fn follow_settled_links(&mut self, id: NodeId) {
+        let items = self.items_reader(id);
+        let rank = self.streams.settled_rank(self.streams.stream_of(items));
+        let news = Some((self.inner_premises(id), rank, self.streams.is_settled(items)));
+        if std::mem::replace(&mut self.links(id).told, news) != news {
+            let each = self.each(id);
+            let items = each.lingering.iter().map(|joined| &joined.item).chain(&each.items);
+            let frames: Vec<_> = items.filter_map(|item| item.frame).collect();
+            frames.into_iter().for_each(|frame| self.follow_premises(frame));
+        }
+    }
+
+    /// How many items may come to a pool that this one has come to: any that have yet to start or, if it came for a miss
+    /// in the cache, those that rest on it. It stops counting at `most`.
+    pub(in crate::execution) fn items_foreseen(&self, id: NodeId, number: u64, has_missed: bool, most: usize) -> usize {
+        let Some(links) = self.links_of(id) else { return 0 };
+        if !has_missed {
+            return links.unstarted as usize;
+        }
+        let (mut seen, mut pending) = (BTreeSet::new(), vec![number]);
+        while let Some(number) = pending.pop().filter(|_| seen.len() < most) {
+            pending.extend(links.all[number as usize].followers.iter().take(most).filter(|&&it| seen.insert(it)));
+        }
+        seen.len()
+    }
+}

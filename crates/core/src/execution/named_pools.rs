@@ -1,0 +1,97 @@
+//! A pool with a name lasts as long as the steps that can use it, in the frame that declares it. Its users may read one
+//! another's output, so placement is told how far that has come.
+
+use super::{Execution, FrameId, NodeId, Parent};
+use crate::placement::{HandOffId, Supply, Tenure};
+use crate::plan::Contents;
+use crate::streams::StreamId;
+use offshoot_graph::{Expr, Node, Op, Place};
+use slotmap::Key;
+
+/// The variable that a hand-off's pool is known by, if it has a name.
+pub(super) fn pool_name(node: &Node) -> Option<u32> {
+    match node.op {
+        Op::Scope { place: Place::Pool { named: Some(Expr::Var(variable)), .. }, .. } => Some(variable),
+        _ => None,
+    }
+}
+
+fn tenure(frame: FrameId, variable: u32) -> Tenure {
+    Tenure::Named { frame: frame.data().as_ffi(), variable }
+}
+
+fn variable_of(expr: &Expr) -> Option<u32> {
+    if let Expr::Var(variable) = expr { Some(*variable) } else { None }
+}
+
+impl Execution {
+    /// Follows a variable back through the arguments that it was passed in.
+    pub(super) fn declaration(&self, mut frame: FrameId, mut variable: u32) -> Tenure {
+        while let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent
+            && let Some(outer) = self.nodes[node].step().node.args.get(variable as usize).and_then(variable_of)
+        {
+            (frame, variable) = (self.nodes[node].frame, outer);
+        }
+        tenure(frame, variable)
+    }
+
+    /// Lets go of the pools that the node's frame declares, if the node was the last that could use them.
+    pub(super) fn release_named_pools(&mut self, id: NodeId) {
+        let names = |id: NodeId| {
+            let step = self.nodes[id].step();
+            let given = step.node.args.iter().filter_map(variable_of).chain(pool_name(&step.node));
+            given.filter(move |_| step.contents.has(Contents::POOLED))
+        };
+        let frame = self.nodes[id].frame;
+        let others = self.frames[frame].nodes.iter().filter(|&&it| it != id && self.nodes.contains_key(it));
+        let unfinished = others.filter(|&&it| !self.nodes[it].done);
+        let unused = names(id).filter(|&name| !unfinished.clone().any(|&it| names(it).any(|own| own == name)));
+        for name in Vec::from_iter(unused) {
+            self.placement.release_named_pool(tenure(frame, name));
+        }
+    }
+
+    /// The node's inputs that may come from a named pool, if it is in one itself.
+    fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
+        let node = &self.nodes[id];
+        let is_deferred = matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. });
+        let placed_like = if is_deferred { self.deferring(id) } else { Some(id) };
+        let is_named = placed_like.is_some_and(|it| pool_name(&self.nodes[it].step().node).is_some());
+        let wires = node.step().node.inputs.iter().map(|&wire| &node.plan.wires[wire as usize]);
+        let pooled = wires.zip(node.inputs()).filter(|(wire, _)| is_named && wire.risks.has(Contents::POOLED));
+        pooled.map(|(_, &reader)| self.streams.stream_of(reader)).collect()
+    }
+
+    pub(super) fn supply_of(&self, id: NodeId) -> Supply {
+        let supply = |stream| match self.streams.head(stream) {
+            head if head.ended() => Supply::Ended,
+            head if head.offset > 0 => Supply::Flowing,
+            _ => Supply::Dry,
+        };
+        self.pooled_inputs(id).into_iter().map(supply).min().unwrap_or(Supply::Ended)
+    }
+
+    /// Has those inputs come although their reader has no engine.
+    pub(super) fn await_pooled_inputs(&mut self, id: NodeId, hand_off: HandOffId) {
+        for stream in self.pooled_inputs(id) {
+            self.streams.await_whole(stream);
+            self.pooled_readers.entry(stream).or_default().insert(hand_off);
+        }
+    }
+
+    pub(super) fn forget_pooled_inputs(&mut self, id: NodeId, hand_off: HandOffId) {
+        for &reader in self.nodes[id].inputs() {
+            let stream = self.streams.stream_of(reader);
+            if self.pooled_readers.get_mut(&stream).is_some_and(|all| all.remove(&hand_off) && all.is_empty()) {
+                self.pooled_readers.remove(&stream);
+            }
+        }
+    }
+
+    /// The stream may have begun or ended, or be made again.
+    pub(super) fn follow_pooled_input(&mut self, stream: StreamId) {
+        for hand_off in Vec::from_iter(self.pooled_readers.get(&stream).into_iter().flatten().copied()) {
+            self.placement.set_supply(hand_off, self.supply_of(self.hand_offs[hand_off]));
+        }
+    }
+}

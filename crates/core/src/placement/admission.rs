@@ -1,0 +1,119 @@
+//! Keeps the users of a named pool from holding its slots while they wait for one another.
+//!
+//! One whose input from such a pool hasn't ended is *early*. It waits apart from the others, and is let in only to read
+//! what is already flowing, in a slot that nobody else wants and that isn't the last. If inputs have to be made again and
+//! their readers have all the slots, one of those gives way.
+
+use super::hand_offs::Site;
+use super::pools::{Pool, Tenure};
+use super::{HandOffId, Home, Placement, PoolId};
+use crate::MoveReason;
+use std::collections::BTreeSet;
+
+/// How far a hand-off's inputs from named pools have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Supply {
+    Dry,
+    Flowing,
+    Ended,
+}
+
+impl Pool {
+    fn turn_holders(&self) -> impl Iterator<Item = HandOffId> {
+        self.members.values().flat_map(|member| member.lanes.values().map(|lane| lane[0]))
+    }
+
+    fn is_named(&self) -> bool {
+        matches!(self.usage.tenure, Tenure::Named { .. })
+    }
+}
+
+impl Placement {
+    pub(super) fn is_early(&self, id: HandOffId) -> bool {
+        self.hand_offs[id].subgraph.supply != Supply::Ended
+    }
+
+    pub fn set_supply(&mut self, id: HandOffId, supply: Supply) {
+        let hand_off = &mut self.hand_offs[id];
+        let Home::Pool(pool) = hand_off.home else { return };
+        let before = std::mem::replace(&mut hand_off.subgraph.supply, supply);
+        if before == supply {
+            return;
+        }
+        let is_waiting = matches!(hand_off.site, Site::Nowhere);
+        hand_off.has_lost_input =
+            !is_waiting && supply != Supply::Ended && (hand_off.has_lost_input || supply < before);
+        if is_waiting {
+            self.stop_waiting_in_pool(pool, id);
+            self.wait_in_pool(pool, id);
+        }
+        self.review_pool(pool);
+    }
+
+    pub fn release_named_pool(&mut self, tenure: Tenure) {
+        let found = self.pools.iter().find(|(_, pool)| pool.usage.tenure == tenure).map(|(id, _)| id);
+        found.into_iter().for_each(|id| self.remove_pool(id));
+    }
+
+    /// Moves the first early user that has something to read among those that wait for a slot.
+    fn admit_flowing(&mut self, id: PoolId) {
+        let is_flowing = |(_, it): &&(_, HandOffId)| self.hand_offs[*it].subgraph.supply == Supply::Flowing;
+        if let Some(entry) = self.pools[id].early.iter().find(is_flowing).cloned() {
+            self.pools[id].early.remove(&entry);
+            self.pools[id].waiting.insert(entry);
+            self.review_pool(id);
+        }
+    }
+
+    pub(super) fn serve_early_users(&mut self, id: PoolId) {
+        let pool = &self.pools[id];
+        if !pool.is_named() {
+            return;
+        }
+        let (early, others): (Vec<_>, Vec<_>) = pool.turn_holders().partition(|&it| self.is_early(it));
+        let mut unstarted = pool.waiting.iter().map(|(_, it)| *it).chain(pool.queued());
+        let is_wanted = unstarted.any(|it| !self.is_early(it));
+        drop(unstarted);
+        if pool.waiting.is_empty() && pool.free_slots() > usize::from(others.is_empty()) {
+            self.admit_flowing(id);
+        } else if is_wanted && others.is_empty() && pool.free_slots() == 0 {
+            let restartable = early.into_iter().filter(|&it| self.hand_offs[it].has_lost_input && self.may_restart(it));
+            if let Some(last) = restartable.max_by_key(|&it| &self.hand_offs[it].subgraph.path) {
+                (self.hand_offs[last].move_reason, self.hand_offs[last].has_lost_input) = (MoveReason::GaveWay, false);
+                self.requeue(last);
+            }
+        }
+    }
+
+    /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no named pool
+    /// does anything, the steps in them are taken to wait for others, and to have freed their slots for one of those.
+    pub(super) fn relieve_still_pools(&mut self) {
+        let named = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.is_named()).map(|(id, _)| id));
+        if named.iter().all(|&id| self.stands_still(&self.pools[id])) {
+            named.into_iter().for_each(|id| self.relieve(id));
+        }
+    }
+
+    /// More items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
+    fn relieve(&mut self, id: PoolId) {
+        let (pool, step_of) = (&self.pools[id], |it: HandOffId| self.hand_offs[it].subgraph.step);
+        let present = BTreeSet::from_iter(pool.turn_holders().map(step_of));
+        let queued = pool.queued().find(|&it| !present.contains(&step_of(it)));
+        if let Some(queued) = queued {
+            return self.recall(queued);
+        }
+        let Some(entry) =
+            pool.waiting.iter().chain(&pool.early).find(|(_, it)| !present.contains(&step_of(*it))).cloned()
+        else {
+            return;
+        };
+        let least_busy = pool.staying().min_by_key(|(_, member)| member.lanes.len()).map(|(&engine, _)| engine);
+        self.pools[id].early.remove(&entry);
+        self.pools[id].waiting.insert(entry.clone());
+        if let Some(engine) = least_busy {
+            let lane = self.outbox.new_id();
+            self.enter_lane(id, entry.1, engine, lane);
+        }
+        self.review_pool(id);
+    }
+}
