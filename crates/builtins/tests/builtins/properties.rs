@@ -110,6 +110,12 @@ fn over_kept_files(files: &Stream, ints: &Stream, random: &mut Rng) -> Vec<Call>
     ]
 }
 
+/// Entries for `_order` that each name the next. The last names the first this many times.
+fn chain_of_items(count: i64, cycles: usize) -> Value {
+    let after = |n| if n < count { vec![text(format!("{}", n + 1))] } else { vec![text("0"); cycles] };
+    list((0..=count).map(|n| record([list(after(n)), int(n), text(format!("{n}"))])))
+}
+
 fn sparse_file(random: &mut Rng) -> Stream {
     let (mut header, mut body) = (FileHeader::plain("sparse"), Vec::new());
     for _ in 0..random.u8(..5) {
@@ -141,6 +147,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("_failure", [], OTHER).arg(text("why")),
         builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(size.clone()).lambda(Var(0)),
         builtin("_starts", [], Shape::Block(Type::Bool)).arg(size.clone()).arg(text("chunks")),
+        builtin("_order", [], OTHER).arg(chain_of_items(random.i64(1..300), 0)),
         builtin("_whole_files", [&files], FILES).limit(1000),
         builtin("flatten", [&lists], INTS),
         builtin("_widen", [&data], INTS),
@@ -241,6 +248,7 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("first", [&Stream::of_items(INTS, [])], Shape::Block(Type::Int)),
         builtin("_evaluate", [], Shape::Block(Type::Bool)).arg(int(0)).lambda(share(0)),
         builtin("_starts", [], Shape::Block(Type::Bool)).arg(int(256)).arg(text("xor")),
+        builtin("_order", [], OTHER).arg(chain_of_items(9, 1)),
         builtin("sort_by", [&ints], INTS).lambda(share(0)),
         builtin("group_by", [&ints], OTHER).lambda(share(0)),
         builtin("join_by", [&ints, &ints], OTHER).lambda(Var(0)).lambda(share(0)),
