@@ -77,6 +77,7 @@ impl Execution {
         {
             return self.shared_name(self.streams.stream_of(self.nodes[node].inputs()[0]));
         }
+        self.streams.set_read_once(stream);
         let name = self.sharing.names.entry(stream).expect("the stream exists");
         *name.or_insert_with(|| (self.outbox.me.id, self.outbox.new_id()))
     }

@@ -5,7 +5,7 @@
 //! reader is *stuck*: waiting for some other input, and not merely busy. At the quota, its data is dropped and made
 //! again when it asks.
 
-use super::{Mode, ReaderId, Remaking, StreamId, Streams};
+use super::{Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
 use crate::{Time, Wait};
 use std::time::Duration;
 
@@ -50,6 +50,30 @@ impl Streams {
         if !std::mem::replace(&mut self.streams[id].stall.listed, true) {
             self.blocked.push(id);
             self.stall_review.get_or_insert(self.now + STALL_TICK);
+        }
+    }
+
+    pub fn set_read_once(&mut self, id: StreamId) {
+        self.streams[id].is_read_once = true;
+    }
+
+    /// A `shared` source that outgrows the spool isn't kept for readers that haven't begun. It is read again if need be.
+    pub(super) fn abandon_late_sharers(&mut self, id: StreamId) {
+        let stream = &self.streams[id];
+        if !stream.is_read_once || stream.remaking != Remaking::Cheap || stream.nondeterministic {
+            return;
+        }
+        let is_reading = |reader: &super::Reader| {
+            reader.mode == Mode::Active
+                && (reader.pos.offset > 0 || reader.sender.is_some() || reader.waiting != Waiting::No)
+        };
+        let is_too_large =
+            self.spooled_bytes() > self.spool_quota() / 5 * 2 || stream.buffer.base().is_some_and(|base| base > 0);
+        if is_too_large && self.counted_readers(id).any(|reader| is_reading(reader) && !reader.pos.ended()) {
+            for &reader in &stream.readers {
+                let reader = &mut self.readers[reader];
+                reader.abandoned |= !is_reading(reader);
+            }
         }
     }
 

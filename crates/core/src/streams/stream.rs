@@ -69,6 +69,8 @@ pub(super) struct Stream {
     pub opened: bool,
     /// Whether several items or engines read it.
     pub shared: bool,
+    /// Whether it is a command's `shared`, so that most of its readers will seek only its end.
+    pub is_read_once: bool,
     /// The name of its present data, once some has been lent.
     pub log: Option<u64>,
     /// Whether its producer should run ahead into the spool.
@@ -193,6 +195,7 @@ impl Stream {
             direct: true,
             opened: false,
             shared: false,
+            is_read_once: false,
             log: None,
             eager: false,
             taken_in: false,

@@ -121,7 +121,9 @@ impl Streams {
 
     /// An engine that doesn't exist yet has no credit, so waiting for one costs only the minimum.
     pub(super) fn window(&self, id: StreamId) -> u64 {
-        if self.has_unsought(id) { self.limits.window_bytes_min } else { self.shared_window(id) }
+        let is_late =
+            |reader: &Reader| reader.mode == Mode::Unsought && !(reader.abandoned && self.streams[id].is_read_once);
+        if self.counted_readers(id).any(is_late) { self.limits.window_bytes_min } else { self.shared_window(id) }
     }
 
     pub(super) fn chunk(&self, window: u64) -> u64 {

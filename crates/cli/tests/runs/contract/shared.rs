@@ -42,6 +42,15 @@ fn items_seek_in_one_copy_on_each_engine() {
 }
 
 #[test]
+fn a_source_may_be_larger_than_the_spool() {
+    let folder = Folder::new();
+    prepare(&folder);
+    let film = folder.input("in/deep/film", 120 << 20);
+    folder.start_body(&seeking("", "on pool(size: 2)"), "--spool 20MB --memory 100MB").succeeds();
+    assert_parts(&folder, &film);
+}
+
+#[test]
 fn they_are_part_of_the_cache_key() {
     let (folder, body) = (Folder::new(), seeking(", cache: true", "on pool(size: 2)"));
     let mut film = prepare(&folder);
