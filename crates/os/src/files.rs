@@ -4,6 +4,9 @@ use std::fs::{self, File, Metadata, OpenOptions};
 use std::io::{self, Write};
 use std::path::Path;
 
+/// Whether a file has more of a mode than being read-only or not.
+pub const HAS_MODES: bool = cfg!(unix);
+
 /// Changes whenever a file is replaced or written to. Times are nanoseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileIdentity {

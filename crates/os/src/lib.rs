@@ -1,11 +1,12 @@
 //! Calls that differ between operating systems, behind one portable API.
 //!
-//! Linux is built and tested. The macOS and Windows versions are type-checked, and have never been linked or run.
+//! Linux is built and tested. Windows is tested only under Wine, and macOS is only type-checked.
 
 mod access;
 mod clock;
 mod files;
 mod host;
+mod locks;
 mod machine;
 mod memory;
 mod names;
@@ -22,10 +23,11 @@ mod trees;
 pub use access::{create_most_open_file, have_one_owner, is_user_name, pass_access_on, why_irreplaceable};
 pub use clock::now;
 pub use files::{
-    FileIdentity, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full,
+    FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full,
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
 pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
+pub use locks::{try_lock_advisory, unlock_advisory};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{
     ResidentSize, peak_rss_bytes, release_code_pages, set_allocator_frugal, trim_allocator, tune_allocator,

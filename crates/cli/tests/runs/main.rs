@@ -11,6 +11,7 @@ mod progress;
 #[allow(dead_code)]
 mod seaweed;
 mod support;
+mod windows;
 
 use own_process::in_own_process;
 

@@ -68,6 +68,7 @@ impl Folder {
         let mut writer = TreeWriter::new(self.work());
         let mut hash = attempt.spec.worker.then(FilesHash::default);
         while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
+            attempt.modes.note(&pieces);
             hash.iter_mut().for_each(|hash| hash.add(&pieces));
             let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
             let written = attempt.resources.on_disk(write).await;

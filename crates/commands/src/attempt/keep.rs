@@ -22,6 +22,7 @@ pub struct Keep {
 struct Kept {
     reader: TreeReader,
     left_out: Vec<Glob>,
+    modes: std::sync::Arc<super::modes::Modes>,
     /// The file that is next, or under way. It is found ahead, so that the end is known without a request.
     current: Option<Current>,
 }
@@ -107,7 +108,7 @@ fn satisfies(found: &Found, glob: &[u8]) -> bool {
 }
 
 pub async fn send(attempt: &Attempt, reader: TreeReader, left_out: Vec<Glob>, reads: &mut Reads) -> Step<()> {
-    let mut kept = Kept { reader, left_out, current: None };
+    let mut kept = Kept { reader, left_out, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -123,9 +124,10 @@ impl Kept {
     fn find_next(&mut self) -> io::Result<()> {
         self.current = None;
         let is_left_out = |entry: &Entry| self.left_out.iter().any(|glob| glob.matches(&entry.header.path));
-        let Some(entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
+        let Some(mut entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
             return Ok(());
         };
+        self.modes.restore(&mut entry.header);
         let mut current =
             Current { start: vec![entry.header.to_piece()], header: entry.header, file: None, sent: 0, length: 0 };
         match entry.body {

@@ -9,6 +9,7 @@ mod folder;
 mod input;
 mod keep;
 mod launch;
+mod modes;
 mod output;
 mod shared;
 mod tail;
@@ -74,6 +75,7 @@ pub struct Attempt {
     resources: Arc<Resources>,
     events: Events,
     secrets: Arc<SecretForms>,
+    modes: Arc<modes::Modes>,
     /// The caller lets a `held` command start.
     allowed: SetOnce<()>,
     /// Holds a permit while no `Log` event awaits its confirmation.
@@ -142,6 +144,7 @@ impl Attempt {
             resources,
             events,
             secrets,
+            modes: Arc::default(),
             allowed,
             log_is_free,
             killed,

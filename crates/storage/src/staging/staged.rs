@@ -44,7 +44,7 @@ impl LockedFile {
         let opened = if create { opened.map(Some) } else { found(opened) };
         let Some(file) = opened.cant("write", path)? else { return Ok(Ok(None)) };
         // Some network file systems have no locks, and must still be written to.
-        let is_contended = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        let is_contended = matches!(offshoot_os::try_lock_advisory(&file), Err(TryLockError::WouldBlock));
         let file = Self(file);
         Ok(if is_contended || !file.is_at(path)? { Err(Contended) } else { Ok(Some(file)) })
     }
@@ -63,7 +63,7 @@ impl LockedFile {
 impl Drop for LockedFile {
     /// Closing isn't enough, since a command that is being started has a copy of the file.
     fn drop(&mut self) {
-        let _ = self.0.unlock();
+        let _ = offshoot_os::unlock_advisory(&self.0);
     }
 }
 

@@ -34,21 +34,19 @@ impl EventFile {
     /// With `append`, what a crash left unfinished is removed. Without, the file is emptied.
     pub(crate) fn open(path: &Path, append: bool) -> io::Result<Self> {
         path.parent().map_or(Ok(()), offshoot_os::create_dir)?;
-        // On NFS, only a file that is open for reading takes a shared lock. A pipe must not be opened for that.
+        // On Windows, only a file that is open for reading takes this lock. A pipe must not be opened for that.
         let is_special = path.metadata().is_ok_and(|file| !file.is_file());
         let file = File::options().read(!is_special).append(true).create(true).open(path)?;
         if file.metadata()?.is_file() {
-            file.try_lock().map_err(|error| match error {
+            offshoot_os::try_lock_advisory(&file).map_err(|error| match error {
                 TryLockError::WouldBlock => io::Error::new(io::ErrorKind::ResourceBusy, "another run is writing to it"),
                 TryLockError::Error(error) => error,
             })?;
             let kept = if append { whole_lines_bytes(path)? } else { 0 };
             if kept < file.metadata()?.len() {
-                file.set_len(kept)?;
+                // On Windows, a file that is open for appending can't be cut.
+                File::options().write(true).open(path)?.set_len(kept)?;
             }
-            // An exclusive lock would keep readers out on Windows.
-            file.unlock()?;
-            file.lock_shared()?;
         }
         Ok(Self(file))
     }
