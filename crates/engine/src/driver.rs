@@ -6,19 +6,17 @@
 use crate::resident::Resident;
 use crate::root::Ports;
 use crate::spool::Spool;
-use crate::squeeze::Squeeze;
+use crate::squeeze::{Squeezes, Trial};
 use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
 use offshoot_commands::Runner;
-use offshoot_core::EngineId;
 use offshoot_core::{Action, Engine, Input, Outcome, Peer, Reply, Request, Time};
 use offshoot_graph::Piece;
 use offshoot_link::{Network, Receiver};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -53,7 +51,7 @@ struct Shared {
     alarm: Condvar,
     workers: Workers,
     spool: Spool,
-    squeezes: Mutex<BTreeMap<EngineId, Squeeze>>,
+    squeezes: Mutex<Squeezes>,
     store: Arc<Store>,
     memory_bytes: u64,
 }
@@ -165,10 +163,10 @@ impl Driver {
         tasks.into_iter().for_each(|task| self.0.workers.submit(task));
     }
 
-    fn compress_and_send(&self, mut outgoing: network::Outgoing) -> Task {
+    fn compress_and_send(&self, mut outgoing: network::Outgoing, trial: Trial) -> Task {
         let driver = self.clone();
         Task::new(move || {
-            outgoing.compress();
+            outgoing.compress(trial);
             if let Some(wiring) = &driver.0.state.wait().lock().wiring {
                 outgoing.send(&wiring.network);
             }
@@ -214,15 +212,15 @@ impl Driver {
         match action {
             Action::Send { to, message } => {
                 let outgoing = network::Outgoing::new(to, &message, &mut self.0.squeezes.lock());
-                if outgoing.is_worth_compressing() {
-                    tasks.push(self.compress_and_send(outgoing));
+                if let Some(trial) = outgoing.trial() {
+                    tasks.push(self.compress_and_send(outgoing, trial));
                 } else {
                     outgoing.send(&wiring.network);
                 }
             }
             Action::Advise(advice) => crate::warn(advice),
             Action::Forget(engine) => {
-                self.0.squeezes.lock().remove(&engine);
+                self.0.squeezes.lock().forget(engine);
                 wiring.network.forget(engine);
             }
             Action::Run(job) => tasks.push(self.task(move |_| [Input::JobDone(job.run())])),

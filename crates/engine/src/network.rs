@@ -1,12 +1,11 @@
 //! Carries the core's messages over the link, and those between an engine's store and the root's.
 
 use crate::driver::Driver;
-use crate::squeeze::{self, Squeeze};
+use crate::squeeze::{self, Squeeze, Squeezes, Trial};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Peer, Settings};
 use offshoot_link::{Lane, Network, Options, Receiver, RunKeys};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
@@ -86,21 +85,21 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn new(to: Peer, message: &Message, squeezes: &mut BTreeMap<EngineId, Squeeze>) -> Self {
+    pub fn new(to: Peer, message: &Message, squeezes: &mut Squeezes) -> Self {
         // An engine that only dials out has no address to go by.
         let is_near = to.address.ip().is_loopback() && to.address.port() != 0;
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
-        let squeeze = (message.is_bulk() && !is_near).then(|| squeezes.entry(to.id).or_default().clone());
+        let squeeze = (message.is_bulk() && !is_near).then(|| squeezes.towards(to.id));
         Self { to, lane, parts: message.encode(), addressee: &[FOR_CORE], squeeze }
     }
 
     /// Stream data may be reordered, so it can wait for a worker to compress it.
-    pub fn is_worth_compressing(&self) -> bool {
-        self.squeeze.as_ref().is_some_and(|squeeze| squeeze.is_worth_trying(&self.parts))
+    pub fn trial(&self) -> Option<Trial> {
+        self.squeeze.as_ref()?.trial(&self.parts)
     }
 
-    pub fn compress(&mut self) {
-        if let Some(packed) = self.squeeze.as_ref().and_then(|squeeze| squeeze.compress(&self.parts)) {
+    pub fn compress(&mut self, trial: Trial) {
+        if let Some(packed) = self.squeeze.as_ref().and_then(|squeeze| squeeze.compress(&self.parts, trial)) {
             (self.parts, self.addressee) = (vec![packed], &[FOR_CORE_COMPRESSED]);
         }
     }

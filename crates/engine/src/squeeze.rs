@@ -4,14 +4,13 @@
 //! fast they go meanwhile. Nothing but stream data comes here, so a secret is never compressed beside other data.
 
 use bytes::Bytes;
-use offshoot_core::Time;
+use offshoot_core::{EngineId, Time};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The fastest level that still codes entropy. A core does about 400 MB/s.
-const LEVEL: i32 = 1;
-/// On a faster link, compressing would take more than half a core.
-const SLOW_BYTES_A_SECOND: f64 = 200e6;
+/// Zstandard's level, by the fastest link on which it takes about half a core. Level 1 is the fastest that codes entropy.
+const LEVELS: [(f64, i32); 2] = [(60e6, 3), (200e6, 1)];
 /// How long messages must have waited without a break for their rate to say anything about the link.
 const SAMPLE: Time = Time::from_millis(50);
 /// Compressing may itself empty the queue, so it goes on for this long after the link was last the limit.
@@ -20,24 +19,54 @@ const MEMORY: Time = Time::from_secs(2);
 const UNTRIED_MAX: u32 = 128;
 /// A larger message is one large value. The limit also bounds what a receiver allocates.
 const PLAIN_BYTES_MAX: usize = 4 << 20;
+/// How many of a message's bytes are looked at, to see whether it is like noise.
+const GLANCE_BYTES: usize = 1024;
 
-/// What is known of the link to one peer, and of the data that goes over it.
-#[derive(Clone, Default)]
-pub struct Squeeze(Arc<Mutex<State>>);
+/// What is known of one engine's links, and of the data that goes over them.
+#[derive(Default)]
+pub struct Squeezes {
+    /// All of them together. Each of many peers may get too little to show that the engine's own link is the limit.
+    own: Arc<Mutex<Link>>,
+    peers: BTreeMap<EngineId, Squeeze>,
+}
+
+impl Squeezes {
+    pub fn towards(&mut self, peer: EngineId) -> Squeeze {
+        let fresh = || Squeeze { links: [Arc::default(), self.own.clone()], tries: Arc::default() };
+        self.peers.entry(peer).or_insert_with(fresh).clone()
+    }
+
+    pub fn forget(&mut self, peer: EngineId) {
+        self.peers.remove(&peer);
+    }
+}
+
+#[derive(Clone)]
+pub struct Squeeze {
+    /// To the peer, and to all.
+    links: [Arc<Mutex<Link>>; 2],
+    /// For data that looks like noise, and for the rest. A build has both, and the first says nothing of the second.
+    tries: Arc<Mutex<[Tries; 2]>>,
+}
+
+/// How to compress one message.
+#[derive(Clone, Copy)]
+pub struct Trial {
+    level: i32,
+    kind: usize,
+}
 
 #[derive(Default)]
-struct State {
+struct Link {
     /// Messages that haven't been acknowledged.
     waiting: usize,
     sample_start: Time,
     sample_bytes: usize,
-    slow_until: Time,
-    /// How many messages are still to go untried, and how many will after the next that doesn't shrink.
-    untried: u32,
-    next_untried: u32,
+    /// If it was the limit in the last sample, and until when that counts.
+    level: Option<(i32, Time)>,
 }
 
-impl State {
+impl Link {
     fn on_sent(&mut self, now: Time) {
         if self.waiting == 0 {
             (self.sample_start, self.sample_bytes) = (now, 0);
@@ -49,22 +78,43 @@ impl State {
         (self.waiting, self.sample_bytes) = (self.waiting - 1, self.sample_bytes + bytes);
         let elapsed = now.saturating_sub(self.sample_start);
         if elapsed >= SAMPLE && self.waiting > 0 {
-            let is_slow = (self.sample_bytes as f64) < elapsed.as_secs_f64() * SLOW_BYTES_A_SECOND;
-            self.slow_until = if is_slow { now + MEMORY } else { now };
+            let rate = self.sample_bytes as f64 / elapsed.as_secs_f64();
+            self.level = LEVELS.iter().find(|(fastest, _)| rate < *fastest).map(|&(_, level)| (level, now + MEMORY));
             (self.sample_start, self.sample_bytes) = (now, 0);
         }
     }
 
-    fn is_worth_trying(&mut self, now: Time) -> bool {
+    fn level(&self, now: Time) -> Option<i32> {
+        self.level.filter(|&(_, until)| now < until).map(|(level, _)| level)
+    }
+}
+
+/// How many messages are still to go untried, and how many will after the next that doesn't shrink.
+#[derive(Default)]
+struct Tries {
+    untried: u32,
+    next_untried: u32,
+}
+
+impl Tries {
+    fn is_due(&mut self) -> bool {
         let is_due = self.untried == 0;
         self.untried = self.untried.saturating_sub(1);
-        is_due && now < self.slow_until
+        is_due
     }
 
     fn on_tried(&mut self, has_shrunk: bool) {
         self.next_untried = if has_shrunk { 0 } else { (self.next_untried * 2).clamp(1, UNTRIED_MAX) };
         self.untried = self.next_untried;
     }
+}
+
+/// Whether two bytes from across the message are equal less than twice as often as chance would have it.
+fn is_like_noise(parts: &[Bytes]) -> bool {
+    let (step, mut counts) = ((length(parts) / GLANCE_BYTES) | 1, [0usize; 256]);
+    parts.iter().flat_map(|part| part.iter().step_by(step)).for_each(|&byte| counts[usize::from(byte)] += 1);
+    let pairs = |count: usize| count * count.saturating_sub(1);
+    counts.into_iter().map(pairs).sum::<usize>() * counts.len() < 2 * pairs(counts.iter().sum())
 }
 
 /// The largest part of a message on its way.
@@ -82,7 +132,8 @@ impl AsRef<[u8]> for Watched {
 
 impl Drop for Watched {
     fn drop(&mut self) {
-        self.squeeze.0.lock().on_acknowledged(offshoot_os::now(), self.message_bytes);
+        let now = offshoot_os::now();
+        self.squeeze.links.iter().for_each(|link| link.lock().on_acknowledged(now, self.message_bytes));
     }
 }
 
@@ -91,15 +142,20 @@ fn length(parts: &[Bytes]) -> usize {
 }
 
 impl Squeeze {
-    pub fn is_worth_trying(&self, parts: &[Bytes]) -> bool {
-        length(parts) <= PLAIN_BYTES_MAX && self.0.lock().is_worth_trying(offshoot_os::now())
+    /// `None` if the message isn't worth trying.
+    pub fn trial(&self, parts: &[Bytes]) -> Option<Trial> {
+        let now = offshoot_os::now();
+        // One engine may feed many slow links, and then the gentler level is the one that it can afford.
+        let level = self.links.iter().filter_map(|link| link.lock().level(now)).min()?;
+        let kind = usize::from(is_like_noise(parts));
+        (length(parts) <= PLAIN_BYTES_MAX && self.tries.lock()[kind].is_due()).then_some(Trial { level, kind })
     }
 
-    /// The message in one smaller part, if it shrinks by a tenth.
-    pub fn compress(&self, parts: &[Bytes]) -> Option<Bytes> {
+    /// The message in one smaller part, if it shrinks. Less than a tenth isn't worth the next try.
+    pub fn compress(&self, parts: &[Bytes], trial: Trial) -> Option<Bytes> {
         let plain = parts.concat();
-        let packed = zstd::bulk::compress(&plain, LEVEL).ok().filter(|packed| packed.len() < plain.len() / 10 * 9);
-        self.0.lock().on_tried(packed.is_some());
+        let packed = zstd::bulk::compress(&plain, trial.level).ok().filter(|it| it.len() < plain.len() / 100 * 99);
+        self.tries.lock()[trial.kind].on_tried(packed.as_ref().is_some_and(|it| it.len() < plain.len() / 10 * 9));
         packed.map(|packed| packed.into_boxed_slice().into())
     }
 
@@ -107,7 +163,8 @@ impl Squeeze {
     pub fn watch(&self, parts: &mut [Bytes]) {
         let message_bytes = length(parts);
         if let Some(largest) = parts.iter_mut().max_by_key(|part| part.len()) {
-            self.0.lock().on_sent(offshoot_os::now());
+            let now = offshoot_os::now();
+            self.links.iter().for_each(|link| link.lock().on_sent(now));
             *largest = Bytes::from_owner(Watched { part: largest.clone(), message_bytes, squeeze: self.clone() });
         }
     }
@@ -125,7 +182,7 @@ mod tests {
     use super::*;
 
     /// Keeps two messages of a megabyte waiting on a link of this speed, for a second. Gives the time afterwards.
-    fn load(state: &mut State, megabytes_a_second: u32) -> Time {
+    fn load(state: &mut Link, megabytes_a_second: u32) -> Time {
         let mut now = Time::from_secs(100);
         state.on_sent(now);
         for _ in 0..megabytes_a_second {
@@ -138,28 +195,43 @@ mod tests {
 
     #[test]
     fn only_a_slow_link_is_worth_compressing_for() {
-        for (speed, is_worth_it) in [(12, true), (125, true), (1250, false)] {
-            let mut state = State::default();
-            let now = load(&mut state, speed);
-            assert_eq!(state.is_worth_trying(now), is_worth_it, "at {speed} MB/s");
-            assert!(!state.is_worth_trying(now + MEMORY));
+        for (speed, level) in [(12, Some(3)), (125, Some(1)), (1250, None)] {
+            let mut link = Link::default();
+            let now = load(&mut link, speed);
+            assert_eq!([link.level(now), link.level(now + MEMORY)], [level, None], "at {speed} MB/s");
         }
+    }
+
+    /// Gives how many of the messages were tried, and how many of those shrank.
+    fn offer<'a>(messages: impl Iterator<Item = &'a Bytes>) -> (usize, usize) {
+        let squeeze = Squeezes::default().towards(1);
+        squeeze.links[1].lock().level = Some((1, Time::MAX));
+        let tried = messages.map(std::slice::from_ref).filter_map(|it| Some(squeeze.compress(it, squeeze.trial(it)?)));
+        tried.fold((0, 0), |(tried, shrunk), packed| (tried + 1, shrunk + usize::from(packed.is_some())))
+    }
+
+    fn noise() -> Bytes {
+        let mut dice = fastrand::Rng::with_seed(1);
+        std::iter::repeat_with(|| dice.u8(..)).take(20_000).collect()
     }
 
     #[test]
     fn data_that_does_not_shrink_is_seldom_tried() {
-        let mut state = State::default();
-        let now = load(&mut state, 12);
-        let tried = (0..10_000).filter(|_| state.is_worth_trying(now).then(|| state.on_tried(false)).is_some());
-        assert!((50..100).contains(&tried.count()));
+        assert!(matches!(offer(std::iter::repeat_n(&noise(), 10_000)), (50..100, 0)));
+    }
+
+    #[test]
+    fn text_among_noise_is_always_compressed() {
+        let (noise, text) = (noise(), Bytes::from("a line of a log\n".repeat(1200)));
+        assert_eq!(offer((0..3000).map(|at| if at % 100 == 99 { &text } else { &noise })).1, 30);
     }
 
     #[test]
     fn a_message_comes_back_whole_and_one_that_claims_too_much_is_refused() {
         let parts = [Bytes::from("head"), Bytes::from("line\n".repeat(9999))];
-        let packed = Squeeze::default().compress(&parts).unwrap();
+        let packed = Squeezes::default().towards(1).compress(&parts, Trial { level: 1, kind: 0 }).unwrap();
         assert_eq!(expand(&packed).unwrap(), parts.concat());
         assert_eq!(expand(&packed[..packed.len() - 1]), None);
-        assert_eq!(expand(&zstd::bulk::compress(&vec![0; PLAIN_BYTES_MAX + 1], LEVEL).unwrap()), None);
+        assert_eq!(expand(&zstd::bulk::compress(&vec![0; PLAIN_BYTES_MAX + 1], 1).unwrap()), None);
     }
 }
