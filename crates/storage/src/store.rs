@@ -5,7 +5,6 @@ use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::footprint;
 use crate::journal::{self, Entry, Header, Journal};
-use crate::locators::turns::Turns;
 use crate::remote::reach::Reach;
 use crate::remote::registrar::Line;
 use crate::remote::{self, Mirror, Tenure};
@@ -48,12 +47,11 @@ pub struct Store {
     root: Option<Root>,
     pub(crate) line: OnceLock<Line>,
     pub(crate) reach: Reach,
-    pub(crate) turns: Turns,
 }
 
 impl Store {
     fn with(root: Option<Root>) -> Self {
-        Self { root, line: OnceLock::new(), reach: Reach::default(), turns: Turns::default() }
+        Self { root, line: OnceLock::new(), reach: Reach::default() }
     }
 
     /// A store with no folder, for checking programs and for engines other than the root.

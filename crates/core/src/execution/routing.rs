@@ -50,9 +50,7 @@ impl Execution {
                 Task::Stream(stream) => {
                     self.streams.serve(stream);
                     self.follow_pooled_input(stream);
-                    if let Some(&Producer::Port(guest, _)) = self.producers.get(stream) {
-                        self.follow_input(guest, stream);
-                    }
+                    self.follow_input(stream);
                 }
                 Task::Frame(frame) => self.review_frame(frame),
             }

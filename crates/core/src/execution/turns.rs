@@ -5,12 +5,13 @@
 
 use super::agenda::Errand;
 use super::scope::Site;
-use super::{Execution, FrameId, NodeId, Parent, State};
+use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::Time;
-use crate::plan::Contents;
+use crate::plan::{Contents, Step};
 use crate::streams::StreamId;
 use crate::wire::{Lane, ToOwner};
 use offshoot_graph::Op;
+use offshoot_treatment::Hidden;
 
 #[derive(Debug)]
 pub(super) struct Turn {
@@ -32,6 +33,10 @@ enum Stage {
     GivenBack,
 }
 
+fn is_fetch(step: &Step) -> bool {
+    Hidden::of(&step.node.op) == Some(Hidden::Fetch)
+}
+
 impl Execution {
     fn turn(&mut self, id: FrameId) -> Option<&mut Turn> {
         let Parent::Guest(guest) = &mut self.frames[id].parent else { return None };
@@ -47,8 +52,12 @@ impl Execution {
         self.frames[self.nodes[id].frame].top
     }
 
-    fn guest_inputs(&self, id: FrameId) -> &[StreamId] {
-        &self.frames[id].streams[..self.frames[id].plan.inputs as usize]
+    /// What comes over the link: its inputs, and the bodies that it fetches for their locators.
+    fn guest_inputs(&self, id: FrameId) -> Vec<StreamId> {
+        let frame = &self.frames[id];
+        let fetches = frame.plan.own_steps().filter(|step| is_fetch(step));
+        let wires = (0..frame.plan.inputs).chain(fetches.map(|step| step.node.outputs[0]));
+        wires.map(|wire| frame.streams[wire as usize]).collect()
     }
 
     pub(super) fn enter_lane(&mut self, id: FrameId, lane: Lane) {
@@ -66,7 +75,7 @@ impl Execution {
             if turn.stage != stage && !matches!(turn.stage, Stage::Running { .. }) {
                 turn.stage = stage;
                 std::mem::take(&mut turn.waiting).into_iter().for_each(|node| self.wake(node));
-                self.guest_inputs(id).to_vec().into_iter().for_each(|input| self.streams.set_eager(input, at > 0));
+                self.guest_inputs(id).into_iter().for_each(|input| self.streams.set_eager(input, at > 0));
             }
             if is_new_turn {
                 self.flush_soon();
@@ -80,8 +89,15 @@ impl Execution {
         }
     }
 
-    /// More of one of the guest's inputs may have come.
-    pub(super) fn follow_input(&mut self, id: FrameId, input: StreamId) {
+    /// More of the stream may have come, and it may be a guest's input.
+    pub(super) fn follow_input(&mut self, input: StreamId) {
+        let id = match self.producers.get(input) {
+            Some(&Producer::Port(guest, _)) => guest,
+            Some(&Producer::Node(node)) if self.nodes.get(node).is_some_and(|it| is_fetch(it.step())) => {
+                self.top_of(node)
+            }
+            _ => return,
+        };
         if let Some(number) = self.turn(id).map(|turn| turn.lane.number).filter(|_| self.streams.has_arrived(input)) {
             self.advance_lane(number);
         }

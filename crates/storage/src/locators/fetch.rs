@@ -26,21 +26,11 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (queue, parser, has_ended) = decode_state(start.state)?.unwrap_or_default();
     let (looks_ahead, buffer_bytes_max) = (extra_argument(start.args, 1) == Some(true), start.value_bytes_max);
     let is_remote = !start.args[0].as_bytes().is_empty();
-    Ok(Box::new(Fetch {
-        store: store.clone(),
-        ticket: store.turns.ticket(),
-        is_remote,
-        looks_ahead,
-        buffer_bytes_max,
-        queue,
-        parser,
-        has_ended,
-    }))
+    Ok(Box::new(Fetch { store: store.clone(), is_remote, looks_ahead, buffer_bytes_max, queue, parser, has_ended }))
 }
 
 struct Fetch {
     store: Arc<Store>,
-    ticket: u64,
     is_remote: bool,
     /// Whether it may begin on the next files before it gives this one, since an object's time is mostly its first
     /// round trip. The compiler allows that where they come straight from a listing.
@@ -123,10 +113,7 @@ impl Fetch {
         let (Locator::Object { range, .. } | Locator::File { range, .. }) = &mut locator else { return misplaced() };
         let data = match &mut opened {
             Opened::Object(download) => {
-                let data = self.store.turns.while_waiting(self.ticket, |is_first| {
-                    download.gives_way = !is_first;
-                    download.read(range.start, room)
-                });
+                let data = download.read(range.start, room);
                 data.map_err(|fault| reach::give_up(&self.store, &download.object, fault))?
             }
             Opened::File(file, layout) => file.read_body(layout, range.start, room)?,

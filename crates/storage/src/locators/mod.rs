@@ -10,7 +10,6 @@
 
 pub mod fetch;
 pub mod ranges;
-pub mod turns;
 
 use crate::encoding::{decode, encode};
 use crate::error::{Result, fail};

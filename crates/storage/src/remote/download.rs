@@ -27,8 +27,6 @@ pub struct Download {
     range_bytes: u64,
     /// It grows to `range_bytes`.
     next_range_bytes: u64,
-    /// Whether it asks for only one range at a time, to leave the link to another.
-    pub gives_way: bool,
     /// What `held` and `ahead` cover.
     asked: Range<u64>,
     held: Bytes,
@@ -40,17 +38,7 @@ impl Download {
     pub fn new(object: Object, etag: Option<String>, len: u64, buffer_bytes_max: usize) -> Self {
         let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
         let (held, ahead) = Default::default();
-        Self {
-            object,
-            etag,
-            len,
-            range_bytes,
-            next_range_bytes: range_bytes,
-            gives_way: false,
-            asked: 0..0,
-            held,
-            ahead,
-        }
+        Self { object, etag, len, range_bytes, next_range_bytes: range_bytes, asked: 0..0, held, ahead }
     }
 
     pub fn identity(&self) -> u64 {
@@ -96,7 +84,7 @@ impl Download {
 
     /// Waits for the next range, with which the object's metadata comes.
     pub fn fill(&mut self) -> Result<Metadata> {
-        self.fetch_ahead(if self.gives_way { 1 } else { RANGES_AHEAD })?;
+        self.fetch_ahead(RANGES_AHEAD)?;
         let metadata;
         (metadata, self.held) = self.ahead.pop_front().map(wait).transpose()?.unwrap_or_default();
         Ok(metadata)
