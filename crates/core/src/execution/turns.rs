@@ -10,7 +10,7 @@ use crate::Time;
 use crate::plan::{Contents, Step};
 use crate::streams::StreamId;
 use crate::wire::{Lane, ToOwner};
-use offshoot_graph::Op;
+use offshoot_graph::{Op, Place};
 use offshoot_treatment::Hidden;
 
 #[derive(Debug)]
@@ -55,7 +55,11 @@ impl Execution {
     /// What comes over the link: its inputs, and the bodies that it fetches for their locators.
     fn guest_inputs(&self, id: FrameId) -> Vec<StreamId> {
         let frame = &self.frames[id];
-        let fetches = frame.plan.own_steps().filter(|step| is_fetch(step));
+        let wraps_fetch = |step: &&Step| match step.node.op {
+            Op::Scope { place: Place::Root, body, .. } => self.plans[&body].steps.first().is_some_and(is_fetch),
+            _ => false,
+        };
+        let fetches = frame.plan.own_steps().filter(wraps_fetch);
         let wires = (0..frame.plan.inputs).chain(fetches.map(|step| step.node.outputs[0]));
         wires.map(|wire| frame.streams[wire as usize]).collect()
     }
