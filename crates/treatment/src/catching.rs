@@ -43,6 +43,10 @@ impl Treatment for Catching {
         if let Self::Running(treatment) = self { treatment.skim(length) } else { None }
     }
 
+    fn skim_files(&mut self) -> Option<crate::Skim> {
+        if let Self::Running(treatment) = self { treatment.skim_files() } else { None }
+    }
+
     fn memory(&self, input_bytes: usize) -> Memory {
         if let Self::Running(treatment) = self { treatment.memory(input_bytes) } else { Memory::default() }
     }

@@ -43,6 +43,11 @@ pub trait Treatment: Send {
         None
     }
 
+    /// The same for some whole files, with their headers.
+    fn skim_files(&mut self) -> Option<Skim> {
+        None
+    }
+
     /// Comes in place of [`Input::End`] when the input was cut short by a failure inside a `try`, as
     /// [`Failing::Caught`] describes. Says whether it carries on. If not, it is dropped and its output ends the same way.
     fn take_failure(&mut self, _level: u16, _out: &mut Output) -> bool {

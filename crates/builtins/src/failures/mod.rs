@@ -194,6 +194,10 @@ impl Treatment for Forward {
         passes.then_some(Skim::Pass)
     }
 
+    fn skim_files(&mut self) -> Option<Skim> {
+        self.skim(0)
+    }
+
     fn saves_between_items(&self) -> bool {
         true
     }

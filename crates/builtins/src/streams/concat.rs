@@ -51,6 +51,10 @@ impl Treatment for Concat {
         Some(Skim::Pass)
     }
 
+    fn skim_files(&mut self) -> Option<Skim> {
+        self.skim(0)
+    }
+
     fn saves_between_items(&self) -> bool {
         true
     }

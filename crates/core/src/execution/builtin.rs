@@ -442,7 +442,8 @@ impl Execution {
         let mut at = from;
         for (part, end) in parts.into_iter().take_while(|(part, _)| matches!(part, Part::Far(_))) {
             let treatment = self.builtin(id).treatment.as_mut().expect("it isn't in a job");
-            let Some(skim) = treatment.skim(end.offset - at.offset) else { break };
+            let skim = if part.is_parcel() { treatment.skim_files() } else { treatment.skim(end.offset - at.offset) };
+            let Some(skim) = skim else { break };
             self.streams.advance(reader, end);
             self.pass_news(id, reader, at);
             if skim == Skim::Pass {

@@ -75,6 +75,8 @@ pub(crate) struct Wire {
     pub risks: Contents,
     /// Whether a step on the engine that runs the plan reads its bytes, and does not only pass them on.
     pub opened: bool,
+    /// Whether a step on any engine looks at its files' headers, and may not want their bodies.
+    pub sifted: bool,
     /// If it is nondeterministic, and produced in this plan.
     pub copying: Option<Copying>,
 }

@@ -129,6 +129,7 @@ impl Planner<'_> {
                 is_dealt_out: demand.is_dealt_out,
                 retained: false,
                 opened: false,
+                sifted: false,
                 copying: None,
                 risks: Contents::default(),
             }

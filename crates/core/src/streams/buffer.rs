@@ -14,8 +14,14 @@ const JOIN_BYTES_MAX: usize = 1024;
 #[derive(Clone, Debug)]
 pub(crate) enum Part {
     Here(Piece),
-    /// Stands in for a piece of data.
+    /// Stands in for a piece of data, or for the pieces of whole files.
     Far(Reference),
+}
+
+impl Part {
+    pub fn is_parcel(&self) -> bool {
+        matches!(self, Self::Far(reference) if reference.is_parcel)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -26,7 +32,7 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
-    fn piece(&self) -> Option<&Piece> {
+    pub(super) fn piece(&self) -> Option<&Piece> {
         let Part::Here(piece) = &self.part else { return None };
         Some(piece)
     }
@@ -203,11 +209,13 @@ impl Buffer {
         self.has_references
     }
 
-    /// Puts a reference in the place of the cell that starts here, unless that is in a page.
-    pub fn replace(&mut self, start: u64, reference: Reference) {
-        if let Ok(at) = self.cells.binary_search_by_key(&start, |cell| cell.start.offset) {
-            self.loose_bytes -= self.cells[at].weight() - CELL_OVERHEAD_BYTES;
-            (self.cells[at].part, self.has_references) = (Part::Far(reference), true);
+    /// Puts a reference in the place of the cells between two of their edges, unless they are in a page.
+    pub fn replace(&mut self, start: Pos, end: Pos, reference: Reference) {
+        if let Ok(first) = self.cells.binary_search_by_key(&start.offset, |cell| cell.start.offset) {
+            let others = first + 1..self.cells.partition_point(|cell| cell.start.offset < end.offset);
+            let freed = self.cells[first].weight() + self.cells.drain(others).map(|cell| cell.weight()).sum::<u64>();
+            self.cells[first] = Cell { start, end, part: Part::Far(reference) };
+            (self.loose_bytes, self.has_references) = (self.loose_bytes + CELL_OVERHEAD_BYTES - freed, true);
         }
     }
 

@@ -9,6 +9,7 @@
 //! - When nondeterministic data is made anew it is *rolled back*: readers that are past that point go back to a checkpoint.
 
 mod buffer;
+mod parcels;
 mod reading;
 mod receiving;
 mod references;

@@ -1,11 +1,12 @@
 //! What a step or a sender does with its reader.
 
 use super::Reading;
-use super::buffer::{Found, Part};
-use super::{Check, Event, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting};
+use super::buffer::{Cell, Found, Part};
+use super::{Check, Event, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting, parcels};
 use crate::checkpoints::{End, Pos};
 use bytes::Bytes;
 use offshoot_graph::Piece;
+use std::cell::OnceCell;
 
 /// Keeps the work of one turn short when pieces are tiny.
 const BATCH_PIECES_MAX: usize = 256;
@@ -202,9 +203,10 @@ impl Streams {
             return false;
         }
         let Found::Cells(cells, at) = stream.buffer.find(offset) else { return false };
-        let is_data = matches!(cells[at].part, Part::Here(Piece::Data(_)));
+        let is_lendable = matches!(cells[at].part, Part::Here(Piece::Data(_)))
+            || (self.may_begin_parcel(reader.stream, &cells[at]) && self.may_lend(reader.stream));
         cells[at].start.offset == offset
-            && (matches!(cells[at].part, Part::Far(_)) || (is_data && reading == Reading::Lending))
+            && (matches!(cells[at].part, Part::Far(_)) || (is_lendable && reading == Reading::Lending))
     }
 
     /// Like [`Self::peek`], but with references in the place of data if the reader can use them.
@@ -270,9 +272,32 @@ impl Streams {
     /// What follows `pos` in memory, as far as the next barrier. Nothing, if the bytes of a reference must come first.
     fn gather(&mut self, id: StreamId, pos: Pos, bytes_max: u64, reading: Reading) -> Vec<(Part, Pos)> {
         let lends = reading == Reading::Lending && self.may_lend(id);
-        let stream = &self.streams[id];
-        let Found::Cells(cells, first) = stream.buffer.find(pos.offset) else { unreachable!("it is in memory") };
-        let stop = stream.barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
+        let stop = self.streams[id].barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
+        if let Some(parcel) = lends.then(|| self.pack(id, pos, stop)).flatten() {
+            return vec![parcel];
+        }
+        let (stream, unpacked) = (&self.streams[id], OnceCell::new());
+        let Found::Cells(mut cells, mut first) = stream.buffer.find(pos.offset) else {
+            unreachable!("it is in memory")
+        };
+        let passes_on = matches!(reading, Reading::References | Reading::Lending);
+        let is_passed = |cell: &Cell, at: Pos| passes_on && cell.start.offset == at.offset && cell.end.offset <= stop;
+        if let Part::Far(reference) = &cells[first].part
+            && reference.is_parcel
+            && !is_passed(&cells[first], pos)
+        {
+            let Some(bytes) = self.shelf.want(reference.name, id) else { return Vec::new() };
+            let Some(inner) = parcels::unpack(&cells[first], bytes) else {
+                self.events.push_back(Event::Diverged(id));
+                return Vec::new();
+            };
+            (first, cells) =
+                (inner.partition_point(|cell| cell.end.offset <= pos.offset), unpacked.get_or_init(|| inner));
+        }
+        // What is in a parcel is lent only with it.
+        let (lends, may_pack) =
+            (lends && unpacked.get().is_none(), lends || (reading == Reading::Headers && stream.shared));
+        let may_pack = may_pack && unpacked.get().is_none() && self.may_lend(id);
         let (mut parts, mut at, mut lent) = (Vec::new(), pos, Vec::new());
         for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
             let left = bytes_max.saturating_sub(at.offset - pos.offset);
@@ -285,9 +310,17 @@ impl Streams {
             if reading == Reading::Headers && !parts.is_empty() && (is_lendable || matches!(cell.part, Part::Far(_))) {
                 break;
             }
+            let is_for_next_turn = if cell.part.is_parcel() {
+                !is_passed(cell, at)
+            } else {
+                may_pack && !parts.is_empty() && self.may_begin_parcel(id, cell) && self.has_parcel_at(id, at, stop)
+            };
+            if is_for_next_turn {
+                break;
+            }
             let is_whole = cell.start.offset == at.offset && to == cell.end.offset;
             let whole = match &cell.part {
-                Part::Far(reference) if is_whole && matches!(reading, Reading::References | Reading::Lending) => {
+                Part::Far(reference) if is_whole && passes_on => {
                     at = cell.end;
                     parts.push((Part::Far(self.shelf.refer(reference.name, reference.shared || stream.shared)), at));
                     continue;

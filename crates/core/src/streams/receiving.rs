@@ -6,6 +6,7 @@ use crate::checkpoints::{End, Pos, validate_files};
 use crate::validation::{Validity, require};
 use crate::wire::{Batch, Body, Credit, Downstream, Need, Source, Upstream};
 use crate::{Peer, Time};
+use bytes::Bytes;
 use offshoot_graph::Piece;
 use std::collections::BTreeMap;
 
@@ -194,10 +195,11 @@ impl Streams {
         let (skipping, mut in_file) = (channel.granted.stopped, channel.in_file);
         let end = batch.end.filter(|_| !skipping).map_or(End::NotYet, |end| end.end);
         let (shape, mut checked) = (&self.streams[id].shape, 0);
-        for &(after, _) in &batch.loans {
+        for &(after, loan) in &batch.loans {
             let before = &batch.pieces[std::mem::replace(&mut checked, after as usize)..after as usize];
             validate_files(shape, &mut in_file, before, End::NotYet)?;
-            validate_files(shape, &mut in_file, &[Piece::Data(Default::default())], End::NotYet)?;
+            let (files, data) = ([Piece::FileStart(Bytes::new()), Piece::FileEnd], [Piece::Data(Bytes::new())]);
+            validate_files(shape, &mut in_file, if loan.parcel.is_some() { &files } else { &data }, End::NotYet)?;
         }
         validate_files(shape, &mut in_file, &batch.pieces[checked..], end)?;
         self.inbound_channel(id).expect("it has a channel").in_file = in_file;
@@ -211,7 +213,7 @@ impl Streams {
             for (after, loan) in batch.loans {
                 self.produce(id, pieces.by_ref().take((after - std::mem::replace(&mut taken, after)) as usize));
                 let (part, start) = (Part::Far(self.shelf.refer(loan.name, loan.shared)), self.streams[id].head);
-                self.forward(id, start, [(part, loan.span.end_from(start))]);
+                self.forward(id, start, [(part, loan.extent().end_from(start))]);
                 // Its chunks may be on many engines, which can all send at once, and a line mustn't wait for a reader.
                 self.streams[id].eager |= loan.shared;
             }

@@ -80,7 +80,7 @@ impl Streams {
         let log = *stream.log.get_or_insert_with(|| self.outbox.new_id());
         let name = ChunkName { engine: self.outbox.me.id, log, offset: start.offset };
         let reference = self.shelf.shelve(name, Span::between(start, end), bytes, stream.shared);
-        stream.buffer.replace(start.offset, reference.clone());
+        stream.buffer.replace(start, end, reference.clone());
         self.account(id);
         reference
     }

@@ -2,7 +2,7 @@
 
 use super::buffer::{Found, Part};
 use super::stream::Deposit;
-use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting};
+use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting, parcels};
 use crate::checkpoints::{End, Pos};
 use offshoot_graph::Piece;
 use std::time::Duration;
@@ -115,6 +115,11 @@ impl Streams {
         match stream.buffer.find(offset) {
             Found::Cells(cells, at) => match &cells[at].part {
                 Part::Here(piece) => cells[at].pos_at(Some(piece), offset),
+                Part::Far(reference) if reference.is_parcel && offset > cells[at].start.offset => {
+                    let inner = parcels::unpack(&cells[at], self.shelf.bytes(reference.name)?)?;
+                    let cell = inner.iter().find(|cell| offset < cell.end.offset)?;
+                    cell.pos_at(cell.piece(), offset)
+                }
                 Part::Far(reference) => {
                     cells[at].pos_at(self.shelf.bytes(reference.name).map(Piece::Data).as_ref(), offset)
                 }

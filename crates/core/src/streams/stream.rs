@@ -67,6 +67,8 @@ pub(super) struct Stream {
     pub direct: bool,
     /// Whether a step on this engine reads its bytes.
     pub opened: bool,
+    /// Whether a step on any engine reads only its headers.
+    pub sifted: bool,
     /// Whether several items or engines read it.
     pub shared: bool,
     /// Whether it is a command's `shared`, so that most of its readers will seek only its end.
@@ -194,6 +196,7 @@ impl Stream {
             deposit: Deposit::None,
             direct: true,
             opened: false,
+            sifted: false,
             shared: false,
             is_read_once: false,
             log: None,
@@ -224,6 +227,7 @@ impl Stream {
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;
         self.opened |= wire.opened;
+        self.sifted |= wire.sifted;
         self.has_costly_readers |= wire.is_dealt_out && !wire.itemised;
         self.direct &= wire.direct;
     }

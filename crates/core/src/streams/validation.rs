@@ -3,10 +3,10 @@
 use super::receiving::Channel;
 use super::{StreamId, Streams};
 use crate::Peer;
-use crate::checkpoints::{OFFSET_MAX, Pos, validate_ending};
+use crate::checkpoints::{OFFSET_MAX, Pos, Span, validate_ending};
 use crate::validation::{Validity, require};
 use crate::wire::{Batch, Downstream, Loan, Upstream};
-use offshoot_graph::Shape;
+use offshoot_graph::{Shape, Type};
 
 /// At one offset a producer sends at most a barrier, an end, word that it is settled, a request to confirm, and the data that starts there.
 const BATCHES_AN_OFFSET_MAX: u64 = 6;
@@ -16,7 +16,8 @@ const CHUNK_BYTES_MAX: u64 = 1 << 32;
 
 /// Where a batch's pieces start, if it has any and that is possible.
 fn start_of(batch: &Batch) -> Option<u64> {
-    let mut lengths = batch.pieces.iter().map(Pos::length_of).chain(batch.loans.iter().map(|(_, it)| it.span.length));
+    let mut lengths =
+        batch.pieces.iter().map(Pos::length_of).chain(batch.loans.iter().map(|(_, it)| it.extent().length));
     lengths.try_fold(batch.after?.offset, u64::checked_sub)
 }
 
@@ -44,8 +45,9 @@ impl Streams {
     pub fn validate_downstream(&self, from: Peer, channel: u64, news: &Downstream) -> Validity {
         if let Downstream::Batch(Batch { loans, pieces, .. }) = news {
             let are_placed = loans.is_sorted_by_key(|it| it.0) && loans.iter().all(|it| it.0 as usize <= pieces.len());
+            let is_possible = |span: Span| (1..=CHUNK_BYTES_MAX).contains(&span.length);
             let is_sound =
-                |(_, loan): &(u32, Loan)| (1..=CHUNK_BYTES_MAX).contains(&loan.span.length) && self.shelf.fits(loan);
+                |(_, loan): &(u32, Loan)| is_possible(loan.span) && is_possible(loan.extent()) && self.shelf.fits(loan);
             require(are_placed && loans.iter().all(is_sound), "an impossible loan")?;
         }
         let Some(&id) = self.channels.get(&channel) else { return self.outbox.validate_id(channel) };
@@ -61,6 +63,8 @@ impl Streams {
     fn validate_batch(&self, id: StreamId, channel: &Channel, batch: &Batch) -> Validity {
         let (shape, head) = (&*self.streams[id].shape, self.streams[id].head.offset);
         require(batch.pieces.iter().all(|piece| piece.fits(shape)), "data that isn't of its connection's type")?;
+        let has_parcel = batch.loans.iter().any(|(_, loan)| loan.parcel.is_some());
+        require(!has_parcel || *shape == Shape::Stream(Type::File), "data that isn't of its connection's type")?;
         batch.end.into_iter().try_for_each(|end| validate_ending(shape, end, None))?;
         require((batch.pieces.is_empty() && batch.loans.is_empty()) == batch.after.is_none(), "data without a digest")?;
         if let Some(after) = batch.after {

@@ -7,6 +7,31 @@ use offshoot_graph::Piece;
 /// Below this, stream data rides with control messages, and so never waits behind a large transfer.
 const BULK_BYTES_MIN: usize = 16 << 10;
 
+/// Each piece's kind and length.
+type Table = Vec<(u8, usize)>;
+
+fn table_of(pieces: &[Piece]) -> Table {
+    pieces.iter().map(Piece::parts).map(|(kind, payload)| (kind, payload.len())).collect()
+}
+
+/// `None` unless the bytes are just those of the table's pieces.
+fn pieces_in(table: Table, mut bytes: Bytes) -> Option<Vec<Piece>> {
+    let next = |(kind, length)| Piece::from_parts(kind, (length <= bytes.len()).then(|| bytes.split_to(length))?);
+    table.into_iter().map(next).collect::<Option<_>>().filter(|_| bytes.is_empty())
+}
+
+/// A parcel's bytes: the kind and length of each piece, then the pieces.
+pub(crate) fn pack_pieces(pieces: &[Piece]) -> Bytes {
+    let table = postcard::to_extend(&table_of(pieces), Vec::new()).expect("a table always encodes");
+    let payloads = pieces.iter().map(|piece| &piece.parts().1[..]);
+    Vec::from_iter([&table[..]].into_iter().chain(payloads)).concat().into()
+}
+
+pub(crate) fn unpack_pieces(bytes: Bytes) -> Option<Vec<Piece>> {
+    let (table, rest) = postcard::take_from_bytes(&bytes).ok()?;
+    pieces_in(table, bytes.slice(bytes.len() - rest.len()..))
+}
+
 impl Message {
     fn pieces(&self) -> &[Piece] {
         match &self.0 {
@@ -35,7 +60,7 @@ impl Message {
     /// Its bytes, in parts that share the stream data's memory.
     pub fn encode(&self) -> Vec<Bytes> {
         let parts = self.pieces().iter().map(Piece::parts);
-        let table: Vec<(u8, usize)> = parts.clone().map(|(kind, payload)| (kind, payload.len())).collect();
+        let table = table_of(self.pieces());
         let mut head =
             postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
         // It is kept until the other end has it.
@@ -47,12 +72,12 @@ impl Message {
 
     /// `None` if it is malformed.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
-        let ((mut message, table), rest) = super::shallow::take::<(Self, Vec<(u8, usize)>)>(&bytes).ok()?;
+        let ((mut message, table), rest) = super::shallow::take::<(Self, Table)>(&bytes).ok()?;
         bytes.advance(bytes.len() - rest.len());
-        for (kind, length) in table {
-            let payload = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-            message.pieces_mut()?.push(Piece::from_parts(kind, payload)?);
+        let pieces = pieces_in(table, bytes)?;
+        if !pieces.is_empty() {
+            *message.pieces_mut()? = pieces;
         }
-        bytes.is_empty().then_some(message)
+        Some(message)
     }
 }

@@ -19,15 +19,24 @@ pub(crate) struct Portion {
     pub slice: Option<u32>,
 }
 
-/// Stands in for a piece of data. Whoever receives one has *borrowed* the chunk, and must release it.
+/// Stands in for a piece of data, or for some small files. Whoever receives one has *borrowed* the chunk, and must release it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Loan {
     pub name: ChunkName,
     pub span: Span,
+    /// If it is a parcel of whole files, what those do to a position.
+    pub parcel: Option<Span>,
     /// Where to fetch it.
     pub holder: Peer,
     /// Whether other engines, or other items, are likely to want it too.
     pub shared: bool,
+}
+
+impl Loan {
+    /// What it stands for in its stream.
+    pub fn extent(&self) -> Span {
+        self.parcel.unwrap_or(self.span)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

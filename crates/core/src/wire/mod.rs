@@ -5,6 +5,7 @@ pub(crate) mod journal;
 mod lending;
 mod shallow;
 
+pub(crate) use encoding::{pack_pieces, unpack_pieces};
 pub(crate) use lending::{ChunkName, Loan, Note, Portion};
 
 use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Update, digest_of};

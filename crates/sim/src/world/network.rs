@@ -58,6 +58,8 @@ impl Partition {
 
 #[derive(Debug, Default)]
 pub struct Network {
+    /// The stream data that each engine has sent.
+    pub sent_bytes: BTreeMap<EngineId, usize>,
     links: BTreeMap<(EngineId, EngineId), Link>,
     partitions: BTreeMap<u64, Partition>,
     delivered: u64,
@@ -78,6 +80,8 @@ impl Network {
 
 impl World<'_> {
     pub(super) fn send(&mut self, from: EngineId, to: EngineId, mut message: Message) {
+        let sizes = message.pieces_mut().into_iter().flatten().map(|piece| piece.size());
+        *self.network.sent_bytes.entry(from).or_default() += sizes.sum::<usize>();
         let (timing, has_data) = (&self.scenario.timing, message.pieces_mut().is_some_and(|pieces| !pieces.is_empty()));
         let bulk = message.is_bulk() || (timing.overtaking && has_data && self.dice.percent(70));
         let mut time = self.soon(if bulk { timing.bulk } else { timing.control });

@@ -193,6 +193,11 @@ impl<'a> Scene<'a> {
         self.world.storage.lock().stored_bytes()
     }
 
+    /// How much stream data the engine has sent to others.
+    pub fn sent_bytes(&self, engine: EngineId) -> usize {
+        self.world.network.sent_bytes.get(&engine).copied().unwrap_or(0)
+    }
+
     // Holding things up, which is no fault while it is brief.
 
     /// The command prints what it can, and then stays. So do its later attempts.

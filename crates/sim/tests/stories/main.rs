@@ -6,6 +6,7 @@ mod changed_values;
 mod costs;
 mod endings;
 mod engines;
+mod links;
 mod moving;
 mod queueing;
 mod repeating;

@@ -10,7 +10,17 @@ use bytes::Bytes;
 impl Shelf {
     /// Takes in bytes of this engine's own, unless it has them already.
     pub fn shelve(&mut self, name: ChunkName, span: Span, bytes: &Bytes, shared: bool) -> Reference {
-        if !self.entry(Loan { name, span, holder: self.me, shared }).is_here() {
+        self.take_own(Loan { name, span, parcel: None, holder: self.me, shared }, bytes)
+    }
+
+    /// `None` if it has lent other files under that name. Those in the spool are packed anew for each reader.
+    pub fn shelve_parcel(&mut self, name: ChunkName, files: Span, bytes: &Bytes, shared: bool) -> Option<Reference> {
+        let loan = Loan { name, span: Span::of(bytes), parcel: Some(files), holder: self.me, shared };
+        self.fits(&loan).then(|| self.take_own(loan, bytes))
+    }
+
+    fn take_own(&mut self, loan @ Loan { name, shared, .. }: Loan, bytes: &Bytes) -> Reference {
+        if !self.entry(loan).is_here() {
             self.store(name, bytes.clone());
             self.deliver(name);
         }
@@ -25,12 +35,18 @@ impl Shelf {
             None => entry.borrowers.push(Party { peer: to, loans: 1, taken: false }),
         }
         self.active_at = self.now;
-        Loan { name: reference.name, span: entry.span, holder: entry.holder, shared: reference.shared }
+        Loan {
+            name: reference.name,
+            span: entry.span,
+            parcel: entry.parcel,
+            holder: entry.holder,
+            shared: reference.shared,
+        }
     }
 
     /// Whether the loan agrees with what is known of its chunk.
     pub fn fits(&self, loan: &Loan) -> bool {
-        self.entries.get(&loan.name).is_none_or(|entry| entry.span == loan.span)
+        self.entries.get(&loan.name).is_none_or(|entry| (entry.span, entry.parcel) == (loan.span, loan.parcel))
     }
 
     pub fn borrow(&mut self, from: Peer, loan: Loan) -> Reference {

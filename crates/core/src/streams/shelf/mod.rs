@@ -33,7 +33,9 @@ const ENTRY_BYTES: u64 = 320;
 #[derive(Clone, Debug)]
 pub(crate) struct Reference {
     pub(super) name: ChunkName,
+    /// What it stands for in the stream.
     pub(super) span: Span,
+    pub(super) is_parcel: bool,
     pub(super) shared: bool,
     _held: Arc<Token>,
     /// Until the stream's readers have passed it.
@@ -69,6 +71,7 @@ struct Party {
 #[derive(Debug)]
 struct Entry {
     span: Span,
+    parcel: Option<Span>,
     holder: Peer,
     shared: bool,
     held: Weak<Token>,
@@ -286,10 +289,11 @@ impl Shelf {
         self.changed.lock().expect("nothing panics under it").push(name);
     }
 
-    fn entry(&mut self, Loan { name, span, holder, shared }: Loan) -> &mut Entry {
+    fn entry(&mut self, Loan { name, span, parcel, holder, shared }: Loan) -> &mut Entry {
         self.touch(name);
         let entry = self.entries.entry(name).or_insert_with(|| Entry {
             span,
+            parcel,
             holder,
             shared,
             held: Weak::new(),
@@ -320,7 +324,8 @@ impl Shelf {
             *weak = Arc::downgrade(&token);
             token
         });
-        Reference { name, span: entry.span, shared, _held: held, unread: Some(unread) }
+        let (span, is_parcel) = (entry.parcel.unwrap_or(entry.span), entry.parcel.is_some());
+        Reference { name, span, is_parcel, shared, _held: held, unread: Some(unread) }
     }
 
     /// Brings a chunk's loans, and what is kept of it, into line with what needs it.
