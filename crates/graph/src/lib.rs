@@ -20,7 +20,7 @@ mod value;
 
 pub use command::{
     CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
-    OnFailure, OptionKind, OptionRow, SharedTree, platform, waits_for_miss,
+    OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, platform, waits_for_miss,
 };
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
 pub use expr::{BinaryOp, Expr};

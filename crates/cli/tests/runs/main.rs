@@ -41,6 +41,7 @@ mod contract {
     mod reuse;
     mod rights;
     mod secrets;
+    mod services;
     mod shared;
     mod steps;
     mod streams;

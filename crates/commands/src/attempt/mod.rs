@@ -11,6 +11,7 @@ mod keep;
 mod launch;
 mod modes;
 mod output;
+mod services;
 mod shared;
 mod tail;
 mod timeout;
@@ -220,7 +221,15 @@ impl Attempt {
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (ended, unwanted) = (SetOnce::new(), SetOnce::new());
         let run = async {
-            let ran = self.run_steps(folder, &argvs, feeds, &reads).await;
+            let mut services = services::Services::default();
+            let ran = async {
+                services.start(self, folder).await?;
+                self.run_steps(folder, &argvs, feeds, &reads).await
+            };
+            let ran = match (ran.await, services.stop().await) {
+                (Ok((_, tasks)), Err(outcome)) => Ok((Err(outcome), tasks)),
+                (ran, stopped) => stopped.and(ran),
+            };
             let succeeded = matches!(ran, Ok((Ok(status), _)) if status == 0 || self.spec.check.is_some());
             if self.spec.reports_exit && matches!(ran, Ok((Ok(_), _))) && !self.abandoned.initialized() {
                 self.emit(CommandEvent::Exited);

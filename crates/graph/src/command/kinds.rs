@@ -14,6 +14,8 @@ pub enum OptionKind {
     Blocks,
     /// Its value lists pairs of a name and a text.
     Variables,
+    /// Its value lists a name and two programs for each. A program is whether it is a script, and its arguments.
+    Services,
     Globs,
     Statuses,
     Duration,
@@ -30,7 +32,7 @@ impl OptionKind {
     pub fn default(self) -> Option<Value> {
         match self {
             Self::ByteStream | Self::FileStream | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
-            Self::Pipes | Self::Variables | Self::Globs => Some(Value::List([].into())),
+            Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
             Self::Statuses => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),
             Self::Duration => None,
@@ -49,6 +51,7 @@ impl OptionKind {
             Self::Pipes => "`(a: x, \"b.ts\": y)`",
             Self::Blocks => "`[blocks]`",
             Self::Variables => "`{ NAME: value }` or `Map<String, String>`",
+            Self::Services => "`(name: (run: program, ready: program))`",
             Self::Globs => "`List<String> = []`",
             Self::Statuses => "`Bool = true` or `List<Int>`",
             Self::Duration => "`Duration`",
@@ -57,6 +60,22 @@ impl OptionKind {
             Self::Flag => "`Bool = false`, a literal",
         }
     }
+}
+
+/// A program that runs beside a command.
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct Service {
+    pub name: String,
+    pub run: ServiceProgram,
+    /// It is run until it succeeds.
+    pub ready: ServiceProgram,
+}
+
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct ServiceProgram {
+    /// If so, `argv` is one text for the shell.
+    pub is_script: bool,
+    pub argv: Vec<bytes::Bytes>,
 }
 
 /// How [`crate::CommandSpec`] holds each kind.
@@ -69,6 +88,7 @@ pub(super) mod held {
     pub type Pipes = Vec<String>;
     pub type Blocks = bool;
     pub type Variables = Vec<(String, Bytes)>;
+    pub type Services = Vec<super::Service>;
     pub type Globs = Vec<Bytes>;
     /// The accepted ones, or `None` for all.
     pub type Statuses = Option<Vec<i64>>;
@@ -118,6 +138,16 @@ pub(super) mod held {
     impl FromValue for (String, Bytes) {
         fn from_value(pair: &Value) -> Self {
             (pair.as_slice()[0].to_text(), pair.as_slice()[1].as_bytes().clone())
+        }
+    }
+
+    impl FromValue for super::Service {
+        fn from_value(value: &Value) -> Self {
+            let [run, ready] = [1, 2].map(|at| value.as_slice()[at].as_slice()).map(|program| super::ServiceProgram {
+                is_script: program[0].as_bool(),
+                argv: Vec::from_value(&program[1]),
+            });
+            Self { name: value.as_slice()[0].to_text(), run, ready }
         }
     }
 

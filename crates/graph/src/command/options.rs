@@ -151,4 +151,6 @@ options! {
         "`true` lets a pool start it again elsewhere if its engine is slow or silent. It must write only in its own folder."
     Shared shared: FileStream, keyed: true,
         "Like `files`, but read-only, and laid out once on each engine however many items use it."
+    Services services: Services, keyed: true, not_with(Worker, "ends them with each item"),
+        "Programs such as a database, which are ready before it starts and end with it."
 }

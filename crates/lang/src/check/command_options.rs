@@ -63,6 +63,7 @@ impl Checker<'_> {
             OptionKind::Flag => return Some(Expr::Const(Value::Bool(self.flag(Some(given), name)?))),
             OptionKind::Pipes => return self.pipes(given, &mut options.inputs),
             OptionKind::Variables => return self.variables(given, &mut options.secrets),
+            OptionKind::Services => return self.services(given),
             OptionKind::Blocks => {
                 options.blocks.extend(self.after(given)?);
                 return Some(GIVEN);

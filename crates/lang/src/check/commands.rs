@@ -56,16 +56,41 @@ impl Checker<'_> {
         };
         let argvs = all(parts.iter().map(|(name, part)| {
             names.push(name.text.to_string());
-            let step = Given { name: None, span: part.span, piped: false, source: Source::Written(part) };
-            match part.kind {
-                ExprKind::Literal(Value::String(_)) | ExprKind::Interpolate(_) => {
-                    scripts.push(names.len() - 1);
-                    self.script(step)
-                }
-                _ => self.argv(step),
-            }
+            let (is_script, argv) = self.script_or_argv(part)?;
+            scripts.extend(is_script.then_some(names.len() - 1));
+            Some(argv)
         }));
         argvs.map(Expr::List)
+    }
+
+    /// Says which it is.
+    fn script_or_argv(&mut self, program: &ast::Expr) -> Option<(bool, Expr)> {
+        let given = Given { name: None, span: program.span, piped: false, source: Source::Written(program) };
+        let is_script = matches!(program.kind, ExprKind::Literal(Value::String(_)) | ExprKind::Interpolate(_));
+        Some((is_script, if is_script { self.script(given) } else { self.argv(given) }?))
+    }
+
+    pub(super) fn services(&mut self, services: Given) -> Option<Expr> {
+        let refusal = |span| {
+            Diagnostic::at(span, "each service must be written out, with a name, a `run` and a `ready`")
+                .help("as in `services: (db: (run: [\"redis-server\"], ready: [\"redis-cli\", \"ping\"]))`")
+        };
+        let Source::Written(ast::Expr { kind: ExprKind::Bundle(services), .. }) = services.source else {
+            return self.fail(refusal(services.span));
+        };
+        let services = all(services.iter().map(|(name, service)| {
+            let parts = if let ExprKind::Bundle(parts) = &service.kind { &parts[..] } else { &[] };
+            let programs = ["run", "ready"].map(|wanted| parts.iter().find(|(name, _)| &*name.text == wanted));
+            let ([Some(run), Some(ready)], 2) = (programs, parts.len()) else {
+                return self.fail(refusal(service.span));
+            };
+            let [run, ready] = [run, ready].map(|(_, program)| {
+                let (is_script, argv) = self.script_or_argv(program)?;
+                Some(Expr::Record(vec![Expr::Const(Value::Bool(is_script)), argv]))
+            });
+            Some(Expr::Record(vec![Expr::Const(Value::string(&*name.text)), run?, ready?]))
+        }));
+        services.map(Expr::List)
     }
 
     fn script(&mut self, script: Given) -> Option<Expr> {

@@ -1,0 +1,187 @@
+//! The programs that run beside a command: each is ready before the next starts, and they end in the opposite order.
+
+use super::folder::Folder;
+use super::launch::{Launched, launch};
+use super::{Attempt, KILLED, Step};
+use crate::guard::Process;
+use crate::mask::Mask;
+use crate::script;
+use bytes::Bytes;
+use offshoot_graph::{CommandOutcome, Service, ServiceProgram};
+use offshoot_os::supervise::PipeReader;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::SetOnce;
+use tokio::task::JoinHandle;
+
+/// How long a service has to be ready, unless the command has a `timeout`.
+const READY_PATIENCE: Duration = Duration::from_secs(120);
+const PROBE_PAUSE_MIN: Duration = Duration::from_millis(10);
+const PROBE_PAUSE_MAX: Duration = Duration::from_millis(500);
+const READ_BYTES_MAX: usize = 16 << 10;
+/// Of what the last `ready` printed, for the message.
+const SAID_BYTES_MAX: usize = 400;
+/// None of the command's own steps, so it is given no input.
+const NO_STEP: usize = usize::MAX;
+
+#[derive(Default)]
+pub struct Services(Vec<(Arc<Signals>, JoinHandle<Step<()>>)>);
+
+#[derive(Default)]
+struct Signals {
+    ready: SetOnce<()>,
+    unwanted: SetOnce<()>,
+}
+
+impl Services {
+    pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder) -> Step<()> {
+        for service in &attempt.spec.services {
+            let (signals, launched) = (Arc::<Signals>::default(), start(attempt, folder, service, &service.run).await?);
+            let watch = tokio::spawn(watch(attempt.clone(), service.name.clone(), launched, signals.clone()));
+            self.0.push((signals.clone(), watch));
+            await_ready(attempt, folder, service).await?;
+            signals.ready.set(()).ok();
+        }
+        if !self.0.is_empty() {
+            // What a `ready` that failed has left is no failure of the command's.
+            let work = folder.work();
+            attempt.resources.on_disk(move || script::take_note(&work)).await;
+        }
+        Ok(())
+    }
+
+    /// Fails if one of them had ended by itself.
+    pub async fn stop(self) -> Step<()> {
+        let mut result = Ok(());
+        for (signals, watch) in self.0.into_iter().rev() {
+            signals.unwanted.set(()).ok();
+            result = watch.await.unwrap_or(Err(KILLED)).and(result);
+        }
+        result
+    }
+}
+
+async fn start(attempt: &Attempt, folder: &Folder, service: &Service, program: &ServiceProgram) -> Step<Launched> {
+    let failed = |why: &str| CommandOutcome::Failed(format!("its service `{}`: {why}", service.name));
+    let argv = if program.is_script { script::argv(&program.argv[0]) } else { Ok(program.argv.clone()) };
+    let argv = argv.map_err(|why| failed(&why))?;
+    if argv.first().is_none_or(Bytes::is_empty) {
+        return Err(failed("it names no program"));
+    }
+    launch(attempt, folder, NO_STEP, &argv).await.map_err(|outcome| match outcome {
+        CommandOutcome::Failed(why) => failed(&why),
+        other => other,
+    })
+}
+
+/// Logs what it prints until it is gone. One that ends by itself stops the command, unless that has shut it down.
+async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals: Arc<Signals>) -> Step<()> {
+    let (Launched { process, outputs, .. }, gone) = (launched, SetOnce::new());
+    let supervise = async {
+        let unwanted = async {
+            tokio::select! { _ = signals.unwanted.wait() => {}, _ = attempt.abandoned.wait() => {} }
+        };
+        let ended = match run_until(&process, unwanted).await {
+            Ok(None) => Ok(()),
+            Ok(Some(0)) if signals.ready.initialized() => Ok(()),
+            Ok(Some(status)) => {
+                let advice = if status == 0 { ". It must stay in the foreground" } else { "" };
+                Err(CommandOutcome::Failed(format!("its service `{name}` ended with status {status}{advice}")))
+            }
+            Err(outcome) => Err(outcome),
+        };
+        gone.set(()).ok();
+        ended.inspect_err(|_| _ = attempt.abandoned.set(()))
+    };
+    tokio::join!(
+        supervise,
+        log(&attempt, &name, &outputs[0].pipe, &gone),
+        log(&attempt, &name, &outputs[1].pipe, &gone)
+    )
+    .0
+}
+
+/// Gives its status, unless it had to be stopped. Either way its whole tree is gone.
+async fn run_until(process: &Process, unwanted: impl Future<Output = ()>) -> Step<Option<i64>> {
+    tokio::select! {
+        biased;
+        exit = process.exited() => return Ok(Some(exit?.status)),
+        () = unwanted => process.stop(),
+    }
+    process.exited().await.map(|_| None)
+}
+
+/// `None` once the pipe is empty and its writers are gone.
+async fn read(pipe: &PipeReader, gone: &SetOnce<()>) -> Option<Bytes> {
+    let has_more = tokio::select! {
+        biased;
+        _ = gone.wait() => pipe.queued_bytes() > 0,
+        readable = pipe.readable() => readable.ok()?,
+    };
+    has_more.then(|| pipe.read(READ_BYTES_MAX).ok())?.filter(|data| !data.is_empty()).map(Bytes::from)
+}
+
+/// Each line goes to the command's log after the service's name.
+async fn log(attempt: &Attempt, name: &str, pipe: &PipeReader, gone: &SetOnce<()>) {
+    let (mut mask, mut text, mut is_open) = (Mask::new(attempt.secrets.clone()), Vec::new(), true);
+    while is_open {
+        let data = read(pipe, gone).await;
+        is_open = data.is_some();
+        text.extend(if let Some(data) = data { mask.pass(data) } else { mask.flush() });
+        let whole = text.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+        let due = if is_open && text.len() - whole < READ_BYTES_MAX { whole } else { text.len() };
+        let lines = text[..due].split_inclusive(|&byte| byte == b'\n');
+        let named = lines.flat_map(|line| [name.as_bytes(), b" | ", line.strip_suffix(b"\n").unwrap_or(line), b"\n"]);
+        let named = Vec::from_iter(named).concat();
+        text.drain(..due);
+        if !named.is_empty() {
+            attempt.turn_to_log().await;
+            attempt.log(named.into());
+        }
+    }
+}
+
+/// Runs the service's `ready` until it succeeds.
+async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> Step<()> {
+    let (patience, began) = (attempt.spec.timeout.unwrap_or(READY_PATIENCE), tokio::time::Instant::now());
+    let at_most = async |time: Duration| _ = tokio::time::timeout(time, attempt.abandoned.wait()).await;
+    let (mut pause, mut said) = (PROBE_PAUSE_MIN, Vec::new());
+    while let Some(left) = patience.checked_sub(began.elapsed()) {
+        let (Launched { process, outputs, .. }, gone) =
+            (start(attempt, folder, service, &service.ready).await?, SetOnce::new());
+        let probe = async {
+            let status = run_until(&process, at_most(left)).await;
+            gone.set(()).ok();
+            status
+        };
+        let (status, out, error) = tokio::join!(
+            probe,
+            beginning(attempt, &outputs[0].pipe, &gone),
+            beginning(attempt, &outputs[1].pipe, &gone)
+        );
+        match status? {
+            Some(0) => return Ok(()),
+            Some(_) => said = [out, error].concat(),
+            None => {}
+        }
+        at_most(pause).await;
+        pause = (pause * 3 / 2).min(PROBE_PAUSE_MAX);
+        if attempt.abandoned.initialized() {
+            return Err(KILLED);
+        }
+    }
+    let said = String::from_utf8_lossy(said.trim_ascii());
+    let said = if said.is_empty() { String::new() } else { format!(". Its `ready` said: {said}") };
+    Err(CommandOutcome::Failed(format!("its service `{}` wasn't ready within {patience:?}{said}", service.name)))
+}
+
+/// The start of all that comes through a pipe. It is masked first, so that no secret is cut in two.
+async fn beginning(attempt: &Attempt, pipe: &PipeReader, gone: &SetOnce<()>) -> Vec<u8> {
+    let (mut mask, mut text) = (Mask::new(attempt.secrets.clone()), Vec::new());
+    while let Some(data) = read(pipe, gone).await {
+        text.extend(mask.pass(data));
+        text.truncate(SAID_BYTES_MAX);
+    }
+    text.extend(mask.flush());
+    text
+}
