@@ -137,7 +137,7 @@ fn weigh(cells: &VecDeque<Cell>) -> u64 {
     cells.iter().map(Cell::weight).sum()
 }
 
-fn locate(cells: &VecDeque<Cell>, offset: u64) -> Found<'_> {
+pub(super) fn locate(cells: &VecDeque<Cell>, offset: u64) -> Found<'_> {
     let at = cells.partition_point(|cell| cell.end.offset <= offset);
     if cells.get(at).is_some_and(|cell| cell.start.offset <= offset) { Found::Cells(cells, at) } else { Found::Missing }
 }

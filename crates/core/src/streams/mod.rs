@@ -117,6 +117,7 @@ pub(crate) struct Streams {
     usage: Usage,
     spool: Spool,
     shelf: Shelf,
+    opened_parcel: Option<parcels::Opened>,
     /// What the shelf adds to `usage`, and had in the spool when that was worked out.
     shelf_usage: Usage,
     shelf_spooled: u64,
@@ -130,6 +131,7 @@ impl Streams {
         Self {
             // Longer than a lease, so that data stays where it is while a reader's engine is given up.
             shelf: Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now),
+            opened_parcel: None,
             shelf_usage: Usage::default(),
             shelf_spooled: 0,
             limits: settings.limits.clone(),

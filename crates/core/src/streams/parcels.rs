@@ -5,12 +5,14 @@
 //! reference for its other readers.
 
 use super::buffer::{Cell, Found, Part};
-use super::{StreamId, Streams};
+use super::shelf::Reference;
+use super::{Event, StreamId, Streams};
 use crate::checkpoints::{End, Pos, Span, validate_files};
 use crate::wire::{ChunkName, pack_pieces, unpack_pieces};
 use bytes::Bytes;
 use offshoot_graph::{FileForm, Piece, Shape, Type};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// In multiples of the least that is lent. A larger file is worth a loan of its own.
 const FILE_LEAST_LOANS_MAX: u64 = 32;
@@ -31,7 +33,26 @@ pub(super) fn unpack(cell: &Cell, bytes: Bytes) -> Option<VecDeque<Cell>> {
     (at == cell.end).then_some(cells)
 }
 
+/// The parcel that was opened last. An `each` comes back to it for every file.
+pub(super) struct Opened {
+    name: ChunkName,
+    start: Pos,
+    cells: Arc<VecDeque<Cell>>,
+}
+
 impl Streams {
+    /// The cells inside a parcel's cell. If there are none yet, the stream is served again when its bytes have come.
+    pub(super) fn open_parcel(&mut self, id: StreamId, cell: &Cell) -> Option<Arc<VecDeque<Cell>>> {
+        let Part::Far(Reference { name, .. }) = cell.part else { return None };
+        let bytes = self.shelf.want(name, id)?;
+        if self.opened_parcel.as_ref().is_none_or(|last| (last.name, last.start) != (name, cell.start)) {
+            self.opened_parcel =
+                unpack(cell, bytes).map(|cells| Opened { name, start: cell.start, cells: cells.into() });
+            self.events.extend(self.opened_parcel.is_none().then_some(Event::Diverged(id)));
+        }
+        self.opened_parcel.as_ref().map(|opened| opened.cells.clone())
+    }
+
     /// Whether a parcel could begin with this cell. The first form of digests can't be followed without the bytes.
     pub(super) fn may_begin_parcel(&self, id: StreamId, cell: &Cell) -> bool {
         matches!(cell.part, Part::Here(Piece::FileStart(_))) && self.streams[id].file_form != FileForm::First

@@ -1,12 +1,11 @@
 //! What a step or a sender does with its reader.
 
 use super::Reading;
-use super::buffer::{Cell, Found, Part};
-use super::{Check, Event, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting, parcels};
+use super::buffer::{Cell, Found, Part, locate};
+use super::{Check, Event, Mode, Reader, ReaderId, Stream, StreamId, Streams, Waiting};
 use crate::checkpoints::{End, Pos};
 use bytes::Bytes;
 use offshoot_graph::Piece;
-use std::cell::OnceCell;
 
 /// Keeps the work of one turn short when pieces are tiny.
 const BATCH_PIECES_MAX: usize = 256;
@@ -276,28 +275,24 @@ impl Streams {
         if let Some(parcel) = lends.then(|| self.pack(id, pos, stop)).flatten() {
             return vec![parcel];
         }
-        let (stream, unpacked) = (&self.streams[id], OnceCell::new());
-        let Found::Cells(mut cells, mut first) = stream.buffer.find(pos.offset) else {
-            unreachable!("it is in memory")
-        };
         let passes_on = matches!(reading, Reading::References | Reading::Lending);
         let is_passed = |cell: &Cell, at: Pos| passes_on && cell.start.offset == at.offset && cell.end.offset <= stop;
-        if let Part::Far(reference) = &cells[first].part
-            && reference.is_parcel
-            && !is_passed(&cells[first], pos)
-        {
-            let Some(bytes) = self.shelf.want(reference.name, id) else { return Vec::new() };
-            let Some(inner) = parcels::unpack(&cells[first], bytes) else {
-                self.events.push_back(Event::Diverged(id));
-                return Vec::new();
-            };
-            (first, cells) =
-                (inner.partition_point(|cell| cell.end.offset <= pos.offset), unpacked.get_or_init(|| inner));
+        let Found::Cells(cells, first) = self.streams[id].buffer.find(pos.offset) else {
+            unreachable!("it is in memory")
+        };
+        let mut unpacked = None;
+        if cells[first].part.is_parcel() && !is_passed(&cells[first], pos) {
+            let Some(inner) = self.open_parcel(id, &cells[first].clone()) else { return Vec::new() };
+            unpacked = Some(inner);
         }
-        // What is in a parcel is lent only with it.
-        let (lends, may_pack) =
-            (lends && unpacked.get().is_none(), lends || (reading == Reading::Headers && stream.shared));
-        let may_pack = may_pack && unpacked.get().is_none() && self.may_lend(id);
+        let stream = &self.streams[id];
+        let found =
+            unpacked.as_deref().map_or_else(|| stream.buffer.find(pos.offset), |inner| locate(inner, pos.offset));
+        let Found::Cells(cells, first) = found else { unreachable!("it is in memory") };
+        // What is in a parcel is lent only with it. A step that passes files on stops before those that could be one.
+        let lends = lends && unpacked.is_none();
+        let passes_files = reading == Reading::Headers && stream.shared && !stream.sifted;
+        let may_pack = lends || (passes_files && unpacked.is_none() && self.may_lend(id));
         let (mut parts, mut at, mut lent) = (Vec::new(), pos, Vec::new());
         for cell in cells.range(first..).take(BATCH_PIECES_MAX) {
             let left = bytes_max.saturating_sub(at.offset - pos.offset);
