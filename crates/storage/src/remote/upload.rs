@@ -111,9 +111,11 @@ struct Request {
     upload: usize,
     bytes: u64,
     memory_bytes: u64,
-    /// Gives the upload's id and the part's ETag.
-    task: Task<Result<(String, String)>>,
+    task: Sending,
 }
+
+/// Gives the upload's id and the part's ETag.
+type Sending = Task<Result<(String, String)>>;
 
 impl Uploader {
     fn new(
@@ -252,14 +254,20 @@ impl Uploader {
             Err(error) if error.kind == ErrorKind::UploadLost => Err(Fault::StaleState),
             etag => Ok((upload.id, etag?)),
         };
-        // Only later parts need the id, so a file of one part doesn't wait for it.
-        let task = if self.unsaved[index].id.is_empty() && bytes < capacity {
-            let begin = self.begin()?;
-            Task::spawn(async { send(begin.await?).await })?
-        } else {
-            Task::spawn(send(self.begun()?))?
-        };
+        let task = self.spawn_part(bytes < capacity, send)?;
         self.note_sent(Request { upload: index, bytes, memory_bytes, task }, capacity)
+    }
+
+    /// Only later parts need the upload's id, so a file of one part doesn't wait for it.
+    fn spawn_part<F>(&mut self, is_last: bool, send: impl FnOnce(Upload) -> F + Send + 'static) -> Result<Sending>
+    where
+        F: Future<Output = Result<(String, String)>> + Send + 'static,
+    {
+        if is_last && self.unsaved[self.unsaved.len() - 1].id.is_empty() {
+            let begin = self.begin()?;
+            return Ok(Task::spawn(async { send(begin.await?).await })?);
+        }
+        Ok(Task::spawn(send(self.begun()?))?)
     }
 
     /// `capacity` is that of the part to be filled next.
@@ -294,7 +302,7 @@ impl Uploader {
 
     fn close(&mut self) -> Result<()> {
         if let Some((object, range)) = self.short_end.take() {
-            self.copy(object, range)?;
+            self.copy(object, range, true)?;
         }
         if self.open.is_some() && (self.parts == 0 || self.filling.is_some()) {
             self.take_part().and_then(|part| self.send(part))?;

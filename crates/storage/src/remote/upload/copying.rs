@@ -8,7 +8,7 @@ use crate::remote::part::{PART_BYTES_MIN, least_bytes};
 use crate::remote::{reach, wait};
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_s3::{ErrorKind, Object, Task, Upload};
+use offshoot_s3::{ErrorKind, Object, Upload};
 use offshoot_treatment::Fault;
 use std::ops::Range;
 
@@ -50,7 +50,7 @@ impl Uploader {
                 None => {
                     let usual = least.max(COPY_BYTES_MIN << (self.parts / COPY_DOUBLES_AFTER_PARTS).min(5));
                     let taken = len / (len / usual).max(1);
-                    self.copy(object.clone(), rest.start..rest.start + taken).map(|()| taken)?
+                    self.copy(object.clone(), rest.start..rest.start + taken, false).map(|()| taken)?
                 }
             };
             rest.start += taken;
@@ -77,13 +77,13 @@ impl Uploader {
         }
     }
 
-    pub(super) fn copy(&mut self, object: Object, range: Range<u64>) -> Result<()> {
+    pub(super) fn copy(&mut self, object: Object, range: Range<u64>, is_last: bool) -> Result<()> {
         let (index, store) = (self.next_part()?, self.store.clone());
         let copy = async move |upload: Upload| match upload.copy_part(index, &object, range, None).await {
             Ok(etag) => Ok((upload.id, etag)),
             Err(error) => Err(cant_copy(&store, &object, error)),
         };
-        let task = Task::spawn(copy(self.begun()?))?;
+        let task = self.spawn_part(is_last, copy)?;
         self.note_sent(Request { upload: self.unsaved.len() - 1, bytes: 0, memory_bytes: 0, task }, PART_BYTES_MIN)
     }
 }
