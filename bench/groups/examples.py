@@ -14,7 +14,7 @@ from harness import checks
 from harness.failure import require
 from harness.parallel import parallel
 from harness.rows import Figure, Row, Samples, rate
-from harness.run import start, timed
+from harness.run import Run, start, timed
 from harness.settings import GB, MB, REPOSITORY
 from harness.trial import Trial, temporary_folder
 
@@ -70,17 +70,21 @@ def check_segment(height: int, path: Path) -> None:
     require(found == f"{height},{SEGMENT_SECONDS * FRAMES_PER_SECOND}", f"{path.name} has height and frames {found}")
 
 
+def check_renditions(segments: int, run: Run) -> None:
+    for height in RENDITIONS:
+        folder = run.out / f"{height}p"
+        names = re.findall(r"^\d+\.ts$", (folder / "index.m3u8").read_text(), re.MULTILINE)
+        require(len(names) == segments, f"{len(names)} segments at {height}p")
+        parallel(partial(check_segment, height), [folder / name for name in names])
+
+
 def hls(trial: Trial) -> Samples:
     segments = trial.scaled(60, 2)
     seconds = segments * SEGMENT_SECONDS
     source = trial.once(make_video, trial.disk / "film.mp4", seconds)
     with start(trial, EXAMPLES / "hls.flow", on_disk=True, source=source, seconds=SEGMENT_SECONDS) as run:
         run.finish()
-        for height in RENDITIONS:
-            folder = run.out / f"{height}p"
-            names = re.findall(r"^\d+\.ts$", (folder / "index.m3u8").read_text(), re.MULTILINE)
-            require(len(names) == segments, f"{len(names)} segments at {height}p")
-            parallel(partial(check_segment, height), [folder / name for name in names])
+        check_renditions(segments, run)
     ours = {"seconds": run.seconds, "times real time": seconds / run.seconds, "CPU seconds": run.cpu_seconds}
     return ours | {PLAIN: plain_seconds(trial, PLAIN_HLS, source)}
 
@@ -96,6 +100,20 @@ def make_small_project(folder: Path) -> Path:
     return folder
 
 
+def check_build(program: str, run: Run) -> float:
+    """Gives the seconds of the slowest shard."""
+    logs = [(run.out / f"logs/shard-{n + 1}.log").read_text() for n in range(SHARDS)]
+    summaries = [re.search(r"Summary \[ *([\d.]+)s\] (\d+) tests? run: \2 passed", log) for log in logs]
+    require(all(summaries), "a shard's log doesn't say that its tests passed")
+    package = run.out / f"{program}.tar.gz"
+    checks.check_bytes(run.out / "SHA256SUMS", f"{checks.file_sha256(package)}  {package.name}\n".encode())
+    with tarfile.open(package) as archive:
+        archive.extractall(run.folder, filter="data")
+    said = tool(run.folder / program / "bin" / program, "--version")
+    require(said.startswith(program), f"the packaged program says {said!r}")
+    return max(float(summary[1]) for summary in summaries if summary)
+
+
 def build(trial: Trial) -> Samples:
     program = trial.scaled("offshoot", "small")
     repository = trial.once(make_small_project, trial.disk / "small") if trial.settings.quick else REPOSITORY
@@ -105,16 +123,7 @@ def build(trial: Trial) -> Samples:
         red = {name for log in run.out.glob("logs/*.log") for name in re.findall(FAILED_TEST, log.read_text())}
         require(not red, f"tests failed: {', '.join(sorted(red))}")
         run.finish()
-        logs = [(run.out / f"logs/shard-{n + 1}.log").read_text() for n in range(SHARDS)]
-        summaries = [re.search(r"Summary \[ *([\d.]+)s\] (\d+) tests? run: \2 passed", log) for log in logs]
-        require(all(summaries), "a shard's log doesn't say that its tests passed")
-        package = run.out / f"{program}.tar.gz"
-        checks.check_bytes(run.out / "SHA256SUMS", f"{checks.file_sha256(package)}  {package.name}\n".encode())
-        with tarfile.open(package) as archive:
-            archive.extractall(run.folder, filter="data")
-        said = tool(run.folder / program / "bin" / program, "--version")
-        require(said.startswith(program), f"the packaged program says {said!r}")
-    slowest = max(float(summary[1]) for summary in summaries if summary)
+        slowest = check_build(program, run)
     return {"seconds": run.seconds, "seconds of the slowest shard": slowest, "CPU seconds": run.cpu_seconds}
 
 
@@ -145,17 +154,21 @@ def make_logs(folder: Path, size: int) -> Totals:
     return sum(parallel(partial(write_log, folder, size // LOG_FILES), range(LOG_FILES)), Totals())
 
 
+def check_report(expected: Totals, run: Run) -> None:
+    routes = [json.loads(line) for line in (run.out / "routes.jsonl").read_text().splitlines()]
+    fields = "requests", "bytes", "errors"
+    found = Totals({(route["key"], field): route["value"][field] for route in routes for field in fields})
+    require(found == expected, "wrong totals")
+    failures = tool("gzip", "-dc", run.out / "failures.jsonl.gz").count('"status":503')
+    require(failures == sum(route["value"]["errors"] for route in routes), "wrong failures")
+
+
 def logs(trial: Trial) -> Samples:
     folder, size = trial.disk / "logs", trial.scaled(5 * GB, 200 * MB)
     expected = trial.once(make_logs, folder, size)
     with start(trial, EXAMPLES / "logs.flow", on_disk=True, logs=folder) as run:
         run.finish()
-        routes = [json.loads(line) for line in (run.out / "routes.jsonl").read_text().splitlines()]
-        fields = "requests", "bytes", "errors"
-        found = Totals({(route["key"], field): route["value"][field] for route in routes for field in fields})
-        require(found == expected, "wrong totals")
-        failures = tool("gzip", "-dc", run.out / "failures.jsonl.gz").count('"status":503')
-        require(failures == sum(route["value"]["errors"] for route in routes), "wrong failures")
+        check_report(expected, run)
     ours = {"seconds": run.seconds, "GB/s": size / GB / run.seconds, "CPU seconds": run.cpu_seconds}
     return ours | {PLAIN: plain_seconds(trial, PLAIN_LOGS, folder)}
 

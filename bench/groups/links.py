@@ -18,6 +18,8 @@ QUICK_DIVISOR = 16
 QUICK_WORKERS = 4
 BUSY_PIECES_PER_WORKER = 12
 OBJECTS_PER_WORKER = 4
+SMALL_OBJECT_BYTES = 200_000
+NESTED_OTHER_ENGINES = 10
 TREE_ENGINES = 80
 
 
@@ -46,6 +48,15 @@ def summed(load: Load, program: str, parts: int = 1, readers: int = 1, shared_by
 
 def fanout(_: Trial, load: Load) -> Job:
     return summed(load, "links_fanout", readers=load.workers, shards=load.workers)
+
+
+def fanout_small(_: Trial, load: Load) -> Job:
+    return summed(load, "links_small_files", readers=load.workers, shards=load.workers)
+
+
+def nested(_: Trial, load: Load) -> Job:
+    job = summed(load, "links_nested", parts=2, readers=load.workers // 2, shards=load.workers // 2)
+    return replace(job, workers=load.workers + NESTED_OTHER_ENGINES)
 
 
 def chain(_: Trial, load: Load) -> Job:
@@ -90,6 +101,10 @@ def objects(trial: Trial, load: Load) -> Job:
     return stored(trial, load, "links_objects", OBJECTS_PER_WORKER * load.workers, "")
 
 
+def small_objects(trial: Trial, load: Load) -> Job:
+    return stored(trial, load, "links_objects", load.size // SMALL_OBJECT_BYTES, "")
+
+
 def one_object(trial: Trial, load: Load) -> Job:
     return stored(trial, load, "links_one_object", 1, "/000")
 
@@ -103,29 +118,37 @@ def tree(trial: Trial, load: Load) -> Job:
     return Job("tree", {"source": source}, check, load.mbit, TREE_ENGINES, payload=load.size, least=load.size)
 
 
+def scaled(job: Callable[[Trial, Load], Job], full: Load, trial: Trial) -> Job:
+    return job(trial, trial.scaled(full, Load(full.size // QUICK_DIVISOR, full.mbit, QUICK_WORKERS)))
+
+
 def row(
     name: str, about: str, job: Callable[[Trial, Load], Job], full: Load, target: float | None, spares_root: bool = True
 ) -> Row:
-    quick = Load(full.size // QUICK_DIVISOR, full.mbit, QUICK_WORKERS)
     about = f"{about}: {full.size // MB} MB at {full.mbit} Mbit/s"
-    return capped_job.row(name, about, lambda trial: job(trial, trial.scaled(full, quick)), target, spares_root)
+    return capped_job.row(name, about, partial(scaled, job, full), target, spares_root)
 
 
 USUAL = Load(256 * MB, mbit=400, workers=16)
 STORED = Load(2000 * MB, mbit=200, workers=16)
 STORED_QUARTER = Load(500 * MB, mbit=200, workers=4)
+TREE = Load(FULL_TREE_BYTES, mbit=800, workers=TREE_ENGINES)
 ROWS = [
     row("fanout", "One build to 16 shards", fanout, USUAL, 1.5),
     row("fanout-slow", "One build to 16 shards", fanout, Load(128 * MB, mbit=100, workers=16), 1.3),
     row("fanout-64", "One build to 64 shards", fanout, Load(128 * MB, mbit=100, workers=64), 2),
+    row("fanout-small", "A build of 40,000 files to 8 shards", fanout_small, Load(64 * MB, 25, 8), 1.5),
+    row("nested-links", "Two results of a scatter, each to 4 shards, three engines down", nested, Load(128 * MB, 100, 8), 1.3),
     row("chain", "Five commands in a row", chain, USUAL, 1.12),
     row("scatter", "A stream's segments through a pool of 16", scatter, USUAL, 1.15),
     row("objects", "64 objects from a store, through a pool of 16 and back", objects, STORED, 1.25),
     row("one-object", "One object, the same way in pieces", one_object, STORED, 1.25),
     row("objects-4", "A quarter of `objects`, for a machine with few cores", objects, STORED_QUARTER, 1.25),
     row("one-object-4", "A quarter of `one-object`", one_object, STORED_QUARTER, 1.25),
+    row("objects-small", "900 objects, as `objects` on a pool of 4", small_objects, Load(180 * MB, 25, 4), 1.25),
     row("shuffle", "16 producers to 16 consumers", shuffle, Load(512 * MB, mbit=50, workers=16), 1.4),
     row("busy", "A pool of 4 whose work takes as long as its transfer", busy, Load(384 * MB, 100, 4), 1.35, False),
     row("compressible", "The start of /usr/lib, over one hop", compressible, USUAL, 0.6),
-    row("links-tree", "tree.flow on 80 engines", tree, Load(FULL_TREE_BYTES, 800, TREE_ENGINES), None, False),
+    row("links-tree", "tree.flow on 80 engines", tree, TREE, None, False),
 ]  # fmt: skip
+ROUGH_ROWS = [capped_job.rough_row("links-tree", partial(scaled, tree, TREE))]

@@ -3,7 +3,7 @@
 import os
 import random
 import signal
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -14,6 +14,7 @@ from harness.cluster import cluster
 from harness.object_store import BUCKET, object_store
 from harness.rows import Figure, Row, Samples
 from harness.run import Run, start
+from harness.settings import MB
 from harness.trial import Trial, temporary_folder
 
 # For the steps that aren't workers, and for engines that are asked for ahead.
@@ -33,7 +34,7 @@ class Job:
     payload: float
     """The bytes that the job is about."""
     least: float
-    """The fewest bytes that the busiest link could carry in one direction."""
+    """The fewest bytes that the busiest link could carry in one direction, or 0 if that is unknown."""
     path_bytes: float = 0
     """The bytes that must cross links one after another, where that is more than `least`."""
     path_seconds: float = 0
@@ -58,14 +59,15 @@ def busy_core_seconds() -> float:
 
 
 def kill_one(run: Run, after_seconds: float) -> None:
-    """Kills an engine that has a command running, that long after the first command started."""
-    run.wait_for("a command started", lambda: run.events("command_started"))
+    """Kills an engine that long after the first has started. It has a command running, if the program has any."""
+    run.wait_for("an engine started", run.engines)
     run.ended.wait(after_seconds)
 
     def working() -> list[int]:
+        started, gone = run.events("command_started"), {event["engine"] for event in run.events("engine_finished")}
         ended = {(event["name"], event["attempt"]) for event in run.events("command_finished")}
-        busy = {it["engine"] for it in run.events("command_started") if (it["name"], it["attempt"]) not in ended}
-        return [event["pid"] for event in run.engines() if event["engine"] in busy]
+        busy = {event["engine"] for event in started if (event["name"], event["attempt"]) not in ended}
+        return [it["pid"] for it in run.engines() if it["engine"] not in gone and (it["engine"] in busy or not started)]
 
     with suppress(ProcessLookupError):
         os.kill(random.choice(run.wait_for("an engine could be killed", working)), signal.SIGKILL)
@@ -95,20 +97,18 @@ def measure(trial: Trial, job: Job, is_rough: bool = False) -> Samples:
             if store and has_own_out:
                 store.download("out", run.out)
             job.check(run)
-    return {
-        "s": run.seconds,
-        "s of the floor": job.floor,
-        OVER_FLOOR: run.seconds / job.floor,
-        "s over the floor": run.seconds - job.floor,
-        BUSIEST: max(carried if job.root_capped else carried[1:]) / job.least,
-        ROOT_SHARE: carried[0] / job.payload,
-        "cores in use": busy / run.seconds,
-    }
+    busiest = max(carried if job.root_capped else carried[1:])
+    plain = {"s": run.seconds, "MB on the busiest link": busiest / MB, "cores in use": busy / run.seconds}
+    if not job.least:
+        return plain
+    times = {"s of the floor": job.floor, OVER_FLOOR: run.seconds / job.floor}
+    return plain | times | {BUSIEST: busiest / job.least, ROOT_SHARE: carried[0] / job.payload}
 
 
 def row(name: str, about: str, job: Callable[[Trial], Job], target: float | None, spares_root: bool = False) -> Row:
     """`spares_root` says that none of the payload needs to cross the root's link."""
     figures = [
+        Figure("s"),
         Figure("s of the floor"),
         Figure(OVER_FLOOR, target=target),
         Figure(BUSIEST, target=1.25),
@@ -118,10 +118,14 @@ def row(name: str, about: str, job: Callable[[Trial], Job], target: float | None
     return Row(name, f"{about} (needs root)", partial(measure_made, job, False), figures)
 
 
+def seconds_row(name: str, about: str, job: Callable[[Trial], Job], is_rough: bool = False) -> Row:
+    figures = [Figure("s"), Figure("MB on the busiest link")]
+    return Row(name, f"{about} (needs root)", partial(measure_made, job, is_rough), figures)
+
+
 def rough_row(name: str, job: Callable[[Trial], Job]) -> Row:
-    about = f"`{name}`, with starts of 0.5 to 5 s, a tenth refused, and one working engine killed (needs root)"
-    figures: Sequence[Figure] = [Figure("s"), Figure("s over the floor"), Figure(BUSIEST)]
-    return Row(f"{name}-rough", about, partial(measure_made, job, True), figures)
+    about = f"`{name}`, with starts of 0.5 to 5 s, a tenth refused, and one working engine killed"
+    return seconds_row(f"{name}-rough", about, job, is_rough=True)
 
 
 def measure_made(job: Callable[[Trial], Job], is_rough: bool, trial: Trial) -> Samples:
