@@ -92,13 +92,18 @@ def measure(trial: Trial, job: Job, is_rough: bool = False) -> Samples:
         with start(trial, job.program, *flags, out=not has_own_out, prefix=root.enter, parameters=parameters) as run:
             if is_rough:
                 kill_one(run, job.floor / 4)
-            run.finish()
+            used = run.finish()["engine_seconds"]
             busy, carried = busy_core_seconds() - busy_before, network.carried_bytes()[: 1 + hosts]
             if store and has_own_out:
                 store.download("out", run.out)
             job.check(run)
     busiest = max(carried if job.root_capped else carried[1:])
-    plain = {"s": run.seconds, "MB on the busiest link": busiest / MB, "cores in use": busy / run.seconds}
+    plain = {
+        "s": run.seconds,
+        "engine-seconds": used,
+        "MB on the busiest link": busiest / MB,
+        "cores in use": busy / run.seconds,
+    }
     if not job.least:
         return plain
     times = {"s of the floor": job.floor, OVER_FLOOR: run.seconds / job.floor}
@@ -113,6 +118,7 @@ def row(name: str, about: str, job: Callable[[Trial], Job], target: float | None
         Figure(OVER_FLOOR, target=target),
         Figure(BUSIEST, target=1.25),
         Figure(ROOT_SHARE, target=0.05 if spares_root else None),
+        Figure("engine-seconds"),
         Figure("cores in use"),
     ]
     return Row(name, f"{about} (needs root)", partial(measure_made, job, False), figures)
