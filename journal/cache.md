@@ -22,8 +22,8 @@ Keeping is a command too, so a run can't end before its entries are written. It 
 command, so an entry is filed under what the command was given and not under what was looked up.
 
 A hand-off whose commands are all cached runs in place, and lends its needs or its pool to each miss. Moving `on` down in
-the compiler would have given two commands of one item two pools. One with an `each` inside isn't deferred, since every
-item would get an engine.
+the compiler would have given two commands of one item two pools. With an `each` inside `on engine()`, every item would
+get an engine, so they share a pool of one.
 
 The key needs the system and processor before there is an engine. It takes those that the same orchestrator last gave for
 the same needs, and an entry is filed under the true ones. Using the root's own would hand a Mac's result to Linux engines.
@@ -59,5 +59,7 @@ hash of its options, the extents of its inputs and outputs, and the outputs them
 larger one by reading through the old state's settled copies. That needs no path, and checks the copy too. The notes ride on
 the message that reports the command's end. An allowance bounds them, so a flood of quick commands sends 2 MiB an engine.
 
-A step that waits for any block is never reused. To reuse one that is `after:` a reused command, blocks would have to say
-whether they are fresh.
+A step that is `after:` a command may be reused only if that one was. Blocks could have said whether they are fresh, at the cost
+of a change to every message. Instead the plan lists the nearest commands upstream (`plan/lineage.rs`), and the root, which has
+looked all of those up by then, checks the list. They must also come from the same earlier run: otherwise a test that passed
+after an old build, and failed after the new one, would be taken from the older run.

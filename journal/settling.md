@@ -32,6 +32,45 @@ the connection is settled. What a built-in makes of settled data is settled too,
 
 With no fault, the rows on capped links copy nothing, since their commands are cheap: the root carries at most 4% of the payload.
 
+## Items that have been joined
+
+An `each` dropped an item once it was joined, so only items that waited behind a slower one were ever copied. Behind a packer,
+or `gzip`, nothing is acknowledged before the end, and a loss ran them all again.
+
+| Option | Why not |
+|---|---|
+| Copy the joined stream as it grows, and commit its prefix | One copy for all items, cheap ones too. But the stream would need two producers, a replay and then the `each`. Not built |
+| Copy every costly item as it is joined | Doubles what the root stores for `each \| write`, which needs no copy |
+| Work out in the plan which readers acknowledge late | It depends on a built-in's state, and on what else is in the group |
+| **Keep the item until the `each` is acknowledged past it, or it is copied like any finished step** | Kept |
+
+An `each` on another engine never heard of the commits that it was part of, so one message now tells it. At its end it stays
+for its last items only while another command of its group runs, so no run ends later for it. An item under 20 ms is let go.
+
+Commands run in all for 12 items of 2.6 s and 1 MB, three at a time, with the root killed during the last three. 15 is the least.
+
+| Reader of the items | Before | After |
+|---|---:|---:|
+| `write`, `write_files`, `tar` | 15 | 15 |
+| A command, on the root or another engine, by `stdin` or `files` | 22 to 24 | 15 |
+| `gzip` | 28 | 15 |
+| A command, with the `each` on another engine | 18 | 15 |
+| A command, in each item of an outer `each` | 24 | 15 |
+| A command; the engine of the `each` is killed instead | 24 | 15 |
+| The same at the end of 200 items of 50 ms | 400 | 205 to 210 |
+| A command, and the items are cut from 48 MB that a quick command gave | 24 | 15 |
+| The same from 144 MB, or the items are `repeatable` | 24 | 24 |
+
+The quick command's copy is paid for by its items' work. Its output is kept on that chance only while it fits in memory, so
+that a fast pipeline spools nothing for it. A command that printed before it worked used to lose the start of its output, and so
+its copy. It is now credited with 250 ms from the start.
+
+## Before a failure ends the run
+
+A test that failed within a second of the build's end took the build with it. Copying with no patience would race the test, and
+cost every run. So a failed run halts all but the copies, and makes those that are worth it, for at most 5 s. With nothing to
+copy it ends at once. Only the root does this.
+
 ## What went wrong
 
 - A cut that a block passed to the graph around it counted on a copy inside the block, but only a graph's own commit records a
@@ -42,4 +81,5 @@ With no fault, the rows on capped links copy nothing, since their commands are c
 ## Left
 
 - An item that only waits for a sink's result keeps its place in `width`.
-- A costly item that is joined at once isn't copied, so the root's death runs it again unless its output was acknowledged.
+- A `repeatable` command has no copy, since its connections are in no group.
+- `once` and `keep_going` still store outputs by steps of their own (`push_stored`), and not by these copies.

@@ -1,6 +1,6 @@
 //! Takes the core's orders for errands, each of which has a thread, and watches the commands whose results are kept.
 
-use crate::reuse::{Earlier, Notebook};
+use crate::reuse::{Earlier, Notebook, Taken};
 use crate::store::{Settings, Store};
 use bytes::Bytes;
 use offshoot_core::{CommandEnding, CommandOrder, Event, Finished};
@@ -34,6 +34,7 @@ pub(crate) struct Shared {
     notebook: Mutex<Notebook>,
     /// It is read when it is first needed.
     pub earlier: OnceLock<Earlier>,
+    pub taken: Mutex<Taken>,
     warned: Once,
 }
 
@@ -60,9 +61,20 @@ pub(crate) struct Stopped;
 impl Desk {
     /// The cache isn't touched before the first errand. `state` and `scratch` are local folders.
     pub fn new(settings: Settings, state: &Path, scratch: PathBuf, hooks: Hooks) -> Self {
+        let taken = Taken::new(state).into();
         let (notebook, earlier) = (Notebook::new(state, settings.reuses.clone()).into(), OnceLock::new());
         let (store, errands, watched) = (Arc::new(Store::new(settings)), Mutex::default(), Mutex::default());
-        Self(Arc::new(Shared { store, hooks, scratch, errands, watched, notebook, earlier, warned: Once::new() }))
+        Self(Arc::new(Shared {
+            store,
+            hooks,
+            scratch,
+            errands,
+            watched,
+            notebook,
+            earlier,
+            taken,
+            warned: Once::new(),
+        }))
     }
 
     /// Gives the order back, unless it is for an errand. An error means that the system has no thread for one.
@@ -71,8 +83,8 @@ impl Desk {
         match (order, errands.get(&id)) {
             (CommandOrder::Spawn(mut spec), _) if spec.errand.is_some() => {
                 let ((sender, orders), about) = (mpsc::channel(), *spec.errand.take().expect("it has one"));
-                let errand = Errand { id, spec, about, shared: self.0.clone(), orders, early: VecDeque::new() };
-                std::thread::Builder::new().name("cache".into()).spawn(|| errand.run())?;
+                let errand = Errand { id, spec: *spec, about, shared: self.0.clone(), orders, early: VecDeque::new() };
+                crate::threads::start(|| errand.run())?;
                 errands.insert(id, sender);
             }
             (CommandOrder::Kill | CommandOrder::Stop, Some(_)) => _ = errands.remove(&id),
@@ -105,6 +117,10 @@ impl Desk {
         let (log, is_cut) = logs.entry(name[end..].into()).or_default();
         log.extend(text);
         *is_cut |= log.drain(..log.len().saturating_sub(LOG_BYTES_MAX)).len() > 0;
+    }
+
+    pub fn folders(&self) -> crate::FolderDepot {
+        crate::FolderDepot(self.0.store.clone())
     }
 
     pub fn remember(&self, finished: Box<Finished>) {

@@ -78,25 +78,32 @@ impl Errand {
     }
 
     pub(crate) fn reuse(&mut self) -> Result<CommandOutcome, Stopped> {
+        let found = self.look_back()?;
+        self.shared.taken.lock().note(self.about.number, found.as_ref().ok().map(|(run, _)| *run));
+        self.conclude(found.map_or_else(|why| Found::Miss(why.into()), |(_, hit)| hit))
+    }
+
+    /// A hit, with the earlier run that it is from, or why there is none.
+    fn look_back(&mut self) -> Result<Result<(usize, Found), &'static str>, Stopped> {
         let (shared, identity) = (self.shared.clone(), self.about.identity);
         let earlier = shared
             .earlier
             .get_or_init(|| shared.store.settings.reuses.as_deref().map(Earlier::load).unwrap_or_default());
-        // A new command needn't wait for the ends of its inputs.
+        // A command that can't be reused needn't wait for the ends of its inputs.
+        let runs = shared.taken.lock().runs_for(&self.about.causes);
         if !earlier.has_run(&identity) {
-            return self.conclude(Found::Miss("the earlier run didn't finish this command".into()));
+            return Ok(Err("the earlier run didn't finish this command"));
+        } else if runs.is_empty() {
+            return Ok(Err("it waits for a sink or a command that wasn't reused"));
         }
         let inputs = self.digests()?;
         let name = format!("{identity:?}{inputs:?}");
-        let found = match earlier.outputs(&identity, &inputs) {
-            Ok(_) if shared.store.spoilt.lock().contains(&name) => Found::Miss(UNREADABLE.into()),
-            Ok(outputs) => {
-                let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
-                Found::Hit { name, result: (outputs, logs) }
-            }
-            Err(why) => Found::Miss(why.into()),
-        };
-        self.conclude(found)
+        if shared.store.spoilt.lock().contains(&name) {
+            return Ok(Err(UNREADABLE));
+        }
+        let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
+        let found = earlier.outputs(&identity, &inputs, runs);
+        Ok(found.map(|(run, outputs)| (run, Found::Hit { name, result: (outputs, logs) })))
     }
 
     fn conclude(&mut self, found: Found) -> Result<CommandOutcome, Stopped> {

@@ -109,6 +109,8 @@ mod tests {
             task: CacheTask::Fetch,
             outputs: [true, false, false],
             steps: vec![],
+            number: 0,
+            causes: vec![],
             name: "a".into(),
             needs: None,
             identity: [0; 32],

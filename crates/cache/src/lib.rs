@@ -2,17 +2,21 @@
 //!
 //! The [`Desk`] takes the core's orders for errands, as the runner does for commands. An errand makes a `key`, and
 //! fetches or keeps the `entry` of that name on the `shelf`. With `--reuse` it looks in an earlier run's state instead.
+//! The same shelf has the packs of commands' `folders`.
 //! No trouble here fails a run: it only costs a miss.
 
 mod desk;
 mod entry;
 mod fetch;
+mod folders;
 mod keep;
 mod key;
 mod reuse;
 mod shelf;
 mod store;
+mod threads;
 
 pub use desk::{Desk, Hooks};
+pub use folders::FolderDepot;
 pub use reuse::FOLDER as FINISHED_FOLDER;
 pub use store::Settings;

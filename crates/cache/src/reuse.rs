@@ -5,12 +5,13 @@
 
 use crate::entry::{Outputs, times_of};
 use offshoot_core::{Extent, Finished};
-use offshoot_graph::{FileTime, Piece};
+use offshoot_graph::{CacheErrand, FileTime, Piece};
 use offshoot_storage::{StoredStream, local_folder};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{OnceLock, mpsc};
 use std::thread::JoinHandle;
@@ -86,11 +87,40 @@ fn notes(mut bytes: &[u8]) -> impl Iterator<Item = Note> {
     })
 }
 
+/// With how many runs lie between the one that finished it and this.
+type Noted = (usize, Finished);
+
+/// Which earlier run each of the program's commands has been taken from, by its number. It is `None` once any use of
+/// the command has run again, or has been taken from another run.
+pub struct Taken(Option<HashMap<u32, Option<usize>>>);
+
+impl Taken {
+    /// What an earlier root of this run did isn't known, so it may have run anything again.
+    pub fn new(state: &Path) -> Self {
+        Self((!state.join(FOLDER).exists()).then(HashMap::new))
+    }
+
+    pub fn note(&mut self, number: u32, run: Option<usize>) {
+        let Some(taken) = &mut self.0 else { return };
+        taken.entry(number).or_insert(run).take_if(|before| Some(*before) != run);
+    }
+
+    /// The runs that a command with these causes may be taken from: only in the one that gave them did it follow them.
+    pub fn runs_for(&self, causes: &[u32]) -> Range<usize> {
+        causes.iter().fold(0..usize::MAX, |runs, &cause| match self.0.as_ref().map(|taken| taken.get(&cause)) {
+            // It is in a branch that wasn't taken, or a later item.
+            Some(None) if cause != CacheErrand::NEVER_REUSED => runs,
+            Some(Some(&Some(run))) if runs.contains(&run) => run..run + 1,
+            _ => 0..0,
+        })
+    }
+}
+
 /// What earlier runs have finished.
 #[derive(Default)]
 pub struct Earlier {
     /// By identity, and then by inputs. Those of the latest run come first.
-    commands: HashMap<[u8; 32], HashMap<Vec<String>, Vec<Finished>>>,
+    commands: HashMap<[u8; 32], HashMap<Vec<String>, Vec<Noted>>>,
     states: Vec<PathBuf>,
     /// The streams that those runs have settled, with their files' times. They are read through once, if one is wanted.
     settled: OnceLock<BTreeMap<Extent, (StoredStream, Vec<FileTime>)>>,
@@ -107,9 +137,13 @@ impl Earlier {
                 bytes += content.len();
                 notes(&content).for_each(|note| match note {
                     Note::Reuses(before) => next = Some(before),
-                    Note::Finished(it) => {
-                        earlier.commands.entry(it.identity).or_default().entry(it.inputs.clone()).or_default().push(*it)
-                    }
+                    Note::Finished(it) => earlier
+                        .commands
+                        .entry(it.identity)
+                        .or_default()
+                        .entry(it.inputs.clone())
+                        .or_default()
+                        .push((earlier.states.len(), *it)),
                 });
             }
             earlier.states.push(local_folder(&state));
@@ -121,11 +155,19 @@ impl Earlier {
         self.commands.contains_key(identity)
     }
 
-    /// Or why there are none.
-    pub fn outputs(&self, identity: &[u8; 32], inputs: &[String]) -> Result<Outputs, &'static str> {
+    /// With the one of `runs` that they are from, or why there are none.
+    pub fn outputs(
+        &self,
+        identity: &[u8; 32],
+        inputs: &[String],
+        runs: Range<usize>,
+    ) -> Result<(usize, Outputs), &'static str> {
         let attempts = self.commands.get(identity).and_then(|it| it.get(inputs));
-        let attempts = attempts.ok_or("the earlier run didn't finish it with these inputs")?;
-        attempts.iter().find_map(|it| self.outputs_of(it)).ok_or("the earlier run didn't keep all of its output")
+        let mut attempts = attempts.into_iter().flatten().filter(|(run, _)| runs.contains(run)).peekable();
+        attempts.peek().ok_or("the earlier run didn't finish it with these inputs")?;
+        attempts
+            .find_map(|(run, it)| Some((*run, self.outputs_of(it)?)))
+            .ok_or("the earlier run didn't keep all of its output")
     }
 
     fn outputs_of(&self, finished: &Finished) -> Option<Outputs> {

@@ -12,6 +12,8 @@ use tempfile::NamedTempFile;
 /// A larger file is sent in parts of this size, or as much more as keeps them under a store's ten thousand.
 const PART_BYTES: u64 = 8 << 20;
 const PARTS_MAX: u64 = 9000;
+/// The most that is read of a file that should be small.
+const SMALL_BYTES_MAX: u64 = 4 << 20;
 /// What even the smallest file takes on a disk.
 const BLOCK_BYTES: u64 = 4096;
 /// A file that is being written has a name that starts like this. One that nothing has been added to for long is
@@ -43,6 +45,15 @@ fn below(prefix: &Object, name: &str) -> io::Result<Object> {
     prefix.below(name).map_err(io::Error::other)
 }
 
+/// A name may be `PART/FILE`. A folder has no folders in it, which would have to be made and removed.
+fn in_folder(folder: &Path, name: &str) -> PathBuf {
+    folder.join(name.replace('/', "."))
+}
+
+fn note_use(path: &Path) {
+    _ = File::options().write(true).open(path).and_then(|file| file.set_modified(SystemTime::now()));
+}
+
 impl Shelf {
     pub fn at(place: &Path) -> io::Result<Self> {
         match offshoot_os::path_bytes(place) {
@@ -55,14 +66,11 @@ impl Shelf {
     pub fn open(&self, name: &str) -> io::Result<Option<Opened>> {
         match self {
             Self::Folder(folder) => {
-                let file = match File::open(folder.join(name)) {
+                let file = match File::open(in_folder(folder, name)) {
                     Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                     file => file?,
                 };
-                _ = File::options()
-                    .write(true)
-                    .open(folder.join(name))
-                    .and_then(|it| it.set_modified(SystemTime::now()));
+                note_use(&in_folder(folder, name));
                 Ok(Some(Opened { len: file.metadata()?.len(), source: Source::File(file) }))
             }
             Self::Bucket(prefix) => {
@@ -75,7 +83,7 @@ impl Shelf {
 
     /// A small file.
     pub fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
-        self.open(name)?.map(|opened| opened.read(0, opened.len.min(opened.block_bytes()))).transpose()
+        self.open(name)?.map(|opened| opened.read(0, opened.len.min(SMALL_BYTES_MAX))).transpose()
     }
 
     /// A file to fill, and then to [`Self::put`]. `scratch` is a local folder.
@@ -93,7 +101,7 @@ impl Shelf {
     /// Nothing is synced, since whatever is read is checked.
     pub fn put(&self, name: &str, file: NamedTempFile) -> io::Result<()> {
         let object = match self {
-            Self::Folder(folder) => return Ok(file.persist(folder.join(name)).map(drop)?),
+            Self::Folder(folder) => return Ok(file.persist(in_folder(folder, name)).map(drop)?),
             Self::Bucket(prefix) => below(prefix, name)?,
         };
         let len = file.as_file().metadata()?.len();
@@ -123,13 +131,29 @@ impl Shelf {
             Self::Folder(folder) => {
                 let mut file = self.begin(folder)?;
                 file.write_all(&content)?;
-                let path = folder.join(name);
+                let path = in_folder(folder, name);
                 match if replaces { file.persist(path) } else { file.persist_noclobber(path) } {
                     Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
                     _ => Ok(()),
                 }
             }
         }
+    }
+
+    /// The files in one part. On a disk, this counts as a use of them all.
+    pub fn use_part(&self, part: &str) -> io::Result<Vec<String>> {
+        let folder = match self {
+            Self::Folder(folder) => folder,
+            Self::Bucket(prefix) => {
+                return Ok(remote(below(prefix, part)?.list_dated())?.into_iter().map(|(_, name, _)| name).collect());
+            }
+        };
+        let used = |entry: fs::DirEntry| {
+            let file = entry.file_name().to_str()?.strip_prefix(part)?.strip_prefix('.')?.to_owned();
+            note_use(&entry.path());
+            Some(file)
+        };
+        Ok(fs::read_dir(folder)?.flatten().filter_map(used).collect())
     }
 
     /// Removes the oldest of the files that `may_go` picks, until those take at most `bytes_max`.
@@ -145,9 +169,9 @@ impl Shelf {
         self.remove(surplus)
     }
 
-    fn remove(&self, names: impl IntoIterator<Item = String>) -> io::Result<()> {
+    pub fn remove(&self, names: impl IntoIterator<Item = String>) -> io::Result<()> {
         match self {
-            Self::Folder(folder) => names.into_iter().for_each(|name| _ = fs::remove_file(folder.join(name))),
+            Self::Folder(folder) => names.into_iter().for_each(|name| _ = fs::remove_file(in_folder(folder, &name))),
             Self::Bucket(prefix) => remote(async {
                 prefix.remove_all(names.into_iter().filter_map(|name| prefix.below(&name).ok())).await;
                 Ok(())

@@ -5,7 +5,8 @@
 //! | 64 hex digits | An entry |
 //! | `last-` and those | The key of a step's latest entry, to say why it misses |
 //! | `platform-` and those | The system and processor that a fleet last gave for some needs |
-//! | `salt` | The random bytes that keys with secrets are made with |
+//! | `folders-1-` and more | What [`crate::folders`] keeps |
+//! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
 use crate::key::{Circumstances, Digest, Key};
 use crate::shelf::Shelf;
@@ -43,6 +44,7 @@ pub struct Settings {
 pub struct Store {
     pub settings: Settings,
     shelf: OnceLock<io::Result<Shelf>>,
+    folder_salt: OnceLock<Digest>,
     /// Why it isn't asked any more.
     silence: OnceLock<String>,
     /// The entries that have failed this run, which may not be able to remove them.
@@ -53,8 +55,8 @@ pub struct Store {
 
 impl Store {
     pub fn new(settings: Settings) -> Self {
-        let (shelf, silence, spoilt, added_bytes) = Default::default();
-        Self { settings, shelf, silence, spoilt, added_bytes }
+        let (shelf, folder_salt, silence, spoilt, added_bytes) = Default::default();
+        Self { settings, shelf, folder_salt, silence, spoilt, added_bytes }
     }
 
     pub fn shelf(&self) -> io::Result<&Shelf> {
@@ -75,7 +77,7 @@ impl Store {
         work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (this, (sender, answer)) = (self.clone(), mpsc::channel());
-        std::thread::Builder::new().name("cache".into()).spawn(move || drop(sender.send(work(&this))))?;
+        crate::threads::start(move || drop(sender.send(work(&this))))?;
         answer.recv_timeout(ANSWER_WAIT_MAX).unwrap_or_else(|_| {
             let why = self.silence.get_or_init(|| format!("it gave no answer in {ANSWER_WAIT_MAX:?}"));
             Err(io::Error::other(why.clone()))
@@ -85,6 +87,16 @@ impl Store {
     pub fn key(&self, spec: &CommandSpec, errand: &CacheErrand, inputs: &[String], platform: &str) -> io::Result<Key> {
         let salt = if spec.secrets.is_empty() { Digest::default() } else { self.salt()? };
         Ok(Key::new(spec, errand, &Circumstances { scope: &self.settings.scope, platform, inputs, salt }))
+    }
+
+    /// It differs between caches, so that projects which share a machine don't take turns at one copy of their folders.
+    pub fn folder_key(&self, step: &Digest) -> io::Result<Digest> {
+        let salt = match self.folder_salt.get() {
+            Some(&salt) => salt,
+            None if self.settings.place.is_none() => Digest::default(),
+            None => self.salt().map(|salt| *self.folder_salt.get_or_init(|| salt))?,
+        };
+        Ok(blake3::keyed_hash(&salt, self.note_name("folders", (&self.settings.program, step)).as_bytes()).into())
     }
 
     fn salt(&self) -> io::Result<Digest> {
@@ -129,20 +141,31 @@ impl Store {
     pub fn note_added(&self, errand: &CacheErrand, key: &Key, platform: &str, bytes: u64) -> io::Result<()> {
         let shelf = self.shelf()?;
         self.spoilt.lock().remove(&key.name());
-        let added_bytes = self.added_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        self.count_added(bytes);
         if let Some(note) = self.platform_note(errand.needs.as_ref()) {
             shelf.write(&note, platform.into(), true)?;
         }
         shelf.write(&self.last_note(errand), postcard::to_stdvec(key).map_err(io::Error::other)?, true)?;
-        if added_bytes >= self.settings.bytes_max / TRIMS_PER_LIMIT { self.trim() } else { Ok(()) }
+        self.trim_if_due()
     }
 
-    /// Only entries and steps' notes ever go, so nothing else that is kept in the same place is harmed.
+    pub fn count_added(&self, bytes: u64) {
+        self.added_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub fn trim_if_due(&self) -> io::Result<()> {
+        let is_due = self.added_bytes.load(Ordering::Relaxed) >= self.settings.bytes_max / TRIMS_PER_LIMIT;
+        if is_due { self.trim() } else { Ok(()) }
+    }
+
+    /// Only entries, steps' notes and folders ever go, so nothing else that is kept in the same place is harmed.
     pub fn trim(&self) -> io::Result<()> {
         let is_digest = |name: &str| blake3::Hash::from_hex(name.strip_prefix("last-").unwrap_or(name)).is_ok();
         match self.added_bytes.swap(0, Ordering::Relaxed) {
             0 => Ok(()),
-            _ => self.shelf()?.trim(self.settings.bytes_max, is_digest),
+            _ => self
+                .shelf()?
+                .trim(self.settings.bytes_max, |name| is_digest(name) || name.starts_with(crate::folders::PREFIX)),
         }
     }
 }

@@ -169,7 +169,7 @@ pub fn reject_command_line(error: Error) -> Error {
 
 /// Ends a failure with the step's last log lines and the way to carry on.
 pub fn conclude(outcome: Outcome, state: &Path) -> Result {
-    let Outcome { status, message, subgraph, .. } = outcome;
+    let Outcome { status, message, subgraph, .. } = outcome.clone();
     let mut text = match status {
         Status::Succeeded => return Ok(()),
         _ if message.starts_with(REPLACED) => return Err(Error::failed(message)),
@@ -181,7 +181,7 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     {
         text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
     }
-    text += &format!("The run ended as `{}`. {}", status.name(), crate::next_step::after(status, &message, state));
+    text += &format!("The run ended as `{}`. {}", status.name(), crate::next_step::after(&outcome, state));
     Err(Error { status, text, coloured: None })
 }
 

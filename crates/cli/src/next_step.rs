@@ -1,16 +1,16 @@
 //! The one command that fits a run which hasn't succeeded.
 
 use crate::shell_word;
-use offshoot_core::Status;
+use offshoot_core::{Outcome, Status};
 use offshoot_run::Record;
 use std::path::Path;
 
-pub fn after(status: Status, message: &str, state: &Path) -> String {
+pub fn after(Outcome { status, message, recurs, .. }: &Outcome, state: &Path) -> String {
     let resume = format!("To carry on: offshoot resume {}", shell_word(state));
     let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`"));
     match again {
         Some((name, _)) => format!("{resume} --again {}", shell_word(name.as_ref())),
-        None if status == Status::Diverged || crate::error::needs_new_run(message) => {
+        None if *recurs || *status == Status::Diverged || crate::error::needs_new_run(message) => {
             new_run(state).map(|command| format!("To run what is left or has changed: {command}")).unwrap_or_default()
         }
         None => resume,

@@ -12,6 +12,7 @@ mod script;
 mod shortage;
 mod workplace;
 
+pub use attempt::FolderLine;
 pub use guard::guard_main;
 pub use mask::{Mask, SecretForms, masked};
 pub use runner::Runner;

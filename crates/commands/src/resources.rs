@@ -1,13 +1,13 @@
 //! What the commands of one engine share, each with its limit.
 
-use crate::attempt::IdleWorkers;
+use crate::attempt::{FolderLine, IdleWorkers};
 use crate::guard::Guard;
 use crate::runner::lock;
 use crate::shortage::Activity;
 use crate::workplace::Workplace;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -29,6 +29,8 @@ pub struct Resources {
     pub grace: Duration,
     pub activity: Activity,
     pub workers: IdleWorkers,
+    /// For `cache_folders`.
+    pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -37,8 +39,8 @@ pub struct Resources {
 impl Resources {
     pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
-        let (workplace, activity, workers) = Default::default();
-        Self { scratch, workplace, grace, activity, workers, disk_jobs, removals, grown_pipes }
+        let (workplace, activity, workers, folders) = Default::default();
+        Self { scratch, workplace, grace, activity, workers, folders, disk_jobs, removals, grown_pipes }
     }
 
     /// The folder for attempts under this guard. It blocks.

@@ -61,6 +61,11 @@ impl Runner {
         self
     }
 
+    /// Without this, `cache_folders` and `same_path` have no effect.
+    pub fn keep_folders(&self, host: offshoot_folders::Host, line: crate::FolderLine) {
+        _ = self.resources.folders.set((host, line));
+    }
+
     pub fn spawn(&self, id: u64, spec: CommandSpec) {
         let mut state = lock(&self.state);
         if state.shut_down {

@@ -262,6 +262,10 @@ impl Engine {
     }
 
     fn coordinate(&mut self) -> bool {
+        if self.coordinator.as_ref().is_some_and(|it| it.is_winding_up()) && self.execution.has_wound_up() {
+            self.coordinator().finish_winding_up();
+            return true;
+        }
         let is_quiet = !self.execution.has_stopped_commands();
         self.coordinator.as_mut().is_some_and(|it| it.follow_broker() || is_quiet && it.conclude_if_quiet())
     }
@@ -316,6 +320,8 @@ impl Engine {
             Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
             Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
             Directive::FlushCheckpoints => self.execution.flush_checkpoints(),
+            Directive::WindUp if self.execution.wind_up() => {}
+            Directive::WindUp => self.coordinator().finish_winding_up(),
             Directive::StopMain => self.execution.stop_main(),
             Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),
             Directive::StopCommands => self.stop_commands(),

@@ -1,10 +1,11 @@
 //! An engine that an orchestrator started.
 
-use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
+use crate::{commands, folders};
 use offshoot_core::{Engine, Input, Setup};
+use offshoot_folders::Host;
 use offshoot_orchestrator::Ticket;
 use offshoot_storage::Store;
 use offshoot_treatment::Registry;
@@ -44,7 +45,7 @@ fn serve(
     store: Arc<Store>,
     registry: Registry,
 ) -> io::Result<Option<String>> {
-    let Bootstrap { root, membership, commands } = bootstrap;
+    let Bootstrap { root, membership, commands, slots } = bootstrap;
     let driver = Driver::new(&ticket.scratch, store.clone(), membership.memory_bytes);
     let sender = driver.clone();
     store.connect_to_root(move |message| sender.send_to_store(root, message));
@@ -54,6 +55,9 @@ fn serve(
         commands.as_ref().unwrap_or(&ticket.scratch),
         membership.settings.grace,
     )?;
+    let above = ticket.scratch.parent().filter(|above| above.parent().is_some()).map(Path::to_owned);
+    let bases = slots.or(above).into_iter().chain([ticket.scratch.clone()]).collect();
+    runner.keep_folders(Host { bases, memory_bytes: membership.memory_bytes }, folders::line(&driver, Some(root)));
     let (network, me) = membership.join(process.runtime(), &driver, ticket.engine, ticket.listen, Some(root))?;
     let (settings, scratch) = (membership.settings, ticket.scratch.clone());
     let setup = Setup {

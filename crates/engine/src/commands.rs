@@ -37,7 +37,7 @@ pub fn carry_out(wiring: &Wiring, id: u64, order: CommandOrder) -> Result<(), Co
 
 fn run(runner: &Runner, id: u64, order: CommandOrder) {
     match order {
-        CommandOrder::Spawn(spec) => runner.spawn(id, spec),
+        CommandOrder::Spawn(spec) => runner.spawn(id, *spec),
         CommandOrder::Go => runner.go(id),
         CommandOrder::Feed { input, pieces } => runner.feed(id, input, pieces),
         CommandOrder::EndInput { input } => runner.end_input(id, input),

@@ -53,6 +53,7 @@ struct Shared {
     spool: Spool,
     squeezes: Mutex<Squeezes>,
     store: Arc<Store>,
+    folder_askers: crate::folders::Askers,
     memory_bytes: u64,
 }
 
@@ -74,6 +75,7 @@ impl Driver {
             squeezes: Mutex::default(),
             spool: Spool::new(scratch.join("spool")),
             store,
+            folder_askers: Default::default(),
             memory_bytes,
         }))
     }
@@ -117,14 +119,28 @@ impl Driver {
 
     /// Takes a message from another engine's store.
     pub fn hand_to_store(&self, from: Peer, message: Bytes) {
+        self.in_background(move |driver| match driver.0.store.answer(&message) {
+            Ok(answer) => answer.into_iter().for_each(|answer| driver.send_to_store(from, answer)),
+            Err(_) => driver.refused(from.id, network::UNREADABLE.into()),
+        });
+    }
+
+    /// For work that may block.
+    pub fn in_background(&self, work: impl FnOnce(&Self) + Send + 'static) {
         let driver = self.clone();
         self.submit([Task::new(move || {
-            match driver.0.store.answer(&message) {
-                Ok(answer) => answer.into_iter().for_each(|answer| driver.send_to_store(from, answer)),
-                Err(_) => driver.refused(from.id, network::UNREADABLE.into()),
-            }
+            work(&driver);
             None
         })]);
+    }
+
+    /// Under the lock, unless the core has ended.
+    pub fn with_wiring<T>(&self, work: impl FnOnce(&Wiring) -> T) -> Option<T> {
+        self.0.state.wait().lock().wiring.as_ref().map(work)
+    }
+
+    pub fn folder_askers(&self) -> &crate::folders::Askers {
+        &self.0.folder_askers
     }
 
     pub fn send_to_store(&self, to: Peer, message: Vec<u8>) {

@@ -7,6 +7,7 @@ mod archive;
 mod child;
 mod commands;
 mod driver;
+mod folders;
 mod network;
 mod process;
 mod resident;

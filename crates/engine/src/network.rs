@@ -21,6 +21,7 @@ pub const UNREADABLE: &str = "it sent a message that can't be read";
 const FOR_CORE: u8 = 0;
 const FOR_STORE: u8 = 1;
 const FOR_CORE_COMPRESSED: u8 = 2;
+const FOR_FOLDERS: u8 = 3;
 
 /// What every engine of a run shares. Holding it makes a process a member of the run.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub struct Bootstrap {
     pub membership: Membership,
     /// Where engines on the root's machine run their commands, instead of their own folders.
     pub commands: Option<PathBuf>,
+    /// Where they keep `cache_folders`. Other engines use the folder that holds their own.
+    pub slots: Option<PathBuf>,
 }
 
 impl Membership {
@@ -115,6 +118,10 @@ pub fn send_to_store(network: &Network, to: Peer, message: Vec<u8>) {
     network.send(link_peer(to), Lane::Control, vec![message.into(), Bytes::from_static(&[FOR_STORE])]);
 }
 
+pub fn send_for_folders(network: &Network, to: Peer, message: Vec<u8>) {
+    network.send(link_peer(to), Lane::Bulk, vec![message.into(), Bytes::from_static(&[FOR_FOLDERS])]);
+}
+
 impl Receiver for Driver {
     fn receive(&self, from: offshoot_link::Peer, messages: Vec<Bytes>) {
         let mut inputs = Vec::with_capacity(messages.len());
@@ -128,6 +135,7 @@ impl Receiver for Driver {
                         .and_then(Message::decode)
                         .map(|message| inputs.push(Input::Message { from: core_peer(from), message }))
                 }
+                Some(FOR_FOLDERS) => crate::folders::receive(self, core_peer(from), &bytes),
                 Some(FOR_STORE) => {
                     self.hand_to_store(core_peer(from), bytes);
                     Some(())

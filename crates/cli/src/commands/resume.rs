@@ -100,9 +100,10 @@ pub fn resume(
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
-    let refused = |Outcome { status, mut message, .. }| {
+    let refused = |outcome: Outcome| {
+        let Outcome { status, mut message, .. } = outcome.clone();
         if crate::error::needs_new_run(&message) {
-            message += &format!("\n{}", crate::next_step::after(status, &message, state));
+            message += &format!("\n{}", crate::next_step::after(&outcome, state));
         }
         Error { status, ..Error::invalid(message) }
     };

@@ -1,5 +1,6 @@
 //! An attempt's private folder: where it works, its `HOME` and its `TMPDIR`, side by side.
 
+use super::lasting::Lasting;
 use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
 use crate::shortage::Shortage;
@@ -12,6 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub struct Folder {
     pub root: PathBuf,
+    /// If it is one that outlasts the engine.
+    pub lasting: Option<Lasting>,
     is_given_away: AtomicBool,
 }
 
@@ -19,12 +22,14 @@ impl Folder {
     /// Its name is short, like the workplace's.
     pub(super) async fn create(attempt: &Arc<Attempt>) -> Step<Self> {
         static NEXT: AtomicU64 = AtomicU64::new(1);
+        let lasting = attempt.take_lasting().await?;
         let mut shortage = Shortage::new(&attempt.resources.activity);
         loop {
-            let own = attempt.clone();
+            let (own, lasting) = (attempt.clone(), lasting.clone());
             let create = move || {
                 let root = own.resources.workplace(&own.guard)?.join(NEXT.fetch_add(1, Ordering::Relaxed).to_string());
-                let folder = Self { root, is_given_away: AtomicBool::new(false) };
+                let root = lasting.as_ref().map_or(root, |lasting| lasting.root.clone());
+                let folder = Self { root, is_given_away: AtomicBool::new(lasting.is_some()), lasting };
                 let parts = [folder.work(), folder.home(), folder.temporary()];
                 parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part)).map(|()| folder)
             };

@@ -8,6 +8,7 @@ mod emit;
 mod folder;
 mod input;
 mod keep;
+mod lasting;
 mod launch;
 mod modes;
 mod output;
@@ -17,6 +18,7 @@ mod tail;
 mod timeout;
 mod worker;
 
+pub use lasting::FolderLine;
 pub use shared::SharedTree;
 pub use worker::IdleWorkers;
 
@@ -177,6 +179,9 @@ impl Attempt {
             Ok(folder) => self.run_with_shared(folder, inbox).await,
             Err(outcome) => Err(outcome.clone()),
         };
+        if let Some(lasting) = folder.as_ref().ok().and_then(|folder| folder.lasting.clone()) {
+            self.leave_lasting(lasting, result == Ok(0)).await;
+        }
         let mut outcome = result.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
         if let CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) =
             &mut outcome
@@ -207,6 +212,7 @@ impl Attempt {
         if self.spec.files {
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
+        self.bring_back(folder.lasting.as_ref()).await?;
         let emitter = if emitted.is_empty() { None } else { Some(emit::Emitter::start(self, folder, emitted).await?) };
         if self.spec.held {
             self.emit(CommandEvent::Ready);

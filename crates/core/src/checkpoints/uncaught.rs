@@ -42,8 +42,11 @@ impl Uncaught {
                 false => Outcome::new(Status::Succeeded, "every output is acknowledged"),
             };
         };
-        let mut outcome =
-            Outcome { exit_code: first.exit_code, ..Outcome::of(&first.name, Status::Failed, &first.message) };
+        let mut outcome = Outcome {
+            exit_code: first.exit_code,
+            recurs: !self.unfinished,
+            ..Outcome::of(&first.name, Status::Failed, &first.message)
+        };
         if self.count > 1 {
             let lines = self.listed.iter().map(|failure| format!("\n  {}: {}", failure.name, failure.message));
             outcome.message = format!("{} steps failed:{}", self.count, lines.collect::<String>());

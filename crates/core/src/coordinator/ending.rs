@@ -12,6 +12,8 @@ use offshoot_treatment::Fault;
 
 /// How long after the grace period the last of a log may take to arrive.
 pub(crate) const LOG_DELIVERY_MAX: Time = Time::from_millis(500);
+/// The longest that a failed run spends on settling what had finished.
+const WINDING_UP_MAX: Time = Time::from_secs(5);
 const FINALLY_PLAN: PlanId = 1;
 /// No step of `main` has this number, so the checkpoints of `finally` are apart from its.
 const FINALLY_STEP: u64 = u32::MAX as u64;
@@ -68,6 +70,28 @@ impl Coordinator {
 
     /// Ends `main` or `finally`, for a cause within it.
     pub fn end_run(&mut self, outcome: Outcome) {
+        let is_programs_own = outcome.status == Status::Failed && (outcome.exit_code.is_some() || outcome.recurs);
+        match &self.stage {
+            Stage::Main { .. } if self.is_winding_up() => {}
+            // Neither `resume` nor `--reuse` should have to build again because a test failed at once.
+            Stage::Main { .. } if is_programs_own => {
+                self.failure = Some((outcome, self.now + WINDING_UP_MAX));
+                self.direct(Directive::WindUp);
+            }
+            _ => self.end_now(outcome),
+        }
+    }
+
+    pub fn is_winding_up(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn finish_winding_up(&mut self) {
+        self.failure.take().into_iter().for_each(|(outcome, _)| self.end_now(outcome));
+    }
+
+    fn end_now(&mut self, outcome: Outcome) {
+        let outcome = self.failure.take().map_or(outcome, |(first, _)| first);
         match &self.stage {
             Stage::Over | Stage::Stopping { .. } => {}
             Stage::Main { has_finally: true } => self.stop_for_finally(outcome),
@@ -80,7 +104,7 @@ impl Coordinator {
     /// Ends `main` for a cause outside it. That also spoils a success of which `finally` hasn't been told.
     pub fn interrupt(&mut self, outcome: Outcome) {
         match &mut self.stage {
-            Stage::Main { .. } => self.end_run(outcome),
+            Stage::Main { .. } => self.end_now(outcome),
             Stage::Stopping { main, concluding, .. } if main.status == Status::Succeeded => {
                 (*main, *concluding) = (outcome, None);
             }
@@ -199,9 +223,12 @@ impl Coordinator {
 
     pub(super) fn check_deadline(&mut self) {
         self.orphans_until.take_if(|&mut until| until <= self.now);
+        if self.failure.as_ref().is_some_and(|(_, until)| *until <= self.now) {
+            self.finish_winding_up();
+        }
         if self.deadline.take_if(|&mut deadline| deadline <= self.now).is_some() {
             let option = if let Stage::Finally(_) = self.stage { "--finally-timeout" } else { "--timeout" };
-            self.end_run(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
+            self.end_now(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
         }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) enum Directive {
         arguments: Vec<Value>,
     },
     FlushCheckpoints,
+    /// Do nothing more but settle the costly work that has finished.
+    WindUp,
     StopMain,
     /// Forget every checkpoint that could be contradicted.
     DropProvisionalCheckpoints,
@@ -75,6 +77,8 @@ pub(crate) struct Coordinator {
     arguments: Vec<Value>,
     secrets: Secrets,
     stage: Stage,
+    /// The failure that ends `main`, and until when finished work may be settled first.
+    failure: Option<(Outcome, Time)>,
     /// When the stage's time is up.
     deadline: Option<Time>,
     /// Dismissed engines that have yet to say that their commands are gone, and until when each is waited for.
@@ -117,6 +121,7 @@ impl Coordinator {
             secrets: run.secrets,
             departing: BTreeMap::new(),
             orphans_until: None,
+            failure: None,
             ledger: Ledger::default(),
             once: OnceCommands::default(),
             receipts: BTreeMap::new(),
@@ -156,6 +161,7 @@ impl Coordinator {
             .chain(self.broker.poll_timeout())
             .chain(self.deadline)
             .chain(self.orphans_until)
+            .chain(self.failure.as_ref().map(|(_, until)| *until))
             .min()
     }
 
@@ -199,6 +205,7 @@ impl Coordinator {
             }
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
+            ToRoot::Claim { .. } if self.is_winding_up() => {}
             ToRoot::Claim { id, path, name } => self.on_claim(from, id, path, &name),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),

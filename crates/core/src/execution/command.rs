@@ -2,7 +2,7 @@
 
 use super::evaluator::Evaluator;
 use super::recovery::Going;
-use super::remembering::{Memento, identity};
+use super::remembering::Memento;
 use super::{NodeId, State};
 use crate::checkpoints::{Cut, End, Pos};
 use crate::execution::Execution;
@@ -129,13 +129,10 @@ impl Execution {
         spec.held = spec.once || spec.live || !self.has_turn(id);
         spec.shared_tree = self.shared_tree(id);
         spec.reports_exit = self.is_in_lane(id);
-        let memento = command.may_be_reused().then(|| Memento::new(identity(&spec, &self.needs_around(id))));
-        if let Some(mut errand) = spec.errand.take() {
+        if let Some(errand) = &mut spec.errand {
             (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
-            if errand.task == CacheTask::Reuse {
-                errand.identity = identity(&spec, &errand.needs);
-            }
-            spec.errand = Some(errand);
+        } else if spec.same_path || !spec.cache_folders.is_empty() {
+            spec.step = Some((self.node_name(id), self.needs_around(id)).into());
         }
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);
@@ -145,7 +142,7 @@ impl Execution {
             piped,
             errand: spec.errand.as_ref().map(|errand| errand.task),
             is_announced: false,
-            memento,
+            memento: None,
             id: self.outbox.new_id(),
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
@@ -212,14 +209,15 @@ impl Execution {
             self.streams.set_keeps_fetched(reader, node.plan.wires[wire as usize].itemised);
         }
         let run = self.command(id);
-        let Stage::AwaitingSecrets(spec) = std::mem::replace(&mut run.stage, Stage::LayingOut) else {
+        let Stage::AwaitingSecrets(mut spec) = std::mem::replace(&mut run.stage, Stage::LayingOut) else {
             unreachable!("it is spawned once")
         };
+        self.command(id).memento = self.identify(id, &mut spec);
         if !spec.held && spec.errand.is_none() {
             self.note_start(id);
         }
         self.report_milestone(id, Milestone::Began);
-        self.order(id, CommandOrder::Spawn(*spec));
+        self.order(id, CommandOrder::Spawn(spec));
         self.wake(id);
     }
 

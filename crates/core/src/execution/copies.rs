@@ -5,6 +5,7 @@
 //! few for the work that made them. A commit that has both a producer's end and its copy *freezes* that step and what
 //! only it read: they never run again, and the replay takes the producer's place.
 
+use super::frame::Frame;
 use super::node::Node;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::Time;
@@ -167,13 +168,7 @@ impl Execution {
         let is_gone = |(_, frame): &mut (Time, FrameId)| !self.frames.contains_key(*frame);
         while self.copies_due.pop_front_if(is_gone).is_some() {}
         while let Some((_, frame)) = self.copies_due.pop_front_if(|(due, _)| *due <= self.now) {
-            // A scope that has finished is one step of the frame around it, which would copy the same streams.
-            if self.frames.get(frame).is_some_and(|it| it.done && matches!(it.parent, Parent::Scope { .. })) {
-                continue;
-            }
-            if self.frames.contains_key(frame) && self.premises(frame).settled {
-                self.consider_copies(frame);
-            }
+            self.consider_copies(frame);
             self.wake_each_of(frame);
         }
     }
@@ -222,12 +217,26 @@ impl Execution {
             || frame.copies.values().any(|copy| !matches!(copy.stage, Stage::Settled { .. }))
     }
 
+    /// The copies in a frame that have yet to be committed although their producers have finished.
+    pub(super) fn copies_under_way(&self, id: FrameId) -> impl Iterator<Item = &Copy> {
+        let frame = &self.frames[id];
+        let is_whole = |wire| self.nodes[frame.nodes[copying(&frame.plan, wire).producer as usize]].done;
+        let open = frame.copies.iter().filter(|(_, copy)| !matches!(copy.stage, Stage::Settled { .. }));
+        open.filter(move |(wire, _)| is_whole(**wire)).map(|(_, copy)| copy)
+    }
+
     pub(super) fn settled_work_in(&self, id: FrameId) -> Time {
         self.frames[id].nodes.iter().map(|&node| &self.nodes[node]).filter(|it| it.frozen).map(|it| it.worked).sum()
     }
 
     /// Tries all that has finished together, which needs the fewest copies, and then each step with what it read.
-    fn consider_copies(&mut self, frame: FrameId) {
+    /// The built-ins behind the last commands are left out at first, since `--reuse` looks for a command's own output.
+    pub(super) fn consider_copies(&mut self, frame: FrameId) {
+        // A scope that has finished is one step of the frame around it, which would copy the same streams.
+        let is_step = |it: &Frame| it.done && matches!(it.parent, Parent::Scope { .. });
+        if self.frames.get(frame).is_none_or(is_step) || !self.premises(frame).settled {
+            return;
+        }
         let plan = self.frames[frame].plan.clone();
         let is_unsettled = |wire| !self.streams.is_wholly_settled(self.frames[frame].streams[wire as usize]);
         let mut sets = Vec::new();
@@ -241,12 +250,15 @@ impl Execution {
             };
             if members.all(|id| self.is_ripe(id) && !has_unsettled_input(id)) {
                 drop(members);
-                sets.push(cone);
+                sets.push((plan.steps[step].contents.has(Contents::COMMAND), cone));
             }
         }
-        let all = (0..plan.standing).map(|step| sets.iter().any(|set| set[step])).collect();
-        if !self.try_copies(frame, &plan, all) {
-            sets.into_iter().rev().for_each(|set| _ = self.try_copies(frame, &plan, set));
+        let together = |only_commands: bool| {
+            let sets = || sets.iter().filter(|(is_command, _)| *is_command || !only_commands);
+            (0..plan.standing).map(|step| sets().any(|(_, set)| set[step])).collect()
+        };
+        if !self.try_copies(frame, &plan, together(true)) && !self.try_copies(frame, &plan, together(false)) {
+            sets.into_iter().rev().for_each(|(_, set)| _ = self.try_copies(frame, &plan, set));
         }
     }
 
@@ -258,7 +270,8 @@ impl Execution {
     fn is_ripe(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         let has_finished = node.done && node.checkpoints.last().is_some_and(|last| !last.holds_unfinished());
-        has_finished && !node.frozen && !self.is_group_closed(id) && self.now >= node.done_at + SPARE_COPY_PATIENCE
+        let has_waited = self.is_winding_up || self.now >= node.done_at + SPARE_COPY_PATIENCE;
+        has_finished && has_waited && !node.frozen && !self.is_group_closed(id)
     }
 
     /// Starts the copies that committing a set of steps takes, if they are worth it. Says whether they are.
@@ -278,6 +291,7 @@ impl Execution {
         let worked = worked + self.work_held_up_by(frame, &set);
         let is_worth_it = members.iter().any(|&id| self.nodes[id].step().contents.has(Contents::COMMAND))
             && self.is_few_for(bytes, worked)
+            && (!self.is_winding_up || worked >= super::winding_up::WORK_MIN)
             && bulky().all(|wire| self.streams.holds_all(stream(wire)) && !feeds_only_sinks(wire));
         if is_worth_it {
             for wire in wires {

@@ -1,8 +1,10 @@
 //! A hand-off whose commands are all cached runs where it stands, and lends its place to each command that misses.
 
-use super::{Execution, NodeId, Parent};
+use super::{Execution, NodeId, Parent, State};
+use crate::placement::Home;
 use crate::plan::Contents;
 use offshoot_graph::{Needs, Op, Place};
+use offshoot_treatment::Fault;
 
 impl Execution {
     /// The node and the scopes around it on this engine, innermost first.
@@ -17,6 +19,19 @@ impl Execution {
     /// The deferred hand-off that the node is, or is in.
     pub(super) fn deferring(&self, id: NodeId) -> Option<NodeId> {
         self.enclosing(id).find(|&node| self.nodes[node].step().contents.has(Contents::DEFERS))
+    }
+
+    /// Where a command that has missed runs. The items of an `each` inside `on engine()` share that one engine.
+    pub(super) fn deferred_home(&mut self, id: NodeId) -> Result<Option<Home>, Fault> {
+        let Some(outer) = self.deferring(id) else { return Ok(None) };
+        let between = self.enclosing(id).take_while(|&node| node != outer);
+        let widths =
+            between.filter(|&node| matches!(self.nodes[node].state, State::Each(_))).map(|it| self.width_of(it));
+        let width = widths.reduce(u64::saturating_mul);
+        Ok(match (self.home_of(outer, &self.evaluator(outer))?, width) {
+            (Some(Home::Engine(needs)), Some(width)) => Some(Home::Pool(self.pool_for(id, needs, 1, width as usize))),
+            (home, _) => home,
+        })
     }
 
     /// What the nearest hand-off asks for, if the node holds a command, whose result may depend on that.

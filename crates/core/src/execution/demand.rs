@@ -72,6 +72,7 @@ impl Need {
 
 impl Execution {
     pub(super) fn hold(&mut self, id: NodeId, outcome: Outcome, in_stream: bool) {
+        let outcome = Outcome { recurs: self.fails_on_data_alone(id), ..outcome };
         if !in_stream && !self.nodes[id].plan.is_optional {
             return self.fail(outcome);
         }

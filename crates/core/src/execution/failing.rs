@@ -3,11 +3,12 @@
 //! Such a failure is one more way for a connection to end, and is checkpointed, compared and rolled back like any
 //! other. A step that meets it is *skipped*: it stops, and its outputs end the same way.
 
-use super::NodeId;
+use super::{NodeId, State};
 use crate::checkpoints::{Cut, End, Pos, Uncaught};
 use crate::execution::Execution;
 use bytes::Bytes;
-use offshoot_graph::Failure;
+use offshoot_graph::{Failure, Op};
+use offshoot_treatment::{Hidden, Role};
 
 impl Execution {
     pub(super) fn skip(&mut self, id: NodeId, end: End) {
@@ -18,6 +19,16 @@ impl Execution {
     pub(super) fn fail_step(&mut self, id: NodeId, failure: Failure, unfinished: bool) {
         self.nodes[id].uncaught = Uncaught::new(failure, unfinished);
         self.skip(id, if unfinished { End::Failed } else { End::Refused });
+    }
+
+    /// Whether a failure of the node's can't be down to the world outside.
+    pub(super) fn fails_on_data_alone(&self, id: NodeId) -> bool {
+        let (node, reaches_out) = (&self.nodes[id], [Hidden::Fetch, Hidden::Ranges, Hidden::Stage]);
+        match &node.step().node.op {
+            op if Hidden::of(op).is_some_and(|hidden| reaches_out.contains(&hidden)) => false,
+            Op::Builtin { name, .. } => self.registry.get(name).is_some_and(|builtin| builtin.role == Role::Pure),
+            _ => !matches!(node.state, State::Command(_)),
+        }
     }
 
     /// Skips a node that is about to start, if one of its blocks failed or the step that it waits for did.

@@ -295,7 +295,11 @@ impl Execution {
         let node = &self.nodes[id];
         let (mut tenure, mut width, mut last_items) = (Tenure::Item, 1_usize, None);
         let (mut steps, has_missed, mut foreseen) = (vec![node.index], node.step().contents.has(Contents::DEFERS), 0);
-        for frame in self.ancestry(node.frame) {
+        // The pool that stands in for a deferred `on engine()` is that hand-off's alone.
+        let limit =
+            self.deferring(id).filter(|_| matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. }));
+        let limit = limit.map(|outer| self.nodes[outer].frame);
+        for frame in self.ancestry(node.frame).take_while(|&frame| Some(frame) != limit) {
             if let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent {
                 steps.push(self.nodes[node].index);
             }

@@ -40,6 +40,7 @@ mod status;
 mod turns;
 mod validation;
 mod values;
+mod winding_up;
 
 use crate::budget::Budget;
 use crate::checkpoints::{CheckpointStore, Path, Update};
@@ -147,6 +148,8 @@ pub(crate) struct Execution {
     askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
     has_worked: bool,
+    /// Root only: whether `main` has failed, so that only copies go on.
+    is_winding_up: bool,
     /// How much more it may tell the root for `--reuse`.
     allowance_bytes: u64,
 
@@ -198,6 +201,7 @@ impl Execution {
             flush: Flush::default(),
             askers: demand::Askers::default(),
             has_worked: false,
+            is_winding_up: false,
             allowance_bytes: remembering::FIRST_ALLOWANCE_BYTES,
             main: FrameId::default(),
             staged: BTreeMap::new(),
@@ -229,6 +233,7 @@ impl Execution {
 
     /// Root only: starts `main` or `finally`.
     pub fn start_main(&mut self, plan: PlanId, path: Path, arguments: Vec<Value>) {
+        self.is_winding_up = false;
         self.main = self.start_frame(plan, Parent::Run(path), arguments, &[], &[]);
     }
 

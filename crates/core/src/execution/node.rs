@@ -199,6 +199,9 @@ impl Execution {
         if node.frozen {
             return self.run_frozen(id);
         }
+        if self.is_wound_up(id) {
+            return;
+        }
         self.follow_rollbacks(id);
         let result = self.advance_node(id);
         self.check(id, result);

@@ -52,9 +52,7 @@ impl Execution {
     ) -> Result<(), Fault> {
         let home = match place {
             Place::Root => (!self.outbox.is_root() && !is_remote_path(&args)).then_some(Home::Root),
-            Place::Deferred => {
-                self.deferring(id).map_or(Ok(None), |outer| self.home_of(outer, &self.evaluator(outer)))?
-            }
+            Place::Deferred => self.deferred_home(id)?,
             // Only a miss counts as one of its pool's items.
             Place::Pool { needs, .. } if self.nodes[id].step().contents.has(Contents::DEFERS) && !self.single => {
                 values.needs(needs).map(|_| None)?
@@ -72,7 +70,7 @@ impl Execution {
     }
 
     /// Where a scope's `on` puts it.
-    fn home_of(&mut self, id: NodeId, values: &Evaluator) -> Result<Option<Home>, Fault> {
+    pub(super) fn home_of(&mut self, id: NodeId, values: &Evaluator) -> Result<Option<Home>, Fault> {
         let plan = self.nodes[id].plan.clone();
         Ok(match &plan.steps[self.nodes[id].index].node.op {
             _ if self.single => None,

@@ -144,7 +144,7 @@ pub enum Action {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "an order is made and carried out at once")]
 pub enum CommandOrder {
-    Spawn(CommandSpec),
+    Spawn(Box<CommandSpec>),
     /// Answers [`CommandEvent::Ready`].
     Go,
     Feed {

@@ -127,11 +127,15 @@ pub struct Outcome {
     pub exit_code: Option<i64>,
     pub engine_seconds: f64,
     pub bytes_redone: u64,
+    /// Whether the program itself failed on its data, as it would again after a `resume`.
+    #[serde(default)]
+    pub recurs: bool,
 }
 
 impl Outcome {
     pub fn new(status: Status, message: impl Into<String>) -> Self {
-        Self { status, message: message.into(), subgraph: None, exit_code: None, engine_seconds: 0.0, bytes_redone: 0 }
+        let (subgraph, exit_code, engine_seconds, bytes_redone, recurs) = Default::default();
+        Self { status, message: message.into(), subgraph, exit_code, engine_seconds, bytes_redone, recurs }
     }
 
     /// A failure of one subgraph, whose name starts the message.

@@ -28,6 +28,9 @@ struct Cached<'a> {
     inputs: Vec<Shape>,
     outputs: Vec<Shape>,
     read: [bool; 3],
+    /// As in [`CacheErrand`].
+    number: u32,
+    causes: Vec<u32>,
     add_graph: &'a mut dyn FnMut(Graph) -> GraphId,
 }
 
@@ -41,23 +44,21 @@ pub(super) fn follow_sinks(graph: &Graph, has_sink: impl Fn(&Op) -> bool) -> Vec
     follows
 }
 
-/// Whether what a step waits for may have changed the world outside, so that nothing in it is reused.
-pub(super) fn waits_for_effects(node: &Node, follows_sink: impl Fn(WireId) -> bool) -> bool {
-    !node.blocks.is_empty() || node.inputs.iter().any(|&wire| follows_sink(wire))
-}
-
-/// A command that misses runs at `place`. `may_reuse` is asked about each that [`Command::is_reused`].
+/// A command that misses runs at `place`. `follows_sink` is as [`follow_sinks`] gives it.
 pub(super) fn expand(
     draft: &mut Draft,
     variables: u32,
     place: &Place,
-    may_reuse: impl Fn(&Node) -> bool,
+    follows_sink: &[bool],
     add_graph: &mut dyn FnMut(Graph) -> GraphId,
 ) {
     let (counts, graph) = (draft.reader_counts(), &mut draft.graph);
+    let mut next_number = draft.lineages.first;
     for step in std::mem::take(&mut graph.nodes) {
+        let number = next_number;
+        next_number += u32::from(matches!(step.op, Op::Command(_)));
         let mut command = match &step.op {
-            Op::Command(command) if command.has(CommandOption::Cache) || (command.is_reused && may_reuse(&step)) => {
+            Op::Command(command) if command.has(CommandOption::Cache) || command.is_reused => {
                 Command { is_reused: false, ..(**command).clone() }
             }
             _ => {
@@ -80,6 +81,10 @@ pub(super) fn expand(
             inputs: shapes(&step.inputs),
             outputs: shapes(&step.outputs),
             read: [0, 1, 2].map(|port| counts[step.outputs[port] as usize] > 0),
+            number,
+            causes: Vec::from_iter(
+                draft.lineages.causes(&step, super::reads(&step).any(|it| follows_sink[it as usize])),
+            ),
             add_graph,
         };
         cached.add_steps(graph, &step, args, variables, place);
@@ -179,8 +184,17 @@ impl Cached<'_> {
     fn errand(&self, task: CacheTask) -> Command {
         let (mut command, steps) = (self.command.clone(), self.command.steps.clone());
         command.options.retain(|option, _| option.row().keyed);
-        let errand =
-            CacheErrand { task, outputs: self.read, steps, name: String::new(), needs: None, identity: [0; 32] };
+        let (number, causes) = (self.number, self.causes.clone());
+        let errand = CacheErrand {
+            task,
+            outputs: self.read,
+            steps,
+            number,
+            causes,
+            name: String::new(),
+            needs: None,
+            identity: [0; 32],
+        };
         Command { errand: Some(errand), on_failure: OnFailure::EndRun, ..command }
     }
 

@@ -7,6 +7,7 @@
 mod caching;
 mod contents;
 mod groups;
+mod lineage;
 mod opening;
 mod rewrite;
 mod risks;

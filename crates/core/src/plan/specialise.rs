@@ -1,6 +1,7 @@
 //! Turns a program's graphs into plans: one for each context that a graph is used in.
 
 use super::contents::Inventory;
+use super::lineage::{Family, Heritage, Lineages};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
 use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, groups, reads, risks, settling};
@@ -27,8 +28,7 @@ struct Context {
     is_copier: bool,
     /// Whether the nearest hand-off around it waits for a miss.
     is_deferred: bool,
-    /// Whether no command in it is reused, because of what it waits for or what chose it.
-    runs_afresh: bool,
+    heritage: Heritage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +64,7 @@ struct Planner<'a> {
     cache_graphs: BTreeSet<GraphId>,
     file_form: offshoot_graph::FileForm,
     inventory: Inventory<'a>,
+    family: Family,
     ids: BTreeMap<(GraphId, Context), PlanId>,
     wanted: Vec<(GraphId, Context)>,
     /// By their shape, and whether they replay.
@@ -75,8 +76,18 @@ pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<A
     let inventory = Inventory::new(&program.graphs, registry, single);
     let (first_wrapper, file_form) = (program.graphs.len(), program.file_form);
     let (ids, wanted, copiers, cache_graphs) = Default::default();
-    let mut planner =
-        Planner { graphs: program.graphs, first_wrapper, cache_graphs, file_form, inventory, ids, wanted, copiers };
+    let family = Family::new(&program.graphs);
+    let mut planner = Planner {
+        graphs: program.graphs,
+        family,
+        first_wrapper,
+        cache_graphs,
+        file_form,
+        inventory,
+        ids,
+        wanted,
+        copiers,
+    };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
         planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
@@ -142,7 +153,7 @@ impl Planner<'_> {
         wires.iter_mut().zip(&context.itemised_inputs).for_each(|(wire, &itemised)| wire.itemised = itemised);
         wires.iter_mut().zip(&context.input_risks).for_each(|(wire, &risks)| wire.risks = risks);
         let mut steps: Vec<Step> =
-            nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context)).collect();
+            nodes.into_iter().map(|node| self.step(node, &mut wires, &demands, context, &draft.lineages)).collect();
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
@@ -205,7 +216,7 @@ impl Planner<'_> {
 
     /// Adds the steps that the context calls for.
     fn draft(&mut self, id: GraphId, context: &Context) -> Draft {
-        let mut draft = Draft { graph: self.graphs[id as usize].clone(), gates: vec![] };
+        let mut draft = Draft { graph: self.graphs[id as usize].clone(), gates: vec![], lineages: Lineages::default() };
         let variables = context.args + draft.graph.values.len() as u32;
         let mut uses = context.outputs.iter();
         draft.graph.outputs.retain(|_| uses.next().is_some_and(Option::is_some));
@@ -220,9 +231,8 @@ impl Planner<'_> {
         if !self.cache_graphs.contains(&id) {
             let place = if context.is_deferred { Place::Deferred } else { Place::Here };
             let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
-            let may_reuse =
-                |node: &Node| !context.runs_afresh && !caching::waits_for_effects(node, |wire| follows[wire as usize]);
-            caching::expand(&mut draft, variables, &place, may_reuse, &mut |graph| self.add_cache_graph(graph));
+            draft.lineages = self.family.trace(id, &draft.graph, &context.heritage);
+            caching::expand(&mut draft, variables, &place, &follows, &mut |graph| self.add_cache_graph(graph));
         }
         draft.separate_ports();
         let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
@@ -307,7 +317,14 @@ impl Planner<'_> {
     }
 
     /// Works forwards: annotates a node's outputs, and asks for plans of its bodies.
-    fn step(&mut self, mut node: Node, wires: &mut [Wire], demands: &[Demand], outer: &Context) -> Step {
+    fn step(
+        &mut self,
+        mut node: Node,
+        wires: &mut [Wire],
+        demands: &[Demand],
+        outer: &Context,
+        lineages: &Lineages,
+    ) -> Step {
         let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
         let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires);
         let defers = match node.op {
@@ -366,10 +383,15 @@ impl Planner<'_> {
                 outputs: uses,
                 is_copier: false,
                 is_deferred: defers.unwrap_or(outer.is_deferred),
-                runs_afresh: contents.has(Contents::CACHED)
-                    && (outer.runs_afresh
-                        || (blanket && matches!(node.op, Op::If { .. }))
-                        || caching::waits_for_effects(&node, |wire| demands[wire as usize].follows_sink)),
+                heritage: match contents.has(Contents::CACHED) {
+                    true => {
+                        let links_sinks =
+                            matches!(node.op, Op::Each { is_linked: true, .. }) && contents.has(Contents::SINK);
+                        let follows_sink = links_sinks || reads(&node).any(|wire| demands[wire as usize].follows_sink);
+                        lineages.inside(&self.family, &node, follows_sink)
+                    }
+                    false => Heritage::default(),
+                },
             };
             self.plan_bodies(&mut node, context, wires);
         }

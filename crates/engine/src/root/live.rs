@@ -61,12 +61,15 @@ impl Live {
         let driver = Driver::new(&folder, root.store(), memory_bytes);
         let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
+        let host = offshoot_folders::Host { bases: vec![scratch.slots(), folder.clone()], memory_bytes };
+        runner.keep_folders(host, crate::folders::line(&driver, None));
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
         let (network, me) = membership
             .join(runtime, &driver, id, Some(listen), None)
             .map_err(cannot(&format!("listen on {listen}")))?;
-        let commands = scratch.commands.clone().filter(|_| matches!(launch.orchestrator, Orchestrator::Local(_)));
-        let bootstrap = Bootstrap { root: me, membership, commands };
+        let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
+        let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
+        let bootstrap = Bootstrap { root: me, membership, commands, slots };
         let (client, local) = connect(runtime, &driver, launch.orchestrator, name, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 

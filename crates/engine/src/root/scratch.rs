@@ -25,6 +25,11 @@ impl Scratch {
         scratch
     }
 
+    /// Where this machine's copies of `cache_folders` stay between runs.
+    pub fn slots(&self) -> PathBuf {
+        self.commands.clone().unwrap_or_else(|| self.folder.parent().unwrap_or(&self.folder).into())
+    }
+
     pub fn remove(&self) {
         let engines = self.folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
         engines.chain(self.commands.clone()).for_each(|parent| clear_abandoned(&parent));

@@ -23,6 +23,9 @@ pub struct CacheErrand {
     pub outputs: [bool; 3],
     /// The names of the command's steps, if it has any.
     pub steps: Vec<String>,
+    /// For `Reuse`: the command's number in the program, and those of the commands that must have been reused too.
+    pub number: u32,
+    pub causes: Vec<u32>,
     /// The command's name. This and the rest are known only when it starts.
     pub name: String,
     /// What the nearest hand-off around it asks for.
@@ -33,6 +36,8 @@ pub struct CacheErrand {
 
 impl CacheErrand {
     pub const MISS: i64 = 1;
+    /// Among the `causes`: a sink, or a command that always runs again.
+    pub const NEVER_REUSED: u32 = u32::MAX;
 }
 
 /// The system and processor of this engine.
@@ -40,16 +45,16 @@ pub fn platform() -> String {
     format!("{}-{}", std::env::consts::OS, std::env::consts::ARCH)
 }
 
-/// Whether a hand-off of this body needs an engine only for a miss: it has commands, all of them are cached, and it has
-/// no `each`. It then runs where it stands, and each command that misses is handed off in its stead.
+/// Whether a hand-off of this body needs an engine only for a miss: it has commands, and all of them are cached.
+/// It then runs where it stands, and each command that misses is handed off in its stead.
 pub fn waits_for_miss(graphs: &[Graph], body: GraphId) -> bool {
     let (mut seen, mut pending, mut has_command) = (BTreeSet::from([body]), vec![body], false);
     while let Some(id) = pending.pop() {
         for node in &graphs[id as usize].nodes {
             match &node.op {
                 Op::Command(command) if command.has(CommandOption::Cache) => has_command = true,
-                Op::Command(_) | Op::Each { .. } => return false,
-                &Op::Scope { body, .. } => pending.extend(seen.insert(body).then_some(body)),
+                Op::Command(_) => return false,
+                &Op::Scope { body, .. } | &Op::Each { body, .. } => pending.extend(seen.insert(body).then_some(body)),
                 &Op::If { then, otherwise, .. } => {
                     pending.extend([then, otherwise].into_iter().filter(|&id| seen.insert(id)))
                 }

@@ -64,12 +64,11 @@ impl Command {
         self.has(CommandOption::Cache) || self.errand.is_some()
     }
 
-    /// Whether `--reuse` could take its result. One with no input may depend on the outside, and a run's state has no
-    /// trace of a secret.
+    /// Whether `--reuse` could take its result. One with no input may depend on the outside.
     pub fn may_be_reused(&self) -> bool {
         let has_input = self.options.keys().any(|option| option.row().kind.is_input());
         let is_effect = self.has(CommandOption::Once) || self.has(CommandOption::Live);
-        has_input && !is_effect && !self.is_cached() && self.secrets.is_empty()
+        has_input && !is_effect && !self.is_cached()
     }
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {

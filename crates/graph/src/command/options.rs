@@ -73,6 +73,8 @@ macro_rules! options {
             pub kept_form: crate::FileForm,
             /// Where its `shared` files are.
             pub shared_tree: Option<SharedTree>,
+            /// Its name and what it asks of its engine, if it has `cache_folders` or `same_path`.
+            pub step: Option<Box<(String, Option<crate::Needs>)>>,
             /// If so, nothing is run: it is for the root's cache.
             pub errand: Option<Box<crate::CacheErrand>>,
             $(#[doc = $doc] pub $field: held::$kind,)*
@@ -153,4 +155,9 @@ options! {
         "Like `files`, but read-only, and laid out once on each engine however many items use it."
     Services services: Services, keyed: true, not_with(Worker, "ends them with each item"),
         "Programs such as a database, which are ready before it starts and end with it."
+    CacheFolders cache_folders: Globs, keyed: false, not_with(Worker, "has its folder to itself"),
+        not_with(Shared, "gives its inputs their times"),
+        "Folders such as `target`, which start as the step's last success left them. They may speed it up, and are never needed."
+    SamePath same_path: Flag, keyed: true, not_with(Worker, "has its folder to itself"),
+        "`true` gives the step the same absolute working folder and `HOME` on every engine, in every run with this cache."
 }

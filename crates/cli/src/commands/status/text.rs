@@ -12,10 +12,7 @@ pub fn render(report: &Report, state: &Path) -> String {
     let mut lines = match &report.phase {
         Phase::Running(_) | Phase::Ended(offshoot_core::Outcome { status: Status::Succeeded, .. }) => vec![name],
         Phase::Silent(reason) => vec![format!("{name}, but {reason}")],
-        Phase::Ended(outcome) => vec![
-            format!("{name}: {}", outcome.message),
-            crate::next_step::after(outcome.status, &outcome.message, state),
-        ],
+        Phase::Ended(outcome) => vec![format!("{name}: {}", outcome.message), crate::next_step::after(outcome, state)],
         Phase::Interrupted => vec![format!("{name}: the root engine died"), resume],
     };
     lines.push(if report.outputs.is_empty() { "\nOutputs: none" } else { "\nOutputs:" }.into());

@@ -333,6 +333,19 @@ fn runs_share_a_cache_at_once_and_the_least_used_entries_go() {
 }
 
 #[test]
+fn a_hand_off_that_holds_an_each_gets_one_engine_and_only_for_a_miss() {
+    for (place, most) in [("engine()", 2), ("pool(size: 1)", 1)] {
+        let folder = Folder::new();
+        let items = r#"range(N) | each(n => sh('''echo $N''', env: { N: n, M: m }, cache: true), width: 3)"#;
+        let body = |count: &str| {
+            format!("range(2) | each(m => {{ {} }} on {place}, width: 2) | stdout()", items.replacen('N', count, 1))
+        };
+        let engines = |count| run(&folder, &body(count), "").events.distinct_engines();
+        assert_eq!([engines("8"), engines("8"), engines("9")], [most, 0, most], "on {place}");
+    }
+}
+
+#[test]
 fn a_cache_that_cannot_be_used_only_misses() {
     let folder = Folder::new();
     folder.write("taken", "");

@@ -73,6 +73,14 @@ fn what_may_rest_on_the_outside_or_differs_runs_again() {
         (1, same("x | CALL)")),
         (1, ("x | CALL) on engine()", "let moved = { x | CALL, retries: 2) } on engine()")),
         (1, same("sh('''echo same''') | CALL)")),
+        (1, same("x | CALL, after: [x | sh('''cat''')])")),
+        (1, same("let build = x | sh('''cat''') on engine()\nx | CALL, after: [build]) on engine()")),
+        (1, same("if (x | sh('''cat''')).status == 0 { x | CALL) | write(\"out\") }")),
+        (1, same("x | CALL, env: { A: sh('''echo same''') | text() })")),
+        (2, same("x | CALL, env: { A: sh('''date +%N''') | text() })")),
+        (2, same("let build = sh('''date +%N''') | sh('''cat''') on engine()\nx | CALL, after: [build]) on engine()")),
+        (2, same("let n = range(2) | each(i => sh('''true''').status) | count()\nx | CALL, after: [n])")),
+        (2, same("x | CALL, after: [x | sh('''cat''', after: [sh('''true''')])])")),
         (2, same("sh('''date +%N''') | CALL)")),
         (2, same("CALL)")),
         (2, same("x | CALL, once: true)")),
@@ -92,6 +100,75 @@ fn what_may_rest_on_the_outside_or_differs_runs_again() {
         let earlier = folder.start_body(&body(first), "").succeeds();
         folder.start_body(&body(second), &format!("--reuse {}", earlier.state)).succeeds();
         assert_eq!(folder.tally("it"), runs, "{second}");
+    }
+}
+
+#[test]
+fn a_test_that_fails_at_once_does_not_cost_the_build() {
+    for place in ["", "on engine()"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let build = sh('''tally build; sleep 0.5; head -c 500000 /dev/urandom >app''', files: read_files("src"), keep: ["app"]) {place}
+            exec(["sh", "test"], files: concat(build.files, read_files("test"))) {place}"#
+        );
+        folder.write("src", "one");
+        folder.write("test", "exit 1");
+        let first = folder.start_body(&body, "").ends("failed");
+        folder.write("test", "test -s app");
+        folder.start_body(&body, &format!("--reuse {}", first.state)).succeeds();
+        assert_eq!(folder.tally("build"), 1);
+    }
+}
+
+#[test]
+fn a_success_after_an_older_build_does_not_stand_for_one_after_the_present() {
+    let folder = Folder::new();
+    let body = r#"let build = read("src") | sh('''cat >"HERE/installed" ''')
+        "x" | bytes() | sh('''cat; grep good "HERE/installed" ''', after: [build])"#
+        .replace("HERE", &folder.root().display().to_string());
+    folder.write("src", "good");
+    let first = folder.start_body(&body, "").succeeds();
+    folder.write("src", "bad");
+    let second = folder.start_body(&body, &format!("--reuse {}", first.state)).ends("failed");
+    folder.start_body(&body, &format!("--reuse {}", second.state)).ends("failed");
+}
+
+#[test]
+fn a_command_is_reused_with_the_same_secret_unless_it_printed_that() {
+    for (script, runs) in [("echo done", [1, 2]), ("echo $T", [2, 3])] {
+        let folder = Folder::new();
+        let program = format!(
+            r#"treatment main(token: Secret) {{
+                "x" | bytes() | sh('''cat; tally it; {script}''', env: {{ T: token }}) | sh('''wc; exit 1''') on engine()
+            }}"#
+        );
+        ["one", "two"].iter().for_each(|name| folder.write(name, format!("the secret is {name}")));
+        let first = folder.start(&program, "token=file:one").ends("failed");
+        let tally_with = |name: &str| {
+            folder.start(&program, &format!("token=file:{name} --reuse {}", first.state)).ends("failed");
+            folder.tally("it")
+        };
+        assert_eq!([tally_with("one"), tally_with("two")], runs);
+    }
+}
+
+#[test]
+fn a_failure_that_would_recur_advises_a_new_run() {
+    let folder = Folder::new();
+    folder.write("numbers", "{");
+    let recurring = [
+        r#"fail("no")"#,
+        r#"range(2) | map(n => 1 / n) | count() on engine()"#,
+        r#"read("numbers") | gunzip() | write("o")"#,
+    ];
+    for (body, options) in recurring.map(|body| (body, "")).into_iter().chain([(recurring[0], "--keep-going")]) {
+        let failed = folder.start_body(body, options).ends("failed");
+        for text in [&failed.stderr, &folder.ask(&format!("status {}", failed.state))] {
+            assert!(text.contains(&format!("--reuse {}", failed.state)) && !text.contains("offshoot resume"), "{text}");
+        }
+    }
+    for body in [r#"sh("exit 1")"#, r#"read("missing") | write("o")"#, r#"exec(["no-such-program"])"#] {
+        assert!(folder.start_body(body, "").ends("failed").stderr.contains("offshoot resume"), "{body}");
     }
 }
 

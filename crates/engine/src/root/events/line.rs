@@ -90,7 +90,7 @@ impl From<Event> for Line {
 }
 
 impl From<Outcome> for Line {
-    fn from(Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone }: Outcome) -> Self {
+    fn from(Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, .. }: Outcome) -> Self {
         Self::RunFinished { status, message, engine_seconds, bytes_redone, subgraph, exit_code }
     }
 }

@@ -1,0 +1,67 @@
+//! The root's side of `cache_folders`. It keeps each step's packs, and never looks inside one.
+//!
+//! A step has a part of the shelf, `folders-1-KEY`, with its packs under their hashes, and `manifest`, which is the
+//! hashes of the packs that hold that. The number is the version of [`offshoot_folders`]' formats.
+
+use crate::store::Store;
+use offshoot_folders::{Digest, Reply, Request};
+use std::collections::HashSet;
+use std::io;
+use std::sync::Arc;
+
+pub(crate) const PREFIX: &str = "folders-1-";
+const MANIFEST: &str = "manifest";
+
+/// It may be cloned to any thread.
+#[derive(Clone)]
+pub struct FolderDepot(pub(crate) Arc<Store>);
+
+fn hex(digest: &Digest) -> String {
+    blake3::Hash::from_bytes(*digest).to_string()
+}
+
+impl FolderDepot {
+    /// `step` stands for the command's name, its folders and its kind of engine. It blocks.
+    pub fn answer(&self, step: &Digest, request: Request) -> io::Result<Reply> {
+        let (store, step) = (&self.0, *step);
+        match request {
+            Request::Open if store.settings.place.is_none() => {
+                Ok(Reply::Opened { key: store.folder_key(&step)?, bytes_max: 0, manifest: Vec::new() })
+            }
+            Request::Open => store.briefly(move |store| answer(store, &step, Request::Open)),
+            request => answer(store, &step, request),
+        }
+    }
+}
+
+fn answer(store: &Store, step: &Digest, request: Request) -> io::Result<Reply> {
+    let (shelf, key) = (store.shelf()?, store.folder_key(step)?);
+    let part = format!("{PREFIX}{}", &hex(&key)[..32]);
+    let name = |file: &str| format!("{part}/{file}");
+    let packs = || {
+        let digest = |file: String| Some(blake3::Hash::from_hex(file).ok()?.into());
+        io::Result::Ok(shelf.use_part(&part)?.into_iter().filter_map(digest).collect::<Vec<Digest>>())
+    };
+    Ok(match request {
+        Request::Open => {
+            let manifest = shelf.read(&name(MANIFEST))?.unwrap_or_default().as_chunks().0.to_vec();
+            Reply::Opened { key, bytes_max: store.settings.bytes_max, manifest }
+        }
+        Request::Get(pack) => Reply::Pack(shelf.read(&name(&hex(&pack)))?),
+        Request::List => Reply::Listed(packs()?),
+        Request::Put(pack, content) => {
+            store.count_added(content.len() as u64);
+            shelf.write(&name(&hex(&pack)), content.into(), true).map(|()| Reply::Done)?
+        }
+        Request::Replace { manifest, packs: needed } => {
+            let (present, needed): (HashSet<_>, HashSet<_>) =
+                (packs()?.into_iter().collect(), needed.into_iter().collect());
+            if !needed.is_subset(&present) {
+                return Err(io::Error::other("another run has saved its own meanwhile, or the cache is full"));
+            }
+            shelf.write(&name(MANIFEST), manifest.concat(), true)?;
+            shelf.remove(present.difference(&needed).map(|pack| name(&hex(pack))))?;
+            store.trim_if_due().map(|()| Reply::Done)?
+        }
+    })
+}

@@ -1,0 +1,95 @@
+//! Runs an attempt that has `cache_folders` or `same_path` in a folder that outlasts the engine.
+
+use super::{Attempt, KILLED, Step, trouble};
+use crate::mask::masked;
+use crate::resources::on_thread;
+use crate::runner::lock;
+use offshoot_folders::{Digest, Host, Reply, Request, Visit, Wish};
+use offshoot_graph::CommandOutcome;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// How often a command looks whether its path is free.
+const PATH_LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Asks the run's cache about a step's folders. It blocks, for as long as its last argument says that this is wanted.
+pub type FolderLine = Arc<dyn Fn(&Digest, Request, &dyn Fn() -> bool) -> io::Result<Reply> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Lasting {
+    pub root: PathBuf,
+    visit: Arc<Mutex<Option<Visit>>>,
+}
+
+impl Attempt {
+    /// `None` if it asks for no such folder, or can do without one that can't be had.
+    pub(super) async fn take_lasting(self: &Arc<Self>) -> Step<Option<Lasting>> {
+        let (Some(about), Some((host, line))) = (&self.spec.step, self.resources.folders.get()) else {
+            return Ok(None);
+        };
+        let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path).map_err(CommandOutcome::Failed)?;
+        let about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
+        let (step, mut has_waited) = (blake3::hash(&about).into(), false);
+        while !self.abandoned.initialized() {
+            match self.begin_visit(host.clone(), wish.clone(), step, line.clone()).await {
+                Ok(Some(visit)) => {
+                    return Ok(Some(Lasting { root: visit.root(), visit: Arc::new(Some(visit).into()) }));
+                }
+                Ok(None) if std::mem::replace(&mut has_waited, true) => tokio::time::sleep(PATH_LOOK_EVERY).await,
+                Ok(None) => self.say("[same_path: it waits for another attempt at this step on this machine]").await,
+                Err(error) if self.spec.same_path => return Err(trouble("its `same_path` could not be made", error)),
+                Err(error) => {
+                    self.say(&format!("[cache_folders: they start empty, and won't be saved: {error}]")).await;
+                    return Ok(None);
+                }
+            }
+        }
+        Err(KILLED)
+    }
+
+    async fn begin_visit(
+        self: &Arc<Self>,
+        host: Host,
+        wish: Wish,
+        step: Digest,
+        line: FolderLine,
+    ) -> io::Result<Option<Visit>> {
+        let own = self.clone();
+        let depot = Box::new(move |request| line(&step, request, &|| !own.abandoned.initialized()));
+        on_thread(move || Visit::begin(&host, &wish, &step, depot)).await
+    }
+
+    /// Follows the laying out of its files.
+    pub(super) async fn bring_back(&self, lasting: Option<&Lasting>) -> Step<()> {
+        let Some(lasting) = lasting.filter(|_| !self.spec.cache_folders.is_empty()) else { return Ok(()) };
+        let report = lasting.with(Visit::bring_back).await;
+        let report = report.map_err(|error| trouble("its `cache_folders` could not be put in place", error))?;
+        self.say(&format!("[cache_folders: {report}]")).await;
+        Ok(())
+    }
+
+    /// It must come before the attempt's last event, so that a retry finds the folder free.
+    pub(super) async fn leave_lasting(&self, lasting: Lasting, has_succeeded: bool) {
+        if has_succeeded
+            && !self.abandoned.initialized()
+            && let Some(report) = lasting.with(Visit::save).await
+        {
+            self.say(&format!("[cache_folders: {report}]")).await;
+        }
+        on_thread(move || drop(lock(&lasting.visit).take())).await;
+    }
+
+    async fn say(&self, line: &str) {
+        self.turn_to_log().await;
+        self.log(masked(format!("{line}\n").into(), &self.secrets).into());
+    }
+}
+
+impl Lasting {
+    async fn with<T: Send + 'static>(&self, work: fn(&mut Visit) -> T) -> T {
+        let visit = self.visit.clone();
+        on_thread(move || work(lock(&visit).as_mut().expect("it hasn't been left"))).await
+    }
+}

@@ -1,0 +1,151 @@
+//! For `--reuse`: which commands a command is `after:`, or was chosen by. It is reused only if all of those were.
+//!
+//! The program's commands are numbered. A wire's *lineage* is the nearest commands upstream of it.
+
+use super::{bodies, reads};
+use offshoot_graph::{CacheErrand, CommandOption, Graph, GraphId, Node, Op};
+use std::collections::BTreeSet;
+
+pub(super) type Lineage = BTreeSet<u32>;
+
+/// In a graph's summary: whatever its arguments and inputs come from.
+const INHERITED: u32 = CacheErrand::NEVER_REUSED - 1;
+
+/// What a graph is given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Heritage {
+    arguments: Lineage,
+    /// By port, counted from the last, since an `each` over values has no wire for its item.
+    inputs: Vec<Lineage>,
+    /// What chose the branch that it is in, and the sinks that it waits for.
+    causes: Lineage,
+}
+
+/// The same for each wire of one graph.
+#[derive(Default)]
+pub(super) struct Lineages {
+    heritage: Heritage,
+    wires: Vec<Lineage>,
+    /// The number of its first command.
+    pub first: u32,
+}
+
+/// It is empty unless the run has `--reuse`.
+#[derive(Default)]
+pub(super) struct Family(Vec<Summary>);
+
+#[derive(Clone, Default, PartialEq)]
+struct Summary {
+    first: u32,
+    outputs: Vec<Lineage>,
+    /// At any depth.
+    commands: Lineage,
+}
+
+fn is_command(node: &&Node) -> bool {
+    matches!(node.op, Op::Command(_))
+}
+
+impl Family {
+    pub fn new(graphs: &[Graph]) -> Self {
+        let mut nodes = graphs.iter().flat_map(|graph| &graph.nodes);
+        if !nodes.any(|node| matches!(&node.op, Op::Command(command) if command.is_reused)) {
+            return Self::default();
+        }
+        let mut next = 0;
+        let blank = |graph: &Graph| {
+            let first = next;
+            next += graph.nodes.iter().filter(is_command).count() as u32;
+            Summary { first, outputs: vec![Lineage::new(); graph.outputs.len()], commands: Lineage::new() }
+        };
+        let (mut family, mut is_growing) = (Self(graphs.iter().map(blank).collect()), true);
+        while std::mem::take(&mut is_growing) {
+            for (id, graph) in (0..).zip(graphs) {
+                let summary = family.summarise(id, graph);
+                is_growing |= std::mem::replace(&mut family.0[id as usize], summary.clone()) != summary;
+            }
+        }
+        family
+    }
+
+    fn summarise(&self, id: GraphId, graph: &Graph) -> Summary {
+        let inputs = vec![Lineage::from([INHERITED]); graph.inputs as usize];
+        let Lineages { wires, first, .. } =
+            self.trace(id, graph, &Heritage { arguments: [INHERITED].into(), inputs, causes: Lineage::new() });
+        let own = graph.nodes.iter().filter(is_command).flat_map(|node| &wires[node.outputs[0] as usize]);
+        let inner = graph.nodes.iter().flat_map(|node| bodies(&node.op)).flat_map(|it| &self.0[it as usize].commands);
+        let outputs = graph.outputs.iter().map(|&wire| wires[wire as usize].clone()).collect();
+        Summary { first, outputs, commands: own.chain(inner).copied().collect() }
+    }
+
+    /// `graph` has the commands of the program's graph `id`.
+    pub fn trace(&self, id: GraphId, graph: &Graph, heritage: &Heritage) -> Lineages {
+        let Some(&Summary { first, .. }) = self.0.get(id as usize) else { return Lineages::default() };
+        let mut wires = vec![Lineage::new(); graph.wires.len()];
+        wires[..graph.inputs as usize]
+            .iter_mut()
+            .rev()
+            .zip(&heritage.inputs)
+            .for_each(|(it, given)| it.clone_from(given));
+        let mut number = first;
+        for node in &graph.nodes {
+            let read: Lineage =
+                reads(node).flat_map(|it| &wires[it as usize]).chain(&heritage.arguments).copied().collect();
+            for (port, &wire) in node.outputs.iter().enumerate() {
+                let summaries = || bodies(&node.op).map(|body| &self.0[body as usize]);
+                let mut lineage: Lineage = summaries().flat_map(|it| it.outputs.get(port)).flatten().copied().collect();
+                match &node.op {
+                    Op::Command(command) if command.is_reused => lineage.extend([number]),
+                    Op::Command(_) => lineage.extend([CacheErrand::NEVER_REUSED]),
+                    // Its outputs end only when all that its items hold has.
+                    Op::Each { .. } => lineage.extend(summaries().flat_map(|it| &it.commands)),
+                    Op::Scope { .. } => {}
+                    Op::If { .. } | Op::Value | Op::Builtin { .. } => lineage.extend([INHERITED]),
+                }
+                if lineage.remove(&INHERITED) {
+                    lineage.extend(&read);
+                }
+                wires[wire as usize] = lineage;
+            }
+            number += u32::from(is_command(&node));
+        }
+        Lineages { heritage: heritage.clone(), wires, first }
+    }
+}
+
+impl Lineages {
+    fn of(&self, wire: u32) -> impl Iterator<Item = u32> {
+        self.wires.get(wire as usize).into_iter().flatten().copied()
+    }
+
+    /// Of the values that a node starts with.
+    fn of_values(&self, node: &Node) -> Lineage {
+        node.blocks.iter().flat_map(|&wire| self.of(wire)).chain(self.heritage.arguments.iter().copied()).collect()
+    }
+
+    /// What must have been reused for the node's commands to be. Nothing can have been if it `follows_sink`.
+    pub fn causes(&self, node: &Node, follows_sink: bool) -> Lineage {
+        let waits = match &node.op {
+            Op::Command(command) => command.has(CommandOption::After),
+            op => matches!(op, Op::If { .. }),
+        };
+        let mut causes = if waits { self.of_values(node) } else { Lineage::new() };
+        causes.extend(self.heritage.causes.iter().copied().chain(follows_sink.then_some(CacheErrand::NEVER_REUSED)));
+        causes
+    }
+
+    /// For the bodies of a node.
+    pub fn inside(&self, family: &Family, node: &Node, follows_sink: bool) -> Heritage {
+        if self.wires.is_empty() {
+            return self.heritage.clone();
+        }
+        let (mut arguments, mut causes) = (self.of_values(node), self.causes(node, follows_sink));
+        if let Op::Each { body, is_linked, .. } = node.op {
+            arguments.extend(self.of(node.inputs[0]));
+            // An item may be after any earlier one.
+            causes.extend(family.0[body as usize].commands.iter().filter(|_| is_linked));
+        }
+        let inputs = node.inputs.iter().rev().map(|&wire| self.of(wire).collect()).collect();
+        Heritage { arguments, inputs, causes }
+    }
+}

@@ -1,0 +1,93 @@
+//! Makes a machine's copy of the folders what a manifest says, and fetches only the files that differ.
+
+use crate::manifest::{Content, Entry, Extent, Manifest, Tree};
+use crate::packs::Carrier;
+use crate::parallel;
+use crate::scan::{Hashes, about, on_disk};
+use bytes::Bytes;
+use offshoot_os::{path_from_bytes, set_file_mode, set_modified};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+const OWNER: u32 = 0o700;
+
+/// `found` is what `root` has now. The parents of the outermost folders must be there.
+pub fn restore(
+    root: &Path,
+    found: &Tree,
+    manifest: &Manifest,
+    hashes: &mut Hashes,
+    carrier: &Carrier<'_>,
+) -> io::Result<()> {
+    let wanted = &manifest.kept;
+    if found == wanted {
+        return Ok(());
+    }
+    // Hard links share a mode and a time, so a file that needs others is made anew unless it has only one name.
+    let is_alone =
+        |path: &Bytes| on_disk(root, path).symlink_metadata().is_ok_and(|it| offshoot_os::name_count(&it) == 1);
+    let serves = |path: &Bytes, have: &Entry| {
+        let is_near =
+            |want: &Entry| want.content == have.content && (have.content == Content::Folder || is_alone(path));
+        wanted.get(path).is_some_and(|want| want == have || is_near(want))
+    };
+    let (staying, going): (BTreeMap<_, _>, Vec<_>) = {
+        let (staying, going): (Vec<_>, _) = found.iter().partition(|(path, have)| serves(path, have));
+        (staying.into_iter().collect(), going)
+    };
+    for (path, _) in found.iter().filter(|(_, it)| it.content == Content::Folder && it.mode & OWNER != OWNER) {
+        set_file_mode(&on_disk(root, path), OWNER).map_err(about(path))?;
+    }
+    for (path, have) in going.into_iter().rev() {
+        let remove = if have.content == Content::Folder { offshoot_filetree::remove_tree } else { remove_file };
+        remove(&on_disk(root, path)).map_err(about(path))?;
+    }
+
+    let mut needs: BTreeMap<u32, Vec<(&Bytes, u64, Extent)>> = BTreeMap::new();
+    for (path, want) in wanted.iter().filter(|(path, _)| !staying.contains_key(path)) {
+        create(&on_disk(root, path), &want.content).map_err(about(path))?;
+        let Content::File { digest, .. } = &want.content else { continue };
+        manifest.places[digest].iter().fold(0, |offset, &extent| {
+            needs.entry(extent.pack).or_default().push((path, offset, extent));
+            offset + u64::from(extent.len)
+        });
+    }
+    parallel::map(&Vec::from_iter(needs), |(pack, parts)| {
+        let content = carrier.get(&manifest.packs[*pack as usize].name)?;
+        parts.iter().try_for_each(|&(path, offset, extent)| {
+            let part = content.get(extent.offset as usize..).and_then(|rest| rest.get(..extent.len as usize));
+            let file = File::options().write(true).open(on_disk(root, path)).map_err(about(path))?;
+            offshoot_os::write_at(&file, offset, part.ok_or(io::ErrorKind::InvalidData)?).map_err(about(path))
+        })
+    })?;
+
+    for (path, want) in wanted.iter().rev() {
+        if want.content == Content::Folder || staying.get(path) != Some(&want) {
+            label(&on_disk(root, path), want).map_err(about(path))?;
+            if let Content::File { digest, .. } = want.content {
+                hashes.note(root, path, digest)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn remove_file(place: &Path) -> io::Result<()> {
+    fs::remove_file(place)
+}
+
+fn create(place: &Path, content: &Content) -> io::Result<()> {
+    match content {
+        Content::File { .. } => File::create_new(place).map(drop),
+        Content::Link { target } => offshoot_os::symlink(&path_from_bytes(target), place),
+        Content::Folder => fs::create_dir(place),
+    }
+}
+
+fn label(place: &Path, entry: &Entry) -> io::Result<()> {
+    let dated = set_modified(place, entry.time);
+    // Not every file system has times for links.
+    if matches!(entry.content, Content::Link { .. }) { Ok(()) } else { dated.and(set_file_mode(place, entry.mode)) }
+}

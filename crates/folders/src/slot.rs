@@ -1,0 +1,137 @@
+//! A folder in which one step runs on this machine, and which keeps its folders from one run to the next.
+//!
+//! | Entry | Holds |
+//! |---|---|
+//! | `lock` | Nothing. It is locked while a command uses the slot |
+//! | `at` | That command's `work`, `home` and `tmp` |
+//! | `kept` | The folders, between commands |
+//! | `hashes` | What is known of the files in them |
+//! | `bytes` | How much they take, as text. Its time is that of the last use |
+
+use crate::Digest;
+use crate::scan::Hashes;
+use offshoot_filetree::remove_tree;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+/// The number is the version of this layout. A name is short, since a socket's path may have only about 100 bytes.
+const PREFIX: &str = "osf1-";
+const KEY_DIGITS: usize = 16;
+const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Two readings of when the machine started differ by less than this, unless it has started again.
+const BOOT_SLACK_S: u64 = 5;
+
+pub struct Slot {
+    pub folder: PathBuf,
+    lock: File,
+}
+
+impl Slot {
+    /// The step's slot of this number, unless it is in use. `base` may be a folder that anybody can write in.
+    pub fn take(base: &Path, key: &Digest, number: u32) -> io::Result<Option<Self>> {
+        let digits = &blake3::Hash::from_bytes(*key).to_hex()[..KEY_DIGITS];
+        let folder = base.join(format!("{PREFIX}{digits}-{number}"));
+        offshoot_os::create_private_dir(base)?;
+        match offshoot_os::supervise::create_new_private_dir(&folder) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        let Some(slot) = Self::lock(folder)? else { return Ok(None) };
+        offshoot_filetree::mark_own(&slot.folder)?;
+        remove_tree(&slot.at())?;
+        Ok(Some(slot))
+    }
+
+    fn lock(folder: PathBuf) -> io::Result<Option<Self>> {
+        if !folder.symlink_metadata().is_ok_and(|it| it.is_dir() && offshoot_os::is_own_file(&it)) {
+            return Err(io::Error::other(format!("{} isn't a folder of this user's", folder.display())));
+        }
+        let path = folder.join("lock");
+        let lock = File::options().append(true).create(true).open(&path)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            locked => locked?,
+        }
+        // Its last holder may have removed the slot.
+        let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| offshoot_os::file_identity(&it).inode);
+        Ok((inode(lock.metadata()) == inode(path.metadata())).then_some(Self { folder, lock }))
+    }
+
+    pub fn at(&self) -> PathBuf {
+        self.folder.join("at")
+    }
+
+    pub fn kept(&self) -> PathBuf {
+        self.folder.join("kept")
+    }
+
+    /// By the file system's own clock, which dates what the command writes.
+    pub fn now(&self) -> io::Result<i64> {
+        let path = self.folder.join("now");
+        fs::write(&path, "now")?;
+        Ok(offshoot_os::file_identity(&path.metadata()?).modified_ns)
+    }
+
+    /// Nothing is synced, so after the machine has stopped every file is read again.
+    pub fn hashes(&self) -> Hashes {
+        let stored = fs::read(self.folder.join("hashes")).unwrap_or_default();
+        let sound = stored.split_at_checked(32).filter(|(hash, rest)| blake3::hash(rest) == **hash);
+        let decoded = sound.and_then(|(_, rest)| postcard::from_bytes::<(u64, Hashes)>(rest).ok());
+        decoded.filter(|(boot, _)| boot.abs_diff(boot_time()) < BOOT_SLACK_S).unwrap_or_default().1
+    }
+
+    pub fn leave(&self, hashes: &Hashes, bytes: u64) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(&(boot_time(), hashes)).map_err(io::Error::other)?;
+        fs::write(self.folder.join("hashes"), [&blake3::hash(&encoded).as_bytes()[..], &encoded].concat())?;
+        fs::write(self.folder.join("bytes"), bytes.to_string())
+    }
+
+    /// The lock goes last, so that nobody begins here while the rest is being removed.
+    pub fn remove(&self) {
+        for entry in self.folder.read_dir().into_iter().flatten().flatten().filter(|it| it.file_name() != "lock") {
+            _ = fs::remove_file(entry.path()).or_else(|_| remove_tree(&entry.path()));
+        }
+        _ = fs::remove_file(self.folder.join("lock"));
+        _ = fs::remove_dir(&self.folder);
+    }
+}
+
+impl Drop for Slot {
+    /// A process that is being started may have a copy of the descriptor, so closing it isn't enough.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
+}
+
+fn boot_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(offshoot_os::now()).as_secs()
+}
+
+/// Removes this user's idle slots in `base` that are long unused, and the least recently used beyond `bytes_max`.
+pub fn trim(base: &Path, bytes_max: u64) {
+    let entries = base.read_dir().into_iter().flatten().flatten();
+    let described = |entry: fs::DirEntry| {
+        let note = entry.path().join("bytes");
+        let own = entry.metadata().ok().filter(offshoot_os::is_own_file)?;
+        let bytes = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok());
+        Some((note.metadata().unwrap_or(own).modified().ok()?, bytes.unwrap_or(0), entry.path()))
+    };
+    let mut slots: Vec<(SystemTime, u64, PathBuf)> =
+        entries.filter(|entry| entry.file_name().to_str().is_some_and(is_slot_name)).filter_map(described).collect();
+    slots.sort_unstable();
+    let mut total = 0_u64;
+    for (used, bytes, folder) in slots.into_iter().rev() {
+        total = total.saturating_add(bytes);
+        if total > bytes_max || used.elapsed().is_ok_and(|age| age > UNUSED_AGE_MAX) {
+            Slot::lock(folder).into_iter().flatten().for_each(|slot| slot.remove());
+        }
+    }
+}
+
+fn is_slot_name(name: &str) -> bool {
+    name.strip_prefix(PREFIX).and_then(|rest| rest.split_once('-')).is_some_and(|(digits, number)| {
+        digits.len() == KEY_DIGITS && u64::from_str_radix(digits, 16).is_ok() && number.parse::<u32>().is_ok()
+    })
+}

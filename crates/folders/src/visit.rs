@@ -1,0 +1,249 @@
+//! One attempt at a command in a slot: from taking it, through bringing the folders back and saving them, to leaving.
+
+use crate::depot::unexpected;
+use crate::manifest::{Content, Manifest, Tree, parent};
+use crate::packs::Carrier;
+use crate::scan::{Hashes, about, on_disk};
+use crate::slot::{self, Slot};
+use crate::{Depot, Digest, Reply, Request, dating, restore};
+use bytes::Bytes;
+use offshoot_filetree::{check_relative, remove_tree};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+/// How many attempts at one step may have a slot on one machine at once.
+const SLOTS_MAX: u32 = 64;
+/// About what a file takes in memory, over the manifests and hashes that are held together.
+const ENTRY_BYTES: u64 = 1024;
+
+/// The machine that an engine runs on.
+#[derive(Clone)]
+pub struct Host {
+    /// Where slots may be kept. The first that can be written to is used, so the first should outlast the engine.
+    pub bases: Vec<PathBuf>,
+    pub memory_bytes: u64,
+}
+
+/// What a command asks for.
+#[derive(Clone)]
+pub struct Wish {
+    /// From the command's own folder, in order. None is inside another.
+    folders: Vec<Bytes>,
+    same_path: bool,
+}
+
+impl Wish {
+    /// `folders` are as the program writes them.
+    pub fn new(folders: &[Bytes], same_path: bool) -> Result<Self, String> {
+        let place = |written: &Bytes| {
+            let path = written.strip_suffix(b"/").unwrap_or(written);
+            let (top, path) = path.strip_prefix(b"~/").map_or(("work/", path), |rest| ("home/", rest));
+            let path = path.strip_prefix(b"./").unwrap_or(path);
+            check_relative(path).map_err(|why| format!("in `cache_folders`, {why}"))?;
+            if path.contains(&b'*') {
+                return Err("`cache_folders` takes the names of folders, and no wildcards".to_owned());
+            }
+            Ok(Bytes::from([top.as_bytes(), path].concat()))
+        };
+        let all: std::collections::BTreeSet<Bytes> = folders.iter().map(place).collect::<Result<_, _>>()?;
+        let is_outermost = |path: &&Bytes| !std::iter::successors(parent(path), parent).any(|it| all.contains(&it));
+        Ok(Self { folders: all.iter().filter(is_outermost).cloned().collect(), same_path })
+    }
+
+    pub fn folders(&self) -> &[Bytes] {
+        &self.folders
+    }
+}
+
+/// All of its methods block, and so does dropping it.
+pub struct Visit {
+    slot: Slot,
+    folders: Vec<Bytes>,
+    depot: Box<Depot>,
+    entries_max: usize,
+    /// The cache's limit and the packs of the step's manifest, or why the cache isn't used.
+    cache: Result<(u64, Vec<Digest>), String>,
+    /// Of the files in the folders.
+    hashes: Hashes,
+    /// What the folders started from, unless it can't be relied on.
+    earlier: Option<Manifest>,
+    /// As the command got them, once they are dated.
+    inputs: Option<(Tree, Hashes)>,
+    kept_bytes: u64,
+}
+
+impl Visit {
+    /// `step` stands in for the depot's key if that gives none. `None` means that the command must wait for its path.
+    pub fn begin(host: &Host, wish: &Wish, step: &Digest, depot: Box<Depot>) -> io::Result<Option<Self>> {
+        let (key, cache) = match depot(Request::Open) {
+            Ok(Reply::Opened { key, bytes_max: 0, .. }) => (key, Err("the run has --no-cache".into())),
+            Ok(Reply::Opened { key, bytes_max, manifest }) => (key, Ok((bytes_max, manifest))),
+            other => (*step, Err(format!("the cache can't be read: {}", other.err().unwrap_or_else(unexpected)))),
+        };
+        let take =
+            |base: &Path, count| (0..count).find_map(|number| Slot::take(base, &key, number).transpose()).transpose();
+        let taken = match wish.same_path {
+            true => take(&offshoot_os::disk_temp_dir(), 1),
+            false => {
+                let mut tries = host.bases.iter().map(|base| take(base, SLOTS_MAX));
+                let first = tries.next().unwrap_or(Ok(None));
+                first.or_else(|error| tries.find(Result::is_ok).unwrap_or(Err(error)))
+            }
+        };
+        let Some(slot) = taken? else {
+            return if wish.same_path { Ok(None) } else { Err(io::Error::other("too many commands are using them")) };
+        };
+        let (folders, entries_max) = (wish.folders.clone(), (host.memory_bytes / ENTRY_BYTES) as usize);
+        let (hashes, earlier, inputs) = (slot.hashes(), None, None);
+        Ok(Some(Self { slot, folders, depot, entries_max, cache, hashes, earlier, inputs, kept_bytes: 0 }))
+    }
+
+    /// Where the command's `work` and `home` go.
+    pub fn root(&self) -> PathBuf {
+        self.slot.at()
+    }
+
+    /// Follows the laying out of the inputs. It says what it did, for the log. After an error the command can't run.
+    pub fn bring_back(&mut self) -> io::Result<String> {
+        let (root, mut input_hashes) = (self.root(), Hashes::default());
+        let inputs = self.cache.clone().map_err(io::Error::other);
+        let mut inputs = match inputs.and_then(|_| input_hashes.scan(&root, &["work".into()], self.entries_max)) {
+            Ok(inputs) => inputs,
+            Err(why) => return Ok(format!("they start empty, since {why}")),
+        };
+        let (given, now) = (inputs.clone(), self.slot.now()?);
+        let report = match self.restore(&mut inputs, now) {
+            Ok(report) => report,
+            Err(why) => {
+                remove_tree(&self.slot.kept())?;
+                inputs = given.clone();
+                dating::date(&mut inputs, None, &mut Tree::new(), now);
+                format!("they start empty, since {why}")
+            }
+        };
+        for folder in &self.folders {
+            move_folder(&self.slot.kept(), &root, folder).map_err(about(folder))?;
+        }
+        for (path, input) in &inputs {
+            if input.time != given[path].time || input.content == Content::Folder {
+                let dated = offshoot_os::set_modified(&on_disk(&root, path), input.time).map_err(about(path));
+                dated.or_else(|error| if let Content::Link { .. } = input.content { Ok(()) } else { Err(error) })?;
+            }
+        }
+        // Only now, since dating a file touches its other names too.
+        for (path, input) in &inputs {
+            if let Content::File { digest, .. } = input.content {
+                input_hashes.note(&root, path, digest)?;
+            }
+        }
+        self.inputs = Some((inputs, input_hashes));
+        Ok(report)
+    }
+
+    /// Brings the slot's copy up to date, and works out the inputs' times.
+    fn restore(&mut self, inputs: &mut Tree, now: i64) -> io::Result<String> {
+        let (carrier, kept) = (Carrier::new(&self.depot), self.slot.kept());
+        let names = self.cache.as_ref().ok().map(|(_, names)| names).filter(|names| !names.is_empty());
+        let mut manifest = carrier.get_manifest(names.ok_or(io::Error::other("the cache has none of this step"))?)?;
+        if !manifest.is_sound(&self.folders) {
+            return Err(io::Error::other("the cache's list of them makes no sense"));
+        }
+        if let Some(why) = dating::objection(inputs, &manifest.inputs) {
+            self.earlier = Some(manifest);
+            return Err(io::Error::other(why));
+        }
+        dating::date(inputs, Some(&std::mem::take(&mut manifest.inputs)), &mut manifest.kept, now);
+        let found = match self.hashes.scan(&kept, &self.folders, self.entries_max) {
+            Ok(found) => found,
+            Err(_) => remove_tree(&kept).map(|()| Tree::new())?,
+        };
+        self.folders.iter().filter_map(parent).try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
+        restore::restore(&kept, &found, &manifest, &mut self.hashes, &carrier)?;
+        self.kept_bytes = bytes_of(&std::mem::take(&mut manifest.kept));
+        self.earlier = Some(manifest);
+        Ok(format!("{} bytes are back, for {} fetched", self.kept_bytes, carrier.moved_bytes()))
+    }
+
+    /// Follows the command's success. It says what it did, for the log, if there was anything to do.
+    pub fn save(&mut self) -> Option<String> {
+        let (inputs, hashes) = self.inputs.take()?;
+        Some(self.send(inputs, &hashes).unwrap_or_else(|why| format!("they are not saved, since {why}")))
+    }
+
+    fn send(&mut self, mut inputs: Tree, input_hashes: &Hashes) -> io::Result<String> {
+        let root = self.root();
+        // What was built from an input that the command rewrote isn't built from that input.
+        for (path, input) in &mut inputs {
+            if let Content::File { digest, .. } = &mut input.content
+                && input_hashes.is_touched(&root, path)
+            {
+                *digest = Digest::default();
+            }
+        }
+        self.put_away()?;
+        let kept = self.hashes.scan(&self.slot.kept(), &self.folders, self.entries_max)?;
+        self.kept_bytes = bytes_of(&kept);
+        if self.cache.as_ref().is_ok_and(|(bytes_max, _)| self.kept_bytes > *bytes_max) {
+            return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
+        }
+        let carrier = Carrier::new(&self.depot);
+        carrier.save(&self.slot.kept(), kept, inputs, self.earlier.as_ref())?;
+        Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes()))
+    }
+
+    fn put_away(&self) -> io::Result<()> {
+        remove_tree(&self.slot.kept())?;
+        fs::create_dir(self.slot.kept())?;
+        self.folders.iter().try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))
+    }
+}
+
+impl Drop for Visit {
+    /// What a failed command leaves stays too, since most of it is as the next attempt will want it.
+    fn drop(&mut self) {
+        let is_put_away = self.inputs.is_none() || self.put_away().is_ok();
+        let bytes_max = self.cache.as_ref().map_or(0, |(bytes_max, _)| *bytes_max);
+        let stays = is_put_away && !self.folders.is_empty() && bytes_max > 0 && self.kept_bytes <= bytes_max;
+        if !stays || remove_tree(&self.root()).and_then(|()| self.slot.leave(&self.hashes, self.kept_bytes)).is_err() {
+            self.slot.remove();
+        } else if let Some(base) = self.slot.folder.parent() {
+            slot::trim(base, bytes_max);
+        }
+    }
+}
+
+fn bytes_of(tree: &Tree) -> u64 {
+    tree.values().map(|entry| if let Content::File { len, .. } = entry.content { len } else { 0 }).sum()
+}
+
+/// Moves a folder to the same path below another root, if it is a real one and no link is on its way in either.
+fn move_folder(from: &Path, to: &Path, path: &Bytes) -> io::Result<()> {
+    let is_folder = |place: &Path| place.symlink_metadata().is_ok_and(|it| it.is_dir());
+    let way: Vec<Bytes> = std::iter::successors(Some(path.clone()), parent).collect();
+    if !way.iter().all(|path| is_folder(&on_disk(from, path))) {
+        return Ok(());
+    }
+    for above in way[1..].iter().rev().map(|path| on_disk(to, path)) {
+        match fs::create_dir(&above) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists && !is_folder(&above) => return Ok(()),
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+    }
+    merge(&on_disk(from, path), &on_disk(to, path))
+}
+
+/// What is there already is an input, and wins.
+fn merge(from: &Path, to: &Path) -> io::Result<()> {
+    let own = from.symlink_metadata()?;
+    let Ok(other) = to.symlink_metadata() else {
+        // Only a folder that can be written to can be moved.
+        let mode = Some(offshoot_os::file_mode(&own)).filter(|mode| own.is_dir() && mode & 0o200 == 0);
+        mode.map_or(Ok(()), |_| offshoot_os::set_file_mode(from, 0o700))?;
+        fs::rename(from, to)?;
+        return mode.map_or(Ok(()), |mode| offshoot_os::set_file_mode(to, mode));
+    };
+    let children: Vec<_> = if own.is_dir() && other.is_dir() { from.read_dir()?.collect() } else { Vec::new() };
+    children.into_iter().try_for_each(|child| child.and_then(|child| merge(&child.path(), &to.join(child.file_name()))))
+}
