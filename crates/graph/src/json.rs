@@ -229,7 +229,8 @@ impl<'a> DeserializeSeed<'a> for FieldName<'_> {
     type Value = Option<usize>;
 
     fn deserialize<D: Deserializer<'a>>(self, json: D) -> Result<Self::Value, D::Error> {
-        json.deserialize_str(self)
+        // A name that isn't text is only one more that the record lacks.
+        json.deserialize_bytes(self)
     }
 }
 
@@ -240,9 +241,9 @@ impl Visitor<'_> for FieldName<'_> {
         out.write_str("a field's name")
     }
 
-    fn visit_str<E: DeError>(self, name: &str) -> Result<Self::Value, E> {
-        match (self.0.iter().position(|(field, _)| field == name), self.1) {
-            (None, Some(typed)) => Err(E::custom(typed.unknown_field(name, self.0))),
+    fn visit_bytes<E: DeError>(self, name: &[u8]) -> Result<Self::Value, E> {
+        match (self.0.iter().position(|(field, _)| field.as_bytes() == name), self.1) {
+            (None, Some(typed)) => Err(E::custom(typed.unknown_field(&String::from_utf8_lossy(name), self.0))),
             (place, _) => Ok(place),
         }
     }

@@ -1,23 +1,22 @@
 //! Decompression, no faster than there is room. A decoder's state can be saved only between frames.
 
 use crate::Entry;
-use crate::support::{Limit, Stage, Started, drive, emit, emit_and_fail, room};
+use crate::support::{Stage, Started, drive, emit, emit_and_fail, room};
 use bytes::{Buf, Bytes};
 use flate2::{Decompress, FlushDecompress, Status};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use std::path::Path;
-use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
 use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
 
 pub const UNZSTD: Entry = Entry {
     signature: "unzstd(data: Stream<Byte>) -> Stream<Byte>",
     doc: "Decompresses Zstandard, with any number of frames. Input that is empty, damaged or cut short fails the run. A\n\
-          window over 8 MiB, as from `zstd --long`, must fit in the limit for one value.",
+          frame's window may take up to half of `--memory`, which by default is the 128 MiB of `zstd --long`.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
     reads: Reads::All,
-    start: |start| decompress(start, Zstd::new(Limit::of(start))?),
+    start: |start| decompress(start, Zstd::new(start.value_bytes_max.saturating_mul(WINDOW_VALUES_MAX))?),
 };
 
 pub const GUNZIP: Entry = Entry {
@@ -39,7 +38,7 @@ trait Decoder: Send + 'static {
     /// Takes from `input` and fills `output`'s spare capacity. It stops at the end of a frame, and says if it did.
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault>;
 
-    /// What its window takes now, and the most that it may come to for one frame.
+    /// What its window takes now, and the most that its next step may add to that.
     fn sizes(&self) -> (usize, usize);
 
     /// What it takes besides.
@@ -57,35 +56,84 @@ trait Decoder: Send + 'static {
     }
 }
 
+/// What every ordinary level needs. It is asked for before a frame's header has been seen.
 const WINDOW_BYTES_USUAL_MAX: usize = 8 << 20;
+/// How many times the limit for one value a window may take, which makes half of the engine's memory.
+const WINDOW_VALUES_MAX: usize = 8;
+/// The most that the library takes.
+const WINDOW_LOG_MAX: u32 = if usize::BITS > 32 { 31 } else { 30 };
 
 struct Zstd {
     context: DCtx<'static>,
     /// What the context takes before it has a window.
     resting_bytes: usize,
-    limit: Limit,
+    window_bytes_max: usize,
+    /// The start of the frame, until it tells the window's size.
+    head: Vec<u8>,
+    window_bytes: Option<usize>,
+    /// That of a large window, until the frame's first output shows that it has been made.
+    unmade_bytes: usize,
+}
+
+/// The window that a frame needs, once enough of its start is there. Anything else needs none.
+fn window_bytes(head: &[u8]) -> Option<u64> {
+    const MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
+    const IS_SINGLE_SEGMENT: u8 = 1 << 5;
+    if !MAGIC.iter().zip(head).all(|(expected, found)| expected == found) {
+        return Some(0);
+    }
+    let flags = *head.get(4)?;
+    if flags & IS_SINGLE_SEGMENT == 0 {
+        let (base, eighths) = head.get(5).map(|byte| (1 << (10 + (byte >> 3)), u64::from(byte & 7)))?;
+        return Some(base + base / 8 * eighths);
+    }
+    // The window is then the whole content, whose size follows the dictionary's number.
+    let size = head.get(5 + [0, 1, 2, 4][usize::from(flags & 3)]..)?.get(..1 << (flags >> 6))?;
+    Some(size.iter().rfold(0, |size, &byte| size << 8 | u64::from(byte)))
 }
 
 impl Zstd {
-    fn new(limit: Limit) -> Result<Self, Fault> {
-        // From what every ordinary level needs, to the most that the library takes.
-        let window_log = limit.0.clamp(WINDOW_BYTES_USUAL_MAX, 1 << 31).ilog2();
+    fn new(window_bytes_max: usize) -> Result<Self, Fault> {
         let mut context = DCtx::create();
         context
-            .set_parameter(DParameter::WindowLogMax(window_log))
+            .set_parameter(DParameter::WindowLogMax(WINDOW_LOG_MAX))
             .map_err(|code| Self::damaged(get_error_name(code)))?;
-        Ok(Self { resting_bytes: context.sizeof(), context, limit })
+        let window_bytes_max = window_bytes_max.clamp(WINDOW_BYTES_USUAL_MAX, 1 << WINDOW_LOG_MAX);
+        Ok(Self {
+            resting_bytes: context.sizeof(),
+            context,
+            window_bytes_max,
+            head: Vec::new(),
+            window_bytes: None,
+            unmade_bytes: 0,
+        })
+    }
+
+    /// Says whether decoding may go on in this step. A large window is made only in the next, whose memory is asked for.
+    fn learn_window(&mut self, input: &Bytes) -> Result<bool, Fault> {
+        const HEAD_BYTES_MAX: usize = 18;
+        self.head.extend(input.iter().take(HEAD_BYTES_MAX));
+        let Some(bytes) = window_bytes(&self.head) else { return Ok(true) };
+        if bytes > self.window_bytes_max as u64 {
+            return Err(Fault::OverLimit(format!(
+                "the Zstandard frame's window of {bytes} bytes passes the limit of {}: raise --memory to twice its size",
+                self.window_bytes_max
+            )));
+        }
+        self.window_bytes = Some(bytes as usize);
+        self.unmade_bytes = if bytes as usize > WINDOW_BYTES_USUAL_MAX { bytes as usize } else { 0 };
+        Ok(self.unmade_bytes == 0)
     }
 
     fn call(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
-        const WINDOW_TOO_LARGE: usize =
-            (ZSTD_ErrorCode::ZSTD_error_frameParameter_windowTooLarge as usize).wrapping_neg();
         let (mut source, written) = (InBuffer::around(input), output.len());
         let result = self.context.decompress_stream(&mut OutBuffer::around_pos(output, written), &mut source);
         input.advance(source.pos());
+        if !output.is_empty() {
+            self.unmade_bytes = 0;
+        }
         match result {
             Ok(bytes_wanted) => Ok(bytes_wanted == 0),
-            Err(WINDOW_TOO_LARGE) => Err(self.limit.passed_by("the Zstandard frame's window")),
             Err(code) => Err(Self::damaged(get_error_name(code))),
         }
     }
@@ -95,7 +143,8 @@ impl Decoder for Zstd {
     const FORMAT: &str = "Zstandard";
 
     fn sizes(&self) -> (usize, usize) {
-        (self.context.sizeof().saturating_sub(self.resting_bytes), self.limit.0.max(WINDOW_BYTES_USUAL_MAX))
+        let now = self.context.sizeof().saturating_sub(self.resting_bytes);
+        (now, if self.window_bytes.is_none() { WINDOW_BYTES_USUAL_MAX } else { self.unmade_bytes.saturating_sub(now) })
     }
 
     fn fixed_bytes(&self) -> usize {
@@ -103,12 +152,15 @@ impl Decoder for Zstd {
     }
 
     fn rest(&mut self) -> Result<(), Fault> {
-        *self = Self::new(self.limit)?;
+        *self = Self::new(self.window_bytes_max)?;
         Ok(())
     }
 
     /// A call that fails doesn't say what it wrote. So each call either writes or reads, and no output is lost.
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
+        if self.window_bytes.is_none() && !self.learn_window(input)? {
+            return Ok(false);
+        }
         while !self.call(&mut Bytes::new(), output)? {
             if output.len() == output.capacity() || input.is_empty() {
                 return Ok(false);
@@ -117,6 +169,7 @@ impl Decoder for Zstd {
                 break;
             }
         }
+        (self.head, self.window_bytes) = (Vec::new(), None);
         Ok(true)
     }
 }
@@ -132,7 +185,7 @@ impl Decoder for Gzip {
 
     fn sizes(&self) -> (usize, usize) {
         const MEMBER_BYTES: usize = 48 << 10;
-        (self.0.as_ref().map_or(0, |_| MEMBER_BYTES), MEMBER_BYTES)
+        if self.0.is_some() { (MEMBER_BYTES, 0) } else { (0, MEMBER_BYTES) }
     }
 
     fn decode(&mut self, input: &mut Bytes, output: &mut Vec<u8>) -> Result<bool, Fault> {
@@ -210,7 +263,7 @@ impl<D: Decoder> Stage for Decompressor<D> {
                 Place::Start | Place::AfterFrame => {
                     Memory { sheddable: now, growth: if input_bytes > 0 { most } else { 0 }, ..Memory::default() }
                 }
-                Place::InFrame | Place::InFrameWithOutput => Memory::held(now),
+                Place::InFrame | Place::InFrameWithOutput => Memory { growth: most, ..Memory::held(now) },
             }
     }
 

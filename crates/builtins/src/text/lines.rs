@@ -40,7 +40,7 @@ pub const UNLINES: Entry = Entry {
 };
 
 /// `convert` is given each line and its number, counted from 1, and appends what the line becomes.
-pub fn per_line<Convert>(start: &Start<'_>, convert: Convert) -> Started
+fn per_line<Convert>(start: &Start<'_>, convert: Convert) -> Started
 where
     Convert: FnMut(&[u8], u64, &mut Vec<u8>) -> Result<(), Fault> + Send + 'static,
 {

@@ -120,7 +120,12 @@ fn a_window_larger_than_the_limit_is_refused() {
     let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
     encoder.window_log(27).unwrap();
     std::io::Write::write_all(&mut encoder, b"small").unwrap();
-    builtin("unzstd", [&Stream::of_bytes(encoder.finish().unwrap())], BYTES).is_over_limit("window");
+    let frame = encoder.finish().unwrap();
+    let twice = builtin("unzstd", [&Stream::of_bytes([&frame[..], &frame].concat())], BYTES);
+    for seed in 0..20 {
+        assert_eq!(twice.run_roughly(&mut Rng::with_seed(seed)).unwrap().0.bytes(), b"smallsmall");
+    }
+    twice.limit((16 << 20) - 1).is_over_limit("window");
 }
 
 fn event() -> Shape {
@@ -159,12 +164,103 @@ fn bad_json_names_its_line() {
         parse(inexact.as_bytes(), INTS).fails_with("expected a whole number");
     }
     parse(b"\x1F\x8B\x08", INTS).fails_with("gunzip");
-    parse(b"1 2", INTS).fails_with("trailing characters");
+    parse(b"1 2x", INTS).fails_with("line 1, column 4: trailing characters");
     parse(b"{}", event()).fails_with("`by_id` is missing");
-    parse(b"{\n}", event()).fails_with("whole on one line");
+    parse(b"{\n\"x\": [1,\n2], \"name\": 7}", event()).fails_with("line 3, column 13: invalid type: integer");
+    parse(b"\n {\"x\": [1,\n", event()).fails_with("line 2, column 2: the input ends inside");
+    parse(b"{\"x\": \"cut\n{}", event()).fails_with("line 1, column 10: the line ends inside a string");
+    for torn in ["[1, 2", "[1 2]", "[1,]", "1,2", "]"] {
+        parse(torn.as_bytes(), INTS).fails_with("line 1");
+    }
     parse(b"{\"tags\": 1}", event()).fails_with("expected a list");
     parse(b"\xFF\xFE1\0", INTS).fails_with("UTF-16");
     parse(format!("{{\"x\":{}", "[".repeat(100_000)).as_bytes(), event()).fails_with("line 1");
     parse(b"[1,1,1,1]", Shape::Stream(Type::List(Type::Int.into()))).limit(100).is_over_limit("line 1");
     builtin("to_json", [&Stream::of_items(STRINGS, [text(*b"\xFF")])], BYTES).fails_with("isn't UTF-8");
+}
+
+/// What it gives as JSON, which no cut or restart may change.
+#[track_caller]
+fn parsed(call: crate::harness::Call) -> String {
+    let items = call.run();
+    for seed in 0..50 {
+        assert_eq!(call.run_roughly(&mut Rng::with_seed(seed)).unwrap().0, items, "seed {seed}");
+    }
+    String::from_utf8(builtin("to_json", [&items], BYTES).run().bytes()).unwrap().replace('\n', " ")
+}
+
+#[test]
+fn json_is_read_in_any_layout_and_past_what_isnt_needed() {
+    let inner = Type::Option(Type::List(record_type([("é", Type::Int)]).into()).into());
+    let parse = |data: &[u8]| {
+        let shape = Shape::Stream(record_type([("in", inner.clone()), ("n", Type::Int)]));
+        parsed(builtin("parse_json", [&Stream::of_bytes(data)], shape).limit(1000))
+    };
+    let both = r#"{"in":null,"n":1} {"in":null,"n":2} "#;
+    for layout in [
+        "{\r\n  \"n\": 1\r\n}\r\n{\n\t\"n\"\n:\n2}",
+        r#"{"n":1}{"n":2}"#,
+        "[\n  {\"n\": 1},\n  {\"n\": 2}\n]\n[]\n",
+        "\u{FEFF}[{\"n\":1}]\u{FEFF}[{\"n\":2}]",
+        "\x1E{\"n\":1}\n\x1E{\"n\":2}\n",
+    ] {
+        assert_eq!(parse(layout.as_bytes()), both, "{layout}");
+    }
+    let large = format!("\"{}\\\"}}\"", "x".repeat(5000));
+    let deep = "[{\"n\":".repeat(500) + "0" + &"}]".repeat(500);
+    for unwanted in [&b"NaN"[..], b"-Infinity", b"\"\xFF\\ud83d\t\"", large.as_bytes(), deep.as_bytes()] {
+        let data =
+            [br#"{"\ud83d":"#, unwanted, br#","in":[{"n":"#, unwanted, br#","\u00e9":3}],"n":1}"#, b"\n"].concat();
+        assert_eq!(parse(&data), r#"{"in":[{"é":3}],"n":1} "#);
+    }
+    assert_eq!(parsed(builtin("parse_json", [&Stream::of_bytes("1 2[3]4")], INTS)), "1 2 3 4 ");
+    let lists = Shape::Stream(Type::List(Type::Int.into()));
+    assert_eq!(parsed(builtin("parse_json", [&Stream::of_bytes("[1,\n2][]")], lists)), "[1,2] [] ");
+}
+
+#[test]
+fn json_carries_on_from_a_state_that_holds_the_start_of_a_line() {
+    use offshoot_treatment::{Fault, Input, Output};
+    // Nothing unread, and then `12` on line 7.
+    let mut parser =
+        builtin("parse_json", [&Stream::of_bytes("")], INTS).start(Some(b"\0\x0212\x07"), ".".as_ref()).unwrap();
+    let mut out = Output::new(100);
+    let result = parser.step(Input::Piece(offshoot_graph::Piece::Data("3\nx\n".into())), &mut out);
+    assert_eq!(Stream::new(INTS, out.pieces).items(), [int(123)]);
+    assert!(matches!(result, Err(Fault::Failed(message)) if message.contains("line 8")));
+}
+
+fn prices(data: &[u8]) -> crate::harness::Call {
+    let shape =
+        record_type([("name", Type::String), ("sold", Type::Bool), ("unit price", Type::Option(Type::Float.into()))]);
+    builtin("parse_csv", [&Stream::of_bytes(data)], Shape::Stream(shape)).arg(text(""))
+}
+
+#[test]
+fn csv_is_read_as_spreadsheets_save_it() {
+    let expected =
+        r#"{"name":"Zoë, \"Z\";\nJr","sold":true,"unit price":1.5} {"name":" b","sold":false,"unit price":null} "#;
+    for saved in [
+        "\u{FEFF}\"name\",sold,other, unit price\r\n\"Zoë, \"\"Z\"\";\nJr\",TRUE,x,1.5\r\n,,,\r\n b,False\r\n",
+        "\nunit price;\"a,b,c,d\";sold;name\r1,5;;true;\"Zoë, \"\"Z\"\";\nJr\"\r\r;; false ; b;;",
+        "sep=|\r\nname|sold|unit price\r\n\"Zoë, \"\"Z\"\";\nJr\"|true|15e-1\n b|false|\n",
+        "name\tsold\tunit price\n\"Zoë, \"\"Z\"\";\nJr\"\ttrue\t1.5\n\" b\"\tfalse\t\"\"",
+    ] {
+        assert_eq!(parsed(prices(saved.as_bytes())), expected, "{saved}");
+    }
+    assert_eq!(parsed(prices(b"")) + &parsed(prices(b"name,sold")), "");
+    let rows = builtin("parse_csv", [&Stream::of_bytes("a,b c\n1")], Shape::Stream(Type::List(Type::String.into())));
+    assert_eq!(parsed(rows.arg(text(" "))), r#"["a,b","c"] ["1"] "#);
+}
+
+#[test]
+fn bad_csv_names_its_row() {
+    prices(b"name,Sold\n").fails_with("row 1: no column is named `sold`. The names are `name, Sold`");
+    prices(b"name,sold,name\n").fails_with("two columns");
+    prices(b"name,sold\na,true\nb,maybe\n").fails_with("row 3: `sold` is `maybe`");
+    prices(b"name,sold,unit price\na,true,\"1,500\"\n").fails_with("isn't a number");
+    prices(b"name,sold\na,true,b\n").fails_with("3 cells");
+    prices(b"name,sold\n\"a,true\nb,true\n").fails_with("row 2: a quote is never closed");
+    prices(b"\xFF\xFEn\0").fails_with("UTF-16");
+    prices(format!("name,sold\n\"{}", "a".repeat(200)).as_bytes()).limit(100).is_over_limit("row 2");
 }

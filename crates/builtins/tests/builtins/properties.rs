@@ -157,6 +157,7 @@ fn calls(random: &mut Rng) -> Vec<Call> {
         builtin("text", [&data], Shape::Block(Type::String)),
         builtin("bytes", [], BYTES).arg(text(data.bytes())),
         builtin("parse_json", [&builtin("to_json", [&ints], BYTES).run()], INTS),
+        builtin("parse_csv", [&data], Shape::Stream(Type::List(Type::String.into()))).arg(text("")),
         builtin("chunks", [&data], FILES).arg(size.clone()),
         builtin("chunks_at", [&data], FILES).arg(size.clone()).arg(text(&"\naab"[random.usize(..4)..])),
         builtin("content_chunks", [&data], FILES).arg(size.clone()),
@@ -233,12 +234,15 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
     let ints = Stream::of_items(INTS, (0..random.u32(1..90_000)).map(|_| int(random.i64(0..30_000))));
     let json = builtin("to_json", [&ints], BYTES).run();
     let strings = Stream::of_items(STRINGS, (0..200).map(|_| text([b'a', random.u8(..130)])));
+    let numbers = Stream::of_bytes([b"n\n", &json.bytes()[..json.bytes().len().min(5000)]].concat());
     let packed = |name| builtin(name, [&json], BYTES).arg(int(1)).run();
     let share = |variable| binary(Const(int(7)), Remainder, Var(variable));
     vec![
         builtin("gunzip", [&damaged(&packed("gzip"), random)], BYTES),
         builtin("unzstd", [&damaged(&packed("zstd"), random)], BYTES),
         builtin("untar", [&damaged(&builtin("tar", [&some_files(random)], BYTES).run(), random)], FILES),
+        builtin("parse_csv", [&damaged(&numbers, random)], Shape::Stream(record_type([("n", Type::Int)])))
+            .arg(text("")),
         builtin("parse_json", [&damaged(&json, random)], INTS),
         builtin("_content", [&Stream::of_files(&[(FileHeader::link("a", "b"), Vec::new())])], BYTES),
         builtin("under", [&some_files(random)], FILES).arg(text("a".repeat(4095))),

@@ -1,0 +1,218 @@
+//! Reads CSV as spreadsheets save it.
+
+mod cells;
+
+use crate::Entry;
+use crate::support::{Limit, Stage, batch_for, drive, emit, emit_and_fail, item_type, state};
+use bytes::{Buf, Bytes};
+use cells::Columns;
+use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
+use serde::{Deserialize, Serialize};
+
+pub const PARSE_CSV: Entry = Entry {
+    signature: "parse_csv<T>(data: Stream<Byte>, separator: String = \"\") -> Stream<T>",
+    doc: "One item for each row, as in `parse_csv<{ name: String, \"unit price\": Option<Float> }>()`. If `T` is a record, the\n\
+          first row names the columns, and those that `T` lacks are ignored. A field is a `String`, `Int`, `Byte`, `Float`,\n\
+          `Bool` or `Duration` in seconds, or an `Option` of one, which is `none` if its cell is empty or its column absent.\n\
+          `parse_csv<List<String>>()` gives every row as it is.\n\
+          \n\
+          The separator is the one byte that is given, or that a first line such as `sep=;` names, or else whichever of `,`,\n\
+          `;` and tab the first row has most of outside quotes. Quoted cells may hold separators, line ends and `\"\"`. Any kind\n\
+          of line end and a byte order mark are accepted, rows whose cells are all empty are left out, and a short row ends in\n\
+          empty cells. Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
+          case. With `;` between cells, `1,5` is a `Float`. Anything else fails the run, and the message gives the row.",
+    cost: Cost::Heavy,
+    fails: Fails::OnInput,
+    takes: Takes::Declared,
+    reads: Reads::All,
+    start: |start| {
+        let separator = match start.args[0].as_bytes()[..] {
+            [] => None,
+            [byte] if !b"\"\r\n".contains(&byte) => Some(byte),
+            _ => return Err(Fault::Failed("the separator must be one byte, and no quote or line end".into())),
+        };
+        let (columns, progress) =
+            (Columns::of(item_type(start.output))?, Progress { separator, ..Progress::default() });
+        drive(
+            start,
+            Parser { columns, limit: Limit::of(start), progress, raw: Vec::new(), row: None, is_quoted: false },
+        )
+    },
+};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Progress {
+    separator: Option<u8>,
+    /// Whether the first line has been looked at.
+    has_begun: bool,
+    rows: u64,
+    /// For each field its column, and how many there are, once the first row has named them.
+    header: Option<(Vec<Option<usize>>, usize)>,
+}
+
+struct Parser {
+    columns: Columns,
+    limit: Limit,
+    progress: Progress,
+    /// The input since the last row, from which a saved state reads on.
+    raw: Vec<u8>,
+    /// `None` until `raw` has been given to it.
+    row: Option<Row>,
+    /// Whether the first line so far ends inside quotes.
+    is_quoted: bool,
+}
+
+struct Row {
+    reader: Box<Reader>,
+    /// Its cells end to end, and where each ends, with how much of each is filled.
+    text: (Vec<u8>, usize),
+    ends: (Vec<usize>, usize),
+}
+
+impl Row {
+    fn new(separator: u8) -> Self {
+        let mut reader = Box::new(ReaderBuilder::new().delimiter(separator).build());
+        // The library drops a byte order mark from its first input, if that happens to hold all of one.
+        reader.read_record(b"\n", &mut [0], &mut [0]);
+        Self { reader, text: (vec![0; 256], 0), ends: (vec![0; 16], 0) }
+    }
+
+    /// Takes from `data`, which isn't empty, and says whether the row has ended.
+    fn read(&mut self, data: &mut &[u8]) -> bool {
+        let ((text, length), (ends, count)) = (&mut self.text, &mut self.ends);
+        let (result, read, written, ended) = self.reader.read_record(data, &mut text[*length..], &mut ends[*count..]);
+        (*data, *length, *count) = (&data[read..], *length + written, *count + ended);
+        match result {
+            ReadRecordResult::OutputFull => text.resize(2 * text.len(), 0),
+            ReadRecordResult::OutputEndsFull => ends.resize(2 * ends.len(), 0),
+            _ => {}
+        }
+        result == ReadRecordResult::Record
+    }
+
+    fn take_cells(&mut self) -> Vec<&[u8]> {
+        let (ends, mut start) = (&self.ends.0[..std::mem::take(&mut self.ends.1)], 0);
+        self.text.1 = 0;
+        ends.iter().map(|&end| &self.text.0[std::mem::replace(&mut start, end)..end]).collect()
+    }
+}
+
+/// The one that is most common outside quotes.
+fn likely_separator(line: &[u8]) -> u8 {
+    let count =
+        |separator: &u8| line.split(|&byte| byte == b'"').step_by(2).flatten().filter(|it| *it == separator).count();
+    b"\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
+}
+
+impl Parser {
+    fn take(&mut self, data: &mut &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
+        if !self.progress.has_begun {
+            return self.take_first_line(data, batch);
+        }
+        let Some(row) = &mut self.row else { return self.read_raw(batch) };
+        let before = *data;
+        let has_ended = row.read(data);
+        let taken = &before[..before.len() - data.len()];
+        let blank = taken.iter().take_while(|byte| self.raw.is_empty() && b"\r\n".contains(byte)).count();
+        self.raw.extend_from_slice(&taken[blank..]);
+        let bytes = self.raw.len() + row.ends.1 * size_of::<usize>();
+        self.limit
+            .check(bytes, format_args!("row {} of the CSV, where a quote may be left open,", self.progress.rows + 1))?;
+        if !has_ended {
+            return Ok(());
+        }
+        self.raw.clear();
+        self.progress.rows += 1;
+        let (cells, Progress { separator, rows, header, .. }) = (row.take_cells(), &mut self.progress);
+        let result = self.columns.take_row(&cells, header, *separator == Some(b';'), batch);
+        result.map_err(|reason| Fault::Failed(format!("bad CSV in row {rows}: {reason}")))
+    }
+
+    fn take_first_line(&mut self, data: &mut &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
+        const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
+        let byte = data.get_u8();
+        self.raw.push(byte);
+        self.is_quoted ^= byte == b'"';
+        match &self.raw[..] {
+            b"\xFF\xFE" | b"\xFE\xFF" => return Err(Fault::Failed("the CSV is UTF-16: save it as UTF-8".into())),
+            b"\x1F\x8B" => return Err(Fault::Failed("the CSV is gzipped: put `gunzip()` before `parse_csv`".into())),
+            b"PK\x03\x04" => {
+                return Err(Fault::Failed("this is a workbook or a zip file: save the sheet as CSV".into()));
+            }
+            BYTE_ORDER_MARK | b"\r" | b"\n" => self.raw.clear(),
+            &[b's', b'e', b'p', b'=', separator, b'\r' | b'\n'] if separator != b'"' => {
+                self.progress.separator.get_or_insert(separator);
+                (self.progress.has_begun, self.raw) = (true, Vec::new());
+            }
+            [.., b'\r' | b'\n'] if !self.is_quoted => return self.read_raw(batch),
+            _ => {}
+        }
+        self.limit.check(self.raw.len(), "row 1 of the CSV, where a quote may be left open,")
+    }
+
+    fn read_raw(&mut self, batch: &mut Vec<u8>) -> Result<(), Fault> {
+        let separator = *self.progress.separator.get_or_insert_with(|| likely_separator(&self.raw));
+        (self.progress.has_begun, self.row) = (true, Some(Row::new(separator)));
+        let raw = std::mem::take(&mut self.raw);
+        self.take_all(&raw, batch)
+    }
+
+    fn take_all(&mut self, mut data: &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
+        while !data.is_empty() {
+            self.take(&mut data, batch)?;
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, batch: &mut Vec<u8>) -> Result<(), Fault> {
+        if self.row.is_none() {
+            self.read_raw(batch)?;
+        }
+        self.take_all(b"\n", batch)?;
+        match self.raw.is_empty() {
+            true => Ok(()),
+            false => Err(Fault::Failed(format!("bad CSV in row {}: a quote is never closed", self.progress.rows + 1))),
+        }
+    }
+}
+
+impl Stage for Parser {
+    type State = (Progress, Bytes, bool);
+
+    fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let ((mut batch, enough), mut rest) = (batch_for(data, out), &data[..]);
+        while !rest.is_empty() && batch.len() < enough {
+            if let Err(fault) = self.take(&mut rest, &mut batch) {
+                return emit_and_fail(batch, out, fault);
+            }
+        }
+        data.advance(data.len() - rest.len());
+        emit(batch, out);
+        Ok(())
+    }
+
+    fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
+        let mut batch = Vec::new();
+        let result = self.end(&mut batch);
+        emit(batch, out);
+        result
+    }
+
+    fn memory(&self, input_bytes: usize) -> Memory {
+        let row = self.row.as_ref().map_or(0, |row| row.text.0.len() + size_of_val(&row.ends.0[..]));
+        Memory { held: self.raw.capacity() + row, working: 2 * (row + input_bytes), ..Memory::default() }
+    }
+
+    fn save(&self) -> Option<Self::State> {
+        Some((self.progress.clone(), state::small(&self.raw)?, self.is_quoted))
+    }
+
+    fn restore(&mut self, (progress, raw, is_quoted): Self::State) {
+        (self.progress, self.raw, self.is_quoted) = (progress, raw.into(), is_quoted);
+    }
+
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        self.progress.rows < 1 << 62 && self.progress.header.as_ref().is_none_or(|(places, _)| self.columns.fit(places))
+    }
+}
