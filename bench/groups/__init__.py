@@ -5,6 +5,7 @@ from groups import (
     data,
     examples,
     features,
+    frames,
     latency,
     link_examples,
     link_jobs,
@@ -28,6 +29,7 @@ GROUPS = {
     "recovery": recovery.ROWS + moves.ROWS,
     "builtins": builtins.ROWS,
     "features": features.ROWS,
+    "frames": frames.ROWS,
     "tools": tools.ROWS,
     "examples": examples.ROWS,
 }
