@@ -77,6 +77,7 @@ fn from_text(text: &str, ty: &Type) -> Result<Value, String> {
             .map(|x| Value::Float(x + 0.0))
             .ok_or_else(|| format!("`{text}` is not a number")),
         Type::Duration => parse_duration(text).map(Value::Duration),
+        Type::Option(item) if **item == Type::Secret && text.is_empty() => Ok(Value::List([].into())),
         Type::Option(item) => Ok(Value::List([from_text(text, item)?].into())),
         Type::List(item) if !is_json('[') => {
             parts().map(|part| from_text(part, item)).collect::<Result<_, _>>().map(Value::List)

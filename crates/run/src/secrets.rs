@@ -18,8 +18,11 @@ pub type Sent = BTreeMap<String, String>;
 
 /// Each secret parameter's name and place.
 fn places<'a>(program: &'a Program, arguments: &'a [Value]) -> impl Iterator<Item = (&'a str, &'a Value)> {
-    let secrets = program.parameters.iter().zip(arguments).filter(|(parameter, _)| parameter.ty == Type::Secret);
-    secrets.map(|(parameter, place)| (&*parameter.name, place))
+    program.parameters.iter().zip(arguments).filter_map(|(parameter, value)| match &parameter.ty {
+        Type::Secret => Some((&*parameter.name, value)),
+        Type::Option(item) if **item == Type::Secret => Some((&*parameter.name, value.as_slice().first()?)),
+        _ => None,
+    })
 }
 
 fn wrong(name: &str, why: impl std::fmt::Display) -> Error {

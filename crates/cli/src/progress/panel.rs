@@ -139,7 +139,7 @@ fn own_parts(report: &EngineReport) -> impl Iterator<Item = &Part> {
 fn activity(report: &EngineReport, subgraph: Option<&str>) -> String {
     let rank = |part: &&Part| match part.wait {
         Wait::Nothing => 0,
-        Wait::Disk | Wait::Memory => 1,
+        Wait::Disk | Wait::Memory | Wait::Retry => 1,
         Wait::Engine(_) => 2,
         Wait::Credit => 3,
         Wait::Input | Wait::Command(_) => 4,

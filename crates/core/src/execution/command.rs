@@ -20,6 +20,10 @@ use offshoot_treatment::Fault;
 
 const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
 
+/// The pause before the first retry. Each later one is twice as long, up to the most.
+const RETRY_PAUSE_MIN: Time = Time::from_millis(500);
+const RETRY_PAUSE_MAX: Time = Time::from_secs(60);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Feed {
     Ready,
@@ -59,6 +63,8 @@ pub(crate) struct CommandRun {
     /// Whether it is killed when its readers stop.
     stoppable: bool,
     retries: i64,
+    /// When it may start, if it is a retry. It gets ready meanwhile.
+    paused_until: Option<Time>,
     on_failure: OnFailure,
     /// The names of its steps, if it has any, and the statuses of those that have been accepted.
     steps: Vec<String>,
@@ -83,6 +89,10 @@ impl CommandRun {
         matches!(self.stage, Stage::Started | Stage::Exited)
     }
 
+    pub(super) fn is_paused(&self, now: Time) -> bool {
+        self.paused_until.is_some_and(|until| now < until)
+    }
+
     pub(super) fn has_exited(&self) -> bool {
         matches!(self.stage, Stage::Exited)
     }
@@ -94,6 +104,11 @@ impl CommandRun {
     fn is_spawned(&self) -> bool {
         !matches!(self.stage, Stage::AwaitingSecrets(_))
     }
+}
+
+fn retry_pause(failures: i64) -> Option<Time> {
+    let doublings = u32::try_from(failures - 1).ok()?;
+    Some(RETRY_PAUSE_MIN.saturating_mul(2_u32.saturating_pow(doublings)).min(RETRY_PAUSE_MAX))
 }
 
 fn secret_values<'a>(command: &'a Command, spec: &'a mut CommandSpec) -> impl Iterator<Item = &'a mut Bytes> {
@@ -126,7 +141,10 @@ impl Execution {
         let retries = spec.retries;
         self.nodes[id].failures = self.failures_at_owner(id).unwrap_or(self.nodes[id].failures);
         spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
-        spec.held = spec.once || spec.live || !self.has_turn(id);
+        let paused_until =
+            retry_pause(self.nodes[id].failures).filter(|_| spec.errand.is_none()).map(|it| self.now + it);
+        paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
+        spec.held = spec.once || spec.live || paused_until.is_some() || !self.has_turn(id);
         spec.shared_tree = self.shared_tree(id);
         spec.reports_exit = self.is_in_lane(id);
         if let Some(errand) = &mut spec.errand {
@@ -148,6 +166,7 @@ impl Execution {
             reading: [false; 3],
             stoppable: spec.check.is_none() && !status_read && spec.read.contains(&true),
             retries,
+            paused_until,
             on_failure: command.on_failure,
             steps: command.steps.clone(),
             statuses: Vec::new(),
@@ -184,7 +203,8 @@ impl Execution {
     fn start_if_due(&mut self, id: NodeId) {
         let State::Command(run) = &self.nodes[id].state else { return };
         let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
-        if matches!(run.stage, Stage::AwaitingInput) && (has_input || run.piped.is_empty()) && self.await_turn(id) {
+        let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
+        if is_ready && (has_input || run.piped.is_empty()) && self.await_turn(id) {
             if self.nodes[id].step().contents.has(Contents::ONCE) { self.claim(id) } else { self.let_start(id) }
         }
     }

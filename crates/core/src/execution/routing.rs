@@ -27,6 +27,10 @@ impl Execution {
         }
     }
 
+    pub(super) fn set_alarm(&mut self, due: Time, node: super::NodeId) {
+        self.alarms.insert(self.alarms.partition_point(|(other, _)| *other <= due), (due, node));
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         let alarms = [&self.alarms, &self.held_gates].map(|alarms| alarms.front().map(|it| it.0));
         let others = [self.streams.poll_timeout(), self.flush.poll_timeout(), self.copies_due.front().map(|it| it.0)];

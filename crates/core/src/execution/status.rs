@@ -15,9 +15,9 @@ const PARTS_MAX: usize = 1000;
 const HELD_GATE_PATIENCE: Time = Time::from_secs(5);
 
 impl Execution {
-    /// Whether a command is running that waits for neither input nor a reader.
+    /// Whether a command is running that waits for neither input nor a reader. One that pauses will go on by itself.
     pub(super) fn has_working_command(&self) -> bool {
-        self.commands.values().any(|&id| self.wait_of(id) == Some(Wait::Nothing))
+        self.commands.values().any(|&id| matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
     }
 
     pub(super) fn parts(&self) -> Vec<Part> {
@@ -90,6 +90,7 @@ impl Execution {
                 }
             },
             State::Waiting | State::Command(_) if self.is_queued_command(id) => Wait::Turn,
+            State::Command(run) if run.is_paused(self.now) => Wait::Retry,
             State::Waiting if node.step().duty == Duty::Gate => Wait::Command(self.holder_of_gate(id)?),
             _ if self.waiters.contains(id) => Wait::Memory,
             State::Builtin(run) if let Some(wait) = run.job_wait() => wait,

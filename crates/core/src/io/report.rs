@@ -221,4 +221,6 @@ pub enum Wait {
     Turn,
     /// Its turn at the engine's memory.
     Memory,
+    /// It is a command that has failed, and pauses before its next attempt.
+    Retry,
 }

@@ -118,7 +118,7 @@ options! {
     Pipes pipes: Pipes, keyed: true,
         "More byte streams, as named pipes in the folder."
     Env env: Variables, keyed: true,
-        "Added to the environment, as text. A value in the record may be a `Secret`."
+        "Added to the environment, as text. A value in the record may be a `Secret`, or an `Option<Secret>`."
     Keep keep: Globs, keyed: true,
         "The files that come out as `files`, sorted by path. Each glob must match something, unless the command fails."
     Check check: Statuses, keyed: true,
@@ -126,7 +126,8 @@ options! {
     Timeout timeout: Duration, keyed: false,
         "How long it may run. Time blocked on input or output doesn't count."
     Retries retries: Count, keyed: false,
-        "Further attempts after a timeout, or a status that isn't accepted."
+        "Further attempts after a timeout, or a status that isn't accepted. The first comes after half a second, and \
+         each later one after twice as long, up to a minute."
     Repeatable repeatable: Flag, keyed: false,
         "`true` says that it gives the same bytes every time, so sinks needn't wait for its end to acknowledge."
     Once once: Flag, keyed: false, not_with(Retries, "never runs twice"),

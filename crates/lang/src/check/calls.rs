@@ -81,6 +81,14 @@ impl Checker<'_> {
             Some(place) => (Callee::Treatment(place), self.declarations.definitions[place].signature.clone()?),
             None => self.built_in(&call.name, &arguments)?,
         };
+        if let Callee::Treatment(treatment) = callee
+            && self.context.pure.is_some()
+            && piped.place.is_none()
+            && signature.may_be_plain()
+        {
+            let checked = self.check_call(call, callee, &signature, arguments)?;
+            return self.write_out(treatment, checked, call.span);
+        }
         if !matches!(callee, Callee::Function(_)) {
             self.require_graph(call)?;
         }
@@ -104,7 +112,7 @@ impl Checker<'_> {
         let Some(what) = self.context.pure else { return Some(()) };
         let error =
             Diagnostic::at(call.name.span, format!("`{}` is a treatment, which {what} can't call", call.name.text));
-        self.fail(error.help("only operators and plain functions work here; `each` runs treatments for every item"))
+        self.fail(error.help("only operators, plain functions and your own treatments over values work here; `each` runs any treatment for every item"))
     }
 
     fn built_in(&mut self, name: &ast::Name, arguments: &[Given]) -> Option<(Callee, Rc<Signature>)> {

@@ -8,7 +8,7 @@ use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{CommandOption, Expr, OptionKind, OptionRow, Value};
+use offshoot_graph::{BinaryOp, CommandOption, Expr, Function, OptionKind, OptionRow, Value};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -139,8 +139,22 @@ impl Checker<'_> {
         let Ty::Record(fields) = record.ty() else {
             return self.fail(self.mismatch(span, "a record, `{ NAME: value }`, or a `Map<String, String>`", &record));
         };
-        secrets.extend(fields.iter().filter(|(_, ty)| *ty == Ty::Secret).map(|(name, _)| name.to_string()));
-        all(fields.iter().map(|(name, ty)| self.variable(name, ty, &record, span))).map(Expr::List)
+        secrets.extend(fields.iter().filter(|(_, ty)| ty.is_secret()).map(|(name, _)| name.to_string()));
+        let (mut sure, mut optional) = (Vec::new(), Vec::new());
+        let values = all(fields.iter().map(|(name, ty)| self.variable(name, ty, &record, span)))?;
+        for ((name, ty), value) in fields.iter().zip(values) {
+            let pair = |value| Expr::List(vec![Expr::Const(Value::string(&**name)), value]);
+            if let Ty::Option(_) = ty {
+                let given = Expr::List(vec![pair(Expr::Call(Function::Unwrap, vec![value.clone()]))]);
+                let is_given = Expr::Call(Function::IsSome, vec![value]);
+                optional.push(Expr::If(is_given.into(), given.into(), Expr::List(Vec::new()).into()));
+            } else {
+                sure.push(pair(value));
+            }
+        }
+        Some(
+            optional.into_iter().fold(Expr::List(sure), |all, one| Expr::Binary(BinaryOp::Add, all.into(), one.into())),
+        )
     }
 
     fn variable(&mut self, name: &str, ty: &Ty, record: &Operand, span: Span) -> Option<Expr> {
@@ -148,11 +162,10 @@ impl Checker<'_> {
             return self.fail(Diagnostic::at(span, format!("{name:?} can't be the name of an environment variable")));
         }
         let value = part_named(record.clone(), name)?.split().0.pop()?;
-        let value = match ty {
-            Ty::String | Ty::Secret => value,
-            _ => self.require_printable(ty, span).map(|()| Expr::Interpolate(vec![value]))?,
-        };
-        Some(Expr::List(vec![Expr::Const(Value::string(name)), value]))
+        if *ty == Ty::String || ty.is_secret() {
+            return Some(value);
+        }
+        self.require_printable(ty, span).map(|()| Expr::Interpolate(vec![value]))
     }
 
     /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it.

@@ -14,6 +14,7 @@ mod each;
 mod expressions;
 mod failures;
 mod inference;
+mod inlining;
 mod lambdas;
 mod linking;
 mod locations;
@@ -80,6 +81,8 @@ struct Checker<'a> {
     searches: Vec<(GraphId, Span)>,
     /// The variables that pools are known by.
     pools: std::collections::HashSet<crate::emit::Symbol>,
+    /// The treatments that are being written out in a lambda, outermost first.
+    written_out: Vec<usize>,
     /// See [`WORK_MAX`].
     work: usize,
 }
@@ -108,6 +111,7 @@ pub fn check(
         named_blocks: Vec::new(),
         searches: Vec::new(),
         pools: Default::default(),
+        written_out: Vec::new(),
         work: 0,
     };
     checker.declare(files);

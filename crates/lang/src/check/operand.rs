@@ -153,11 +153,11 @@ impl Checker<'_> {
                 Operand::Value(wanted.clone(), convert(expr, &ty, wanted)?)
             }
             (Operand::Parcel(parcel), Ty::File) if parcel.ty == Ty::File => {
-                Operand::File([parcel.value.clone(), self.files_of(&parcel)?].into())
+                Operand::File([parcel.value.clone(), self.files_of(&parcel).unwrap_or(Operand::Nothing)].into())
             }
             (Operand::Parcel(parcel), Ty::Stream(item)) if **item == Ty::File => self.files_of(&parcel)?,
-            (Operand::File(parts), _) if matches!(parts[1], Operand::Nothing) => return None,
             (file @ Operand::File(_), Ty::File) => file,
+            (Operand::File(parts), _) if matches!(parts[1], Operand::Nothing) => return None,
             (Operand::File(parts), Ty::Stream(item)) if **item == Ty::File => match *parts {
                 [_, whole @ Operand::Stream(Ty::File, _)] => whole,
                 [header, body] => self.helper(Hidden::Refile.name(), header.split().0, body.split().1, Ty::File),

@@ -54,7 +54,7 @@ impl Checker<'_> {
     /// The files of a part that is one file, or a list or an option of them.
     pub fn files_of(&mut self, parcel: &Parcel) -> Option<Operand> {
         let number = |number| Expr::Const(Value::Int(number));
-        let (wire, value) = (parcel.files.symbol()?, parcel.expr());
+        let (wire, value) = (parcel.files.symbol().filter(|_| self.context.pure.is_none())?, parcel.expr());
         let number_of = |file| part_named(Operand::Value(Ty::file_header(), file), NUMBER_FIELD)?.split().0.pop();
         let (first, count) = match &parcel.ty {
             Ty::File => (number_of(value)?, number(1)),
@@ -84,7 +84,7 @@ impl Checker<'_> {
             ("is_none", Ty::Option(_)) => call(Ty::Bool, Function::IsNone),
             // A missing file must fail even if only its `data` is read, so it is then picked by its number.
             ("unwrap", Ty::Option(item)) => parcel.part(item, call(item.seen(), Function::Unwrap), false),
-            ("items", Ty::List(_)) if self.context.pure.is_none() => self.files_of(parcel)?,
+            ("items", Ty::List(_)) => self.files_of(parcel)?,
             _ => return None,
         })
     }

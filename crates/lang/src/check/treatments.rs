@@ -148,10 +148,11 @@ impl Checker<'_> {
                 let error = Diagnostic::at(parameter.name.span, "`main` takes only values, from the command line");
                 return self.fail(error.help("take a path, and `read` it"));
             }
-            if parameter.ty != Ty::Secret && parameter.ty.contains(|part| *part == Ty::Secret) {
+            if !parameter.ty.is_secret() && parameter.ty.contains(|part| *part == Ty::Secret) {
                 let error = Diagnostic::at(parameter.name.span, "each secret needs a parameter of its own");
-                return self
-                    .fail(error.help("its type must be `Secret`: one can't be optional, or in a list or a record"));
+                return self.fail(
+                    error.help("its type must be `Secret` or `Option<Secret>`: one can't be in a list or a record"),
+                );
             }
             let mut default = default.map_or(Some(None), |default| default.map(Some))?;
             let places = numbered(&variables);

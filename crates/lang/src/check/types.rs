@@ -134,6 +134,11 @@ impl Ty {
         })
     }
 
+    /// Whether it is one secret, which may be optional.
+    pub fn is_secret(&self) -> bool {
+        *self == Self::Secret || matches!(self, Self::Option(item) if **item == Self::Secret)
+    }
+
     /// Whether a stream can carry it.
     pub fn is_item(&self) -> bool {
         self.is_value() || self.holds_files()

@@ -69,6 +69,7 @@ fn part(Part { name, wait, bytes_in, bytes_out }: &Part) -> Value {
             "command".into()
         }
         Wait::Reader => "reader".into(),
+        Wait::Retry => "retry".into(),
         Wait::Turn => "turn".into(),
         Wait::Credit => "credit".into(),
         Wait::Memory => "memory".into(),

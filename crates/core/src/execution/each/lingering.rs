@@ -88,7 +88,7 @@ impl Execution {
             return false;
         }
         self.each(id).ended_until = Some(now + LAST_ITEMS_PATIENCE);
-        self.alarms.push_back((now + LAST_ITEMS_PATIENCE, id));
+        self.set_alarm(now + LAST_ITEMS_PATIENCE, id);
         let ends = self.each(id).ends.clone();
         self.nodes[id].outs.iter().zip(ends).for_each(|(&out, end)| self.streams.end_stream(out, end));
         self.release_pools(id);
