@@ -14,7 +14,7 @@ from harness.trial import Trial
 BATCH = 100
 WIDTH = 4
 LONG_AGO = 1_000_000_000
-SHELL = f"""cd "$0"; printf '%s\\\\n' *.png | sort -n | xargs -n {BATCH} -P {WIDTH} sh -c 'cat "$@" | sha256sum' sh"""
+SHELL = f"""cd "$0"; printf '%s\\n' *.png | sort -n | xargs -n {BATCH} -P {WIDTH} sh -c 'cat "$@" | sha256sum' sh"""
 
 
 def make_frames(folder: Path, count: int, size: int) -> Path:

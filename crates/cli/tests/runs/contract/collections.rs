@@ -81,3 +81,16 @@ fn the_size_of_a_local_file_counts_its_holes() {
     let body = r#"read_files("in/*") | sort_by(f => [f.size, to_int(f.path)]) | batches(10) | take(1) | each(b => items(b) | each(f => f.data)) | stdout()"#;
     assert_eq!(folder.start_body(body, "").succeeds().text(), "12345678910");
 }
+
+#[test]
+fn a_lambda_calls_treatments_over_values() {
+    let program = r#"
+        treatment twice<T>(one: T) -> List<T> { [one, one] }
+        treatment number(frame: File, plus: Int = 1) -> Block<Int> { let n = to_int(frame.path) + frame.size; n + plus }
+        treatment main() {
+            let n = range(3) | count()
+            let frames = bytes("abc") | chunks(2)
+            frames | map(f => twice(number(f)) + (f | number(n) | twice())) | to_json() | stdout()
+        }"#;
+    assert_eq!(Folder::new().run(program, "").text(), "[3,3,5,5]\n[3,3,5,5]\n");
+}

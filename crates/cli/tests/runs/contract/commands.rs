@@ -204,3 +204,14 @@ fn a_process_substitution_that_fails_saves_nothing_even_if_the_shell_has_exited(
     folder.start_body(body, "").succeeds();
     assert_eq!(folder.text("out"), "3 0");
 }
+
+#[test]
+fn each_retry_waits_twice_as_long_as_the_last() {
+    for place in ["", "on pool(size: 2)"] {
+        let folder = Folder::new();
+        let script = format!("date +%s.%N >> \"{0}\"; test $(wc -l < \"{0}\") = 3", folder.path("times").display());
+        folder.start_body(&format!("range(1) | each(n => sh('''{script}''', retries: 2) {place})"), "").succeeds();
+        let times: Vec<f64> = folder.text("times").lines().map(|time| time.parse().unwrap()).collect();
+        assert!(times[1] - times[0] >= 0.49 && times[2] - times[1] >= 0.99, "{times:?}");
+    }
+}

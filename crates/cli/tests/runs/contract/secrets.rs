@@ -130,3 +130,16 @@ fn a_failure_that_quotes_data_hides_a_secret_in_it_even_when_cut_short() {
         assert!(kept.iter().chain([&ended.stderr]).all(|text| !text.contains("q7Zr")));
     }
 }
+
+#[test]
+fn an_optional_secret_that_is_missing_sets_no_variable() {
+    let program = r#"treatment main(token: Option<Secret>) {
+        sh('''echo "$A ${T-unset}" | tee /dev/stderr''', env: { A: is_some(token), T: token }) on engine() | stdout()
+    }"#;
+    let folder = Folder::new();
+    assert_eq!(folder.run(program, "").text(), "false unset\n");
+    assert_eq!(folder.run(program, "token=").text(), "false unset\n");
+    let given = folder.start_in("given", program, "token=env:OFFSHOOT_TOKEN").succeeds();
+    assert_eq!(given.text(), format!("true {TOKEN}\n"));
+    assert!(folder.ask("logs given").contains("true ***"));
+}
