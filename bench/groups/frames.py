@@ -72,7 +72,7 @@ GROWTH = [Figure("s, few"), Figure("s, ten times as many"), Figure("growth")]
 
 ROWS = [
     Row(
-        "frames",
+        "frames-shell",
         "20,000 frames of 100 KB, sorted by number and hashed in batches of 100, against `xargs`",
         against_shell,
         [Figure("s"), Figure("s, shell"), Figure("times the shell")],

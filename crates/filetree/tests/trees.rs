@@ -290,3 +290,26 @@ fn a_tree_of_any_depth_is_removed() {
     offshoot_filetree::remove_tree(&root).unwrap();
     assert!(!root.exists() && outside.join("kept").exists());
 }
+
+#[test]
+fn a_large_folder_gives_the_same_matches_however_it_is_listed() {
+    let folder = tempfile::tempdir().unwrap();
+    let matches = |pattern: &str| -> Vec<String> {
+        let walk = Glob::new([pattern, "!f12?"], |_| false).unwrap().walk(folder.path(), None);
+        walk.map(|found| String::from_utf8(found.unwrap().path.into()).unwrap()).collect()
+    };
+    let settle = |seconds| {
+        let long_ago = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+        fs::File::open(folder.path()).unwrap().set_modified(long_ago).unwrap();
+    };
+    (0..400).for_each(|number| fs::write(folder.path().join(format!("f{number}")), "").unwrap());
+    for seconds in [None, Some(1), None] {
+        seconds.into_iter().for_each(settle);
+        assert_eq!([matches("f39[0-1]"), matches("f12*")], [vec!["f390", "f391"], vec!["f12"]]);
+        assert_eq!([matches("f7"), matches("f400"), matches("f123")], [vec!["f7"], vec![], vec![]]);
+    }
+    fs::write(folder.path().join("f12.new"), "").unwrap();
+    assert_eq!(matches("f12*"), ["f12", "f12.new"]);
+    settle(2);
+    assert_eq!(matches("f12*"), ["f12", "f12.new"]);
+}

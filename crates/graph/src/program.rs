@@ -123,6 +123,8 @@ pub enum Op {
         /// If it stops with its readers: what becomes of a failure in an item that one needs. The failures are then its
         /// last output, and its body's.
         stop_early: Option<OnFailure>,
+        /// What stands for an item in names, in place of its number. It is over the body's arguments.
+        item_label: Option<Expr>,
         /// Whether items wait for one another. Each is then a record whose first field has the numbers of earlier items.
         /// It starts once their first outputs, which are files, have ended, and its body's first input is those, joined.
         is_linked: bool,

@@ -7,9 +7,13 @@ use crate::execution::Producer;
 use crate::plan::Contents;
 use crate::streams::StreamId;
 use crate::wire::Place;
+use offshoot_graph::{Op, eval};
 
 /// How many connections upstream a command is looked for.
 const SUSPECTS_MAX: usize = 64;
+const LABEL_CHARACTERS_MAX: usize = 200;
+/// For what is worked out on the way to a label.
+const LABEL_VALUE_BYTES_MAX: usize = 1 << 20;
 
 fn add_label(name: &mut String, label: &str) {
     if !name.is_empty() && !label.is_empty() {
@@ -32,8 +36,26 @@ impl Execution {
             Parent::Run(_) => String::new(),
             Parent::Guest(guest) => guest.place.name.clone(),
             Parent::Scope { node, .. } => self.node_name(*node),
-            Parent::Item { node, number, .. } => self.node_name(*node) + &format!("[{number}]"),
+            Parent::Item { node, number, .. } => {
+                format!("{}[{}]", self.node_name(*node), self.item_label(id, *node).unwrap_or(number.to_string()))
+            }
         }
+    }
+
+    /// `None` if the item has none, or it is empty or can't be worked out.
+    fn item_label(&self, item: FrameId, each: NodeId) -> Option<String> {
+        let node = &self.nodes[each].step().node;
+        let Op::Each { item_label: Some(label), .. } = &node.op else { return None };
+        let arguments = self.frames[item].variables.get(..=node.args.len())?;
+        let text = eval(label, arguments, LABEL_VALUE_BYTES_MAX).ok()?.to_text();
+        // Brackets tell where an item's part of a name ends, and a name is one line.
+        let plain = text.chars().take(LABEL_CHARACTERS_MAX).map(|character| match character {
+            '[' => '(',
+            ']' => ')',
+            _ if character.is_control() => ' ',
+            _ => character,
+        });
+        (!text.is_empty()).then(|| plain.collect())
     }
 
     pub(super) fn node_name(&self, id: NodeId) -> String {

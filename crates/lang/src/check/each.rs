@@ -7,7 +7,7 @@ use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Owner, Ports, Symbol, is_sink, walk};
+use crate::emit::{Owner, Ports, Symbol, is_sink, numbered, walk};
 use crate::syntax::ast;
 use offshoot_graph::{CommandOption, Expr, Function, Node, Op, Place, Value};
 use offshoot_treatment::Hidden;
@@ -36,7 +36,9 @@ impl Checker<'_> {
         let item = items.as_ref().map(|(ty, _)| self.new_parameter(ty, &mut std::iter::empty()));
 
         let mark = self.names.mark();
-        self.names.bind(&names[0].text, item.clone().map(|item| if is_linked { own_item(item) } else { item }));
+        let own = item.clone().map(|item| if is_linked { own_item(item) } else { item });
+        let item_label = label.as_ref().zip(own.clone()).map(|(label, own)| self.item_label(label, own, is_linked));
+        self.names.bind(&names[0].text, own);
         names[1..].iter().for_each(|name| self.names.bind(&name.text, earlier.clone()));
         let outer = if stop_early == Some(true) { self.catching() } else { self.context };
         let context = Context { conditional: true, in_each: true, ..outer };
@@ -52,9 +54,13 @@ impl Checker<'_> {
         let ((_, items), width, (result, files_at), (value, mut file_body)) = (items?, width?, result?, item?.split());
         file_body.extend(earlier.and_then(|files| files.symbol()));
         let value: Vec<_> = value.iter().flat_map(walk::variables).collect();
+        let mut item_label = item_label.unwrap_or(Some(None))?;
+        draft.named.extend(item_label.iter().flat_map(walk::variables));
         let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
         let inner =
             Ports { args: [&outer.args[..], &value].concat(), inputs: [&file_body[..], &outer.inputs].concat() };
+        let places = numbered(&inner.args);
+        item_label.iter_mut().for_each(|label| walk::rename(label, &mut |symbol| places[&symbol]));
         let owner = match (stop_early?, keep_going?) {
             (true, _) => Owner::Search,
             (false, true) => Owner::KeepGoing,
@@ -62,9 +68,25 @@ impl Checker<'_> {
         };
         let body = self.builder.add(draft, &inner, owner);
         self.searches.extend((owner == Owner::Search).then_some((body, call.name.span)));
-        let op = Op::Each { body, width, stop_early: None, is_linked };
+        let op = Op::Each { body, width, stop_early: None, item_label, is_linked };
         let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
         Some(files_back(self.join_results(each, result, piped.place), files_at))
+    }
+
+    /// Items that wait for one another need their labels anyway, and just keep their numbers if those use a block.
+    fn item_label(&mut self, label: &Given, item: Operand, is_linked: bool) -> Option<Option<Expr>> {
+        let ((names, body), mark) = (self.lambda_syntax(label, 1)?, self.names.mark());
+        self.names.bind(&names[0].text, Some(item));
+        let found = self.pure_value("a label", body);
+        self.names.forget(mark);
+        let (ty, text) = found?;
+        let text = self.value_of(Operand::Value(ty, text), &Ty::String, body.span)?;
+        let is_known = self.builder.blocks_in(&text).is_empty();
+        if !is_known && !is_linked {
+            let error = Diagnostic::at(body.span, "a label can't wait for a block");
+            return self.fail(error.help("put what it needs into the items, with `map`"));
+        }
+        Some(is_known.then_some(text))
     }
 
     /// How many items an `each` with `stop_early` runs is down to timing, so none may leave anything behind.
@@ -139,7 +161,8 @@ impl Checker<'_> {
             checker.export(bytes)
         });
         let body = self.builder.add(draft, &Ports { args: vec![text], inputs: Vec::new() }, Owner::Other);
-        let op = Op::Each { body, width: Expr::Const(Value::Int(1)), stop_early: None, is_linked: false };
+        let op =
+            Op::Each { body, width: Expr::Const(Value::Int(1)), stop_early: None, item_label: None, is_linked: false };
         self.emit_at(node("bytes", op, Vec::new(), vec![strings]), like, place)
     }
 

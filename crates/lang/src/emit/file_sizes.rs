@@ -14,7 +14,10 @@ pub fn provide(graphs: &mut [Graph], registry: &Registry) {
                 continue;
             }
             let is_read = match &node.op {
-                &Op::Each { body, .. } => reads_size(graphs, body, node.args.len()),
+                Op::Each { body, item_label, .. } => {
+                    item_label.iter().any(|label| may_read_size(label, node.args.len()))
+                        || reads_size(graphs, *body, node.args.len())
+                }
                 // One that keeps files measures them itself. In any other lambda, the item is the last parameter.
                 Op::Builtin { name, lambdas } if registry.get(name).is_some_and(|it| it.takes == Takes::Files) => {
                     let item =
@@ -61,7 +64,11 @@ fn reads_size(graphs: &[Graph], graph: u32, file: usize) -> bool {
         }
         for mut node in graph.nodes.iter().cloned() {
             let bodies = walk::bodies(&node.op);
-            let lambdas = if let Op::Builtin { lambdas, .. } = &node.op { lambdas.clone() } else { Vec::new() };
+            let lambdas = match &node.op {
+                Op::Builtin { lambdas, .. } => lambdas.clone(),
+                Op::Each { item_label, .. } => item_label.iter().cloned().collect(),
+                _ => Vec::new(),
+            };
             let passed_count = if bodies.is_empty() && lambdas.is_empty() { 0 } else { node.args.len() };
             for (place, expr) in walk::expressions(&mut node).into_iter().enumerate() {
                 let is_passed = place < passed_count && *expr == Expr::Var(file as u32);

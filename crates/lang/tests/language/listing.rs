@@ -41,7 +41,7 @@ fn node(node: &Node) -> String {
         }
         Op::Scope { body, .. } => format!("g{body}"),
         Op::If { condition, then, otherwise } => format!("if {} g{then} else g{otherwise}", expr(condition)),
-        Op::Each { body, width, stop_early, is_linked } => {
+        Op::Each { body, width, stop_early, is_linked, .. } => {
             let kind = stop_early.map_or(if *is_linked { " linked" } else { "" }, |_| " stop_early");
             format!("each g{body} width {}{kind}", expr(width))
         }

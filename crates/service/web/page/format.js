@@ -58,7 +58,7 @@ export function counted(count, noun) {
 
 /** The name that all items of an `each` share. @param {string} name */
 export function withoutItems(name) {
-  return name.replaceAll(/\[\d+\]/g, "");
+  return name.replaceAll(/\[[^\]]*\]/g, "");
 }
 
 export const byName = new Intl.Collator("en", { numeric: true }).compare;

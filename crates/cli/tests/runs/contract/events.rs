@@ -144,3 +144,22 @@ fn engine_seconds_include_the_wait_for_an_engine() {
     let ended = Folder::new().start_body("range(1) on engine() | count() on engine()", "--delay 1..1").succeeds();
     assert!(ended.outcome["engine_seconds"].as_f64().unwrap() >= 2.0, "{}", ended.outcome);
 }
+
+#[test]
+fn an_item_goes_by_its_label_in_events_logs_and_failures() {
+    let program = r#"treatment main(os: String = "linux") {
+        let tests = items(["a/b.txt", "x[1]\n", "", "bad"]) | each(name => {
+            sh('''echo "of $NAME" >&2; test "$NAME" != bad''', env: { NAME: name }) on pool(size: 2)
+        }, label: name => if name == "" { [os][1] } else { "{os}-{name}" }, keep_going: true)
+        let files = bytes("abc") | chunks(2) | each(f => exec(["true"]), label: f => "{f.size}B")
+    }"#;
+    let folder = Folder::new();
+    let ended = folder.start_in("state", program, "--keep-going").ends("failed");
+    ended.assert_says("tests[linux-bad]/sh");
+    let mut names: Vec<_> = ended.events.of("command_started").iter().map(|it| it["name"].as_str().unwrap()).collect();
+    names.sort_unstable();
+    let items = ["tests[2]/sh", "tests[linux-a/b.txt]/sh", "tests[linux-bad]/sh", "tests[linux-x(1) ]/sh"];
+    assert_eq!(names, [&["files[1B]/exec", "files[2B]/exec"][..], &items].concat());
+    let log = folder.ask("logs state tests[linux-a/b.txt]");
+    assert!(log.contains("of a/b.txt") && !log.contains("of bad"), "{log}");
+}

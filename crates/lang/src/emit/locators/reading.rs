@@ -24,6 +24,8 @@ struct Origin {
     place: Vec<u8>,
     /// Whether the wire can't end in a failure half way. Only then may its reader hold files back, to fetch ahead.
     is_sure: bool,
+    /// Whether its items are lists of files. Those are better fetched side by side, each by the item that takes it.
+    is_batched: bool,
     distance: usize,
 }
 
@@ -64,7 +66,10 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths) -
             false if builtin_name(node) == "read_files" && local.is_local(step.0, &node.args[0]) => Vec::new(),
             false => return None,
         };
-        Some(((step.0, *node.outputs.first()?), Origin { source: step, place, is_sure: true, distance: 0 }))
+        Some((
+            (step.0, *node.outputs.first()?),
+            Origin { source: step, place, is_sure: true, is_batched: false, distance: 0 },
+        ))
     };
     let sources: Vec<_> = wiring.calls_of(&["read", "read_files"]).into_iter().filter_map(origin).collect();
     let Findings { located, fetched, sifted } = Search::run(wiring, &sources);
@@ -137,7 +142,9 @@ impl<'a> Search<'a> {
         if readers.is_empty() {
             return findings.sifted.extend([origin.source]);
         }
-        if self.is_all_needed(wire, is_local, 0) || origin.distance >= DISTANCE_MAX {
+        let is_left_to_items = origin.is_batched
+            && matches!(readers, &[only] if matches!(self.use_of(wire, only, is_local), Use::Passes { .. }));
+        if (self.is_all_needed(wire, is_local, 0) && !is_left_to_items) || origin.distance >= DISTANCE_MAX {
             findings.fetched.insert(wire);
             return;
         }
@@ -146,7 +153,8 @@ impl<'a> Search<'a> {
             match self.use_of(wire, reader, is_local) {
                 Use::Passes { to, drops, .. } => {
                     findings.sifted.extend(drops.then_some(origin.source));
-                    let next = Origin { is_sure, distance: origin.distance + 1, ..origin.clone() };
+                    let is_batched = self.gives_batches(wire.0, reader).unwrap_or(origin.is_batched);
+                    let next = Origin { is_sure, is_batched, distance: origin.distance + 1, ..origin.clone() };
                     to.into_iter().for_each(|wire| self.spread(wire, next.clone(), findings));
                 }
                 Use::Opens | Use::Ignores => findings.sifted.extend([origin.source]),
@@ -211,6 +219,17 @@ impl<'a> Search<'a> {
             // It fills holes in, which only local files have.
             (.., Some(Hidden::Content)) if !is_local => passes(onward()),
             _ => Use::Opens,
+        }
+    }
+
+    /// `None` if it gives them as they came.
+    fn gives_batches(&self, graph: usize, reader: Reader) -> Option<bool> {
+        let Reader::Node { node, .. } = reader else { return None };
+        let node = self.wiring.node((graph, node));
+        match (&node.op, builtin_name(node)) {
+            (_, "batches" | "group_by") => Some(true),
+            (Op::Each { .. }, _) | (_, "flatten") => Some(false),
+            _ => None,
         }
     }
 
