@@ -81,6 +81,16 @@ impl Folder {
         mirror.save(&name, range.start, data.cant("read", path)?)
     }
 
+    /// Removes a file that counts against the quota, if it can.
+    pub fn remove_stream_data(&self, path: &Path) {
+        if let Ok(metadata) = fs::metadata(path)
+            && fs::remove_file(path).is_ok()
+        {
+            self.quota.release(metadata.len());
+            self.forget(path);
+        }
+    }
+
     /// Follows the removal of a file or a folder.
     pub fn forget(&self, path: &Path) {
         if let Some((mirror, name)) = self.mirror_of(path) {

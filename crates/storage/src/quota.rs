@@ -6,10 +6,12 @@ use crate::error::Result;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex};
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a full quota may stand still, with nothing being acknowledged or printed, before the run fails.
 const STALL_MAX: Duration = Duration::from_secs(2);
+/// How long a reader may stand still before a `live` command no longer waits for it.
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Quota {
@@ -24,6 +26,8 @@ struct State {
     /// For each sink, the published bytes that share a segment with others and so can't be removed yet.
     excused: HashMap<u64, u64>,
     excused_bytes: u64,
+    /// For each stored stream that is read while it grows, how far that has got, and when.
+    followers: HashMap<u64, (u64, Instant)>,
     /// Commits and prints under way.
     freeing: usize,
 }
@@ -60,6 +64,27 @@ impl Quota {
             } else if state.freeing == 0 {
                 stalled += POLL_INTERVAL;
             }
+            drop(state);
+            still_wanted()?;
+        }
+    }
+
+    pub fn note_followed(&self, sink: u64, offset: u64) {
+        self.state.lock().followers.insert(sink, (offset, Instant::now()));
+        self.freed.notify_all();
+    }
+
+    /// Keeps a burst from taking the room that its readers need to get through it. `len` is how much is stored.
+    pub fn wait_for_follower(&self, sink: u64, len: u64, still_wanted: impl Fn() -> Result<()>) -> Result<()> {
+        loop {
+            let mut state = self.state.lock();
+            let is_behind = |&(offset, moved): &(u64, Instant)| {
+                len.saturating_sub(offset) > state.bytes_max / 8 && moved.elapsed() < FOLLOWER_PATIENCE
+            };
+            if state.stored_bytes <= state.bytes_max / 2 || !state.followers.get(&sink).is_some_and(is_behind) {
+                return Ok(());
+            }
+            self.freed.wait_for(&mut state, POLL_INTERVAL);
             drop(state);
             still_wanted()?;
         }

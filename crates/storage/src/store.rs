@@ -177,6 +177,28 @@ impl Store {
         root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
     }
 
+    /// Makes a record durable, and then drops what each source has before a saved state. `stdin` has no key.
+    pub fn trim<'a>(
+        &self,
+        record: &[u8],
+        sources: impl Iterator<Item = (Option<&'a [u8]>, &'a [u8])>,
+    ) -> Result<(), Fault> {
+        let root = self.root()?;
+        root.folder.quota.while_freeing(|| {
+            self.append(record, true)?;
+            for (key, state) in sources {
+                let offset = crate::encoding::decode(state)?;
+                match key {
+                    Some(key) => {
+                        crate::staging::Segments::new(root, crate::sinks::stored::id(key)).trim_below(offset)?
+                    }
+                    None => root.stdin.trim(offset),
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Whether committing this state ends `stdout`. All other outputs are visible by the time that `commit` returns.
     pub fn ends_stdout(ack: &[u8]) -> bool {
         crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stdout && state.complete)

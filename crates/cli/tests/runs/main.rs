@@ -74,6 +74,7 @@ mod limits {
     mod file_systems;
     mod items;
     mod memory;
+    mod publishing;
     mod spool;
     mod status;
     mod system;

@@ -4,6 +4,7 @@
 //! It names the data by digest, so an out-of-date checkpoint can cost time but can't give a wrong answer.
 
 pub(crate) mod cuts;
+mod frontier;
 mod leaves;
 mod position;
 mod span;
@@ -11,6 +12,7 @@ mod store;
 mod uncaught;
 mod validation;
 
+pub(crate) use frontier::Frontier;
 pub(crate) use position::{End, OFFSET_MAX, Pos, digest_of};
 pub(crate) use span::Span;
 pub(crate) use store::{CheckpointStore, Update};

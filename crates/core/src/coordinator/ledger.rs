@@ -76,7 +76,10 @@ impl Coordinator {
     }
 
     fn journal(&mut self, order: JournalOrder) {
-        if let JournalOrder::Append { record } | JournalOrder::Commit { record, .. } = &order {
+        if let JournalOrder::Append { record }
+        | JournalOrder::Trim { record, .. }
+        | JournalOrder::Commit { record, .. } = &order
+        {
             self.ledger.added_bytes += record.len();
         }
         self.outbox.act(Action::Journal(order));
@@ -84,13 +87,24 @@ impl Coordinator {
 
     /// Journals the checkpoints that have reached the root, and rewrites the journal if that is due.
     pub fn journal_checkpoints(&mut self, execution: &mut Execution) {
-        self.append(execution.take_unjournalled());
+        let updates = execution.take_unjournalled();
+        if !updates.is_empty() {
+            self.append(updates);
+            self.trim(execution);
+        }
         if self.ledger.added_bytes > self.ledger.compacted_bytes.max(COMPACT_BYTES_MIN) {
             let head = [Entry::Layout(self.layout())].into_iter();
             let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);
             self.outbox.act(Action::Journal(JournalOrder::Compact { records }));
+        }
+    }
+
+    fn trim(&mut self, execution: &mut Execution) {
+        let (floors, sources) = execution.trim_sources();
+        if !sources.is_empty() {
+            self.journal(JournalOrder::Trim { record: encode(floors.into_iter().map(Entry::Update)), sources });
         }
     }
 
@@ -131,6 +145,7 @@ impl Coordinator {
         let acks = sinks.map(|(_, checkpoint)| checkpoint.state.clone()).collect();
         let entries = commit.updates().map(Entry::Update).collect();
         self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });
+        self.trim(execution);
     }
 
     /// A rollback crossed a commit on its way. What is acknowledged stands, so everything starts again from there.

@@ -82,6 +82,7 @@ impl Execution {
             self.on_sink_starting(id);
             self.raise_to_acknowledged(id);
         }
+        self.note_if_stored_source(id);
         let (generation, node) = (self.outbox.new_id(), &self.nodes[id]);
         // Only what touches the world outside needs to know who it is.
         let known = cost == Cost::Blocking;

@@ -37,6 +37,7 @@ mod sharing;
 mod staging;
 mod stalls;
 mod status;
+mod trimming;
 mod turns;
 mod validation;
 mod values;
@@ -159,6 +160,8 @@ pub(crate) struct Execution {
     staged: BTreeMap<Path, Staged>,
     /// Root only: updates that are in `checkpoints`, but not yet in the journal.
     unjournalled: Vec<Update>,
+    /// Root only: the running sources whose data is in the state folder, and may go on for ever.
+    stored_sources: BTreeSet<NodeId>,
 }
 
 impl Execution {
@@ -206,6 +209,7 @@ impl Execution {
             main: FrameId::default(),
             staged: BTreeMap::new(),
             unjournalled: Vec::new(),
+            stored_sources: BTreeSet::new(),
         }
     }
 

@@ -167,6 +167,14 @@ pub enum CommandOrder {
     Unshare,
 }
 
+/// A source that will never start from an earlier state than this.
+#[derive(Debug)]
+pub struct Trim {
+    /// The argument of a `_follow`, or `None` for `stdin`.
+    pub key: Option<Bytes>,
+    pub state: Bytes,
+}
+
 #[derive(Debug)]
 pub enum JournalOrder {
     /// It needn't be synced.
@@ -174,6 +182,8 @@ pub enum JournalOrder {
     /// Sync the sinks that `acks` describe, append and sync the record, and then publish them. Commits that follow
     /// one another may be merged by joining their records end to end, and their `acks`.
     Commit { id: u64, record: Vec<u8>, acks: Vec<Bytes> },
+    /// Append and sync the record, and then drop what the sources no longer need.
+    Trim { record: Vec<u8>, sources: Vec<Trim> },
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },
     /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all

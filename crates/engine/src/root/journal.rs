@@ -33,6 +33,9 @@ pub fn write(
         let mut group = Group::default();
         health = match order {
             JournalOrder::Append { record } => health.and_then(|()| store.append(&record, false)),
+            JournalOrder::Trim { record, sources } => {
+                health.and_then(|()| store.trim(&record, sources.iter().map(|it| (it.key.as_deref(), &it.state[..]))))
+            }
             JournalOrder::Compact { records } => health.and_then(|()| store.compact(records.iter().map(Record::read))),
             JournalOrder::Conclude { id, succeeded } => {
                 conclude(id, succeeded.then(|| health.clone()));

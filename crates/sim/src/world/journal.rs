@@ -67,6 +67,10 @@ impl World<'_> {
         while let Some(order) = journal.orders.pop_front_if(|order| goes_on(&commit, order)) {
             match order {
                 JournalOrder::Append { record } => journal.records.push(record),
+                JournalOrder::Trim { record, .. } => {
+                    journal.records.push(record);
+                    journal.synced = journal.records.len();
+                }
                 JournalOrder::Compact { records } => {
                     (journal.records, journal.synced) = (records.iter().map(|it| it.read()).collect(), records.len());
                 }

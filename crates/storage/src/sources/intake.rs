@@ -3,9 +3,10 @@
 //! Bytes that a root had read and not yet saved die with it, so what is left of the same pipe can't be trusted. If the
 //! input hadn't ended, a resumed run wants it again from its start, and checks it against the log.
 
+use super::tape::Tape;
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, Folder};
-use crate::journal::{Journal, Log, frames};
+use crate::journal::{Journal, frames};
 use crate::root::Root;
 use bytes::{Buf, Bytes};
 use offshoot_os::create_private_dir;
@@ -36,7 +37,7 @@ pub struct Intake {
 #[derive(Default)]
 struct State {
     input: Option<Box<dyn Read + Send>>,
-    log: Option<Arc<Log>>,
+    log: Option<Arc<Tape>>,
     /// The furthest offset in the log that a reader has asked for.
     wanted: u64,
     fault: Option<Fault>,
@@ -62,24 +63,26 @@ impl Intake {
         self.state.lock().log.iter().for_each(|log| log.close());
     }
 
+    /// No reader will ask for what is before `offset`.
+    pub fn trim(&self, offset: u64) {
+        let log = self.state.lock().log.clone();
+        log.inspect(|log| log.trim(offset));
+    }
+
     fn fail(&self, fault: Fault) {
         self.state.lock().fault.get_or_insert(fault);
         self.changed.notify_all();
     }
 
     /// The first call starts reading.
-    pub fn log(self: &Arc<Self>, root: &Root) -> Result<Arc<Log>> {
+    pub fn log(self: &Arc<Self>, root: &Root) -> Result<Arc<Tape>> {
         let mut state = self.state.lock();
         if let Some(log) = &state.log {
             return Ok(log.clone());
         }
         create_private_dir(&root.folder.path.join(DATA)).cant("write in", &root.folder.path)?;
-        let mut last_tag = None;
-        let note = |frame: &[u8]| {
-            last_tag = frame.first().copied();
-            Ok(())
-        };
-        let log = Arc::new(Log::open(&root.folder, &format!("{DATA}/stdin"), u64::MAX, note)?);
+        let (log, last_tag) = Tape::open(&root.folder)?;
+        let (has_begun, log) = (last_tag.is_some() || log.input_bytes() > 0, Arc::new(log));
         if last_tag != Some(END) {
             let input = state.input.take().unwrap_or_else(|| {
                 offshoot_os::grow_stdin_pipe(FRAME_BYTES_MAX * 2);
@@ -88,14 +91,14 @@ impl Intake {
             let (folder, journal) = (root.folder.clone(), root.journal.clone());
             let copier = Copier { intake: self.clone(), log: log.clone(), folder, journal, input };
             let (intake, is_resumed) = (self.clone(), root.incarnation > 1);
-            let run = move || copier.run(last_tag.is_some(), is_resumed).unwrap_or_else(|fault| intake.fail(fault));
+            let run = move || copier.run(has_begun, is_resumed).unwrap_or_else(|fault| intake.fail(fault));
             std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
         }
         Ok(state.log.insert(log).clone())
     }
 
     /// The frame at `offset`, once it is durable.
-    pub fn next(&self, log: &Log, offset: u64, may_wait: bool) -> Result<Arrival> {
+    pub fn next(&self, log: &Tape, offset: u64, may_wait: bool) -> Result<Arrival> {
         let mut state = self.state.lock();
         state.wanted = state.wanted.max(offset);
         self.changed.notify_all();
@@ -118,7 +121,7 @@ impl Intake {
 
 struct Copier {
     intake: Arc<Intake>,
-    log: Arc<Log>,
+    log: Arc<Tape>,
     folder: Arc<Folder>,
     journal: Arc<Journal>,
     input: Box<dyn Read + Send>,
@@ -166,10 +169,12 @@ impl Copier {
         state.fault.clone().map_or(Ok(()), Err)
     }
 
-    /// Reads past what the log holds, and returns how much that is.
+    /// Reads past what has been saved, and returns how much that is. What has since been dropped can't be compared.
     fn skip_saved(&mut self) -> Result<u64> {
         let (mut skipped, mut again) = (0, Vec::new());
-        self.log.scan(|frame| {
+        let log = self.log.clone();
+        log.scan(|before, frame| {
+            self.pass_over(&mut skipped, before)?;
             again.clear();
             let saved = &frame[1..];
             self.input.by_ref().take(saved.len() as u64).read_to_end(&mut again).cant("read", Path::new("stdin"))?;
@@ -181,7 +186,13 @@ impl Copier {
                 _ => not_repeated(&format!("differs at byte {skipped}")),
             }
         })?;
-        Ok(skipped)
+        self.pass_over(&mut skipped, log.input_bytes()).map(|()| skipped)
+    }
+
+    fn pass_over(&mut self, skipped: &mut u64, to: u64) -> Result<()> {
+        let mut dropped = self.input.by_ref().take(to.saturating_sub(*skipped));
+        *skipped += io::copy(&mut dropped, &mut io::sink()).cant("read", Path::new("stdin"))?;
+        if *skipped < to { not_repeated(&format!("ends after {skipped} bytes")) } else { Ok(()) }
     }
 }
 

@@ -8,6 +8,7 @@ pub mod missing;
 pub mod pattern;
 pub mod stdin;
 pub mod stored;
+mod tape;
 pub mod tree;
 
 pub use identities::{Identities, changed};

@@ -1,9 +1,9 @@
 //! `stdin`: reads the copy that the intake has made durable.
 
 use super::intake::{Arrival, Intake};
+use super::tape::Tape;
 use crate::encoding::{decode_state, encode};
 use crate::error::Result;
-use crate::journal::Log;
 use crate::store::Store;
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 
 struct Stdin {
     intake: Arc<Intake>,
-    log: Arc<Log>,
+    log: Arc<Tape>,
     /// Of the next frame in the log.
     offset: u64,
     is_done: bool,

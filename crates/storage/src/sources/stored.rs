@@ -24,12 +24,12 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 
 pub fn follow(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (id, offset) = (id(start.args[0].as_bytes()), decode_state(start.state)?.unwrap_or(0));
-    Ok(Box::new(Replay {
-        segments: Segments::new(store.root()?, id),
-        offset,
-        len: 0,
-        growing: Some((store.clone(), id)),
-    }))
+    let segments = Segments::new(store.root()?, id);
+    if offset < segments.start()? {
+        return Err(super::tape::dropped("a `live` command"));
+    }
+    store.root()?.folder.quota.note_followed(id, offset);
+    Ok(Box::new(Replay { segments, offset, len: 0, growing: Some((store.clone(), id)) }))
 }
 
 struct Replay {
@@ -60,6 +60,9 @@ impl Treatment for Replay {
             let (piece, next) = read_piece(&mut self.segments, self.offset)?;
             out.piece(piece);
             self.offset = next;
+            if let Some((store, id)) = self.growing.as_ref().filter(|_| next >= end) {
+                store.root()?.folder.quota.note_followed(*id, next);
+            }
         }
         Ok(())
     }

@@ -90,15 +90,20 @@ impl Segments {
         self.folder.quota.excuse(self.sink, range.end % SEGMENT_BYTES);
     }
 
+    /// Removes the segments that end at or before `offset`.
+    pub fn trim_below(&mut self, offset: u64) -> Result<()> {
+        (self.start()? / SEGMENT_BYTES..offset / SEGMENT_BYTES).for_each(|index| self.remove(index));
+        Ok(())
+    }
+
+    /// Of the first segment that is left.
+    pub fn start(&self) -> Result<u64> {
+        Ok(extent(&self.path)?.start)
+    }
+
     fn remove(&mut self, index: u64) {
         self.open = None;
-        let path = self.segment(index);
-        if let Ok(metadata) = fs::metadata(&path)
-            && fs::remove_file(&path).is_ok()
-        {
-            self.folder.quota.release(metadata.len());
-            self.folder.forget(&path);
-        }
+        self.folder.remove_stream_data(&self.segment(index));
     }
 }
 

@@ -1,0 +1,74 @@
+//! `stdin()` and `live` commands that give far more than the spool holds.
+
+use crate::support::*;
+use std::io::Write;
+
+const SPOOL: &str = "--spool 64MiB";
+const BYTES: usize = 200 * MIB;
+
+/// Feeds `bytes` on another thread, and then ends the input or holds it open until the thread is joined.
+fn feed(run: &mut Run<'_>, bytes: &[u8], ends: bool) -> std::thread::JoinHandle<Option<std::process::ChildStdin>> {
+    let (mut input, bytes) = (run.take_input(), bytes.to_vec());
+    std::thread::spawn(move || (input.write_all(&bytes).is_ok() && !ends).then_some(input))
+}
+
+fn until_acknowledged(run: &mut Run<'_>, bytes: usize) {
+    run.until("much was acknowledged", |events| events.acknowledged("out") >= bytes);
+}
+
+#[test]
+fn stdin_outlasts_the_spool_an_engine_and_the_root() {
+    let (folder, input) = (Folder::new(), noise(BYTES, 1));
+    let mut run = folder.start_body(r#"stdin() | xor(1) on engine() | xor(2) | append("out")"#, SPOOL);
+    let feeder = feed(&mut run, &input[..BYTES / 2], false);
+    until_acknowledged(&mut run, BYTES / 2);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    let mut pipe = feeder.join().unwrap().unwrap();
+    pipe.write_all(&input[BYTES / 2..BYTES / 4 * 3]).unwrap();
+    until_acknowledged(&mut run, BYTES / 4 * 3);
+    let (state, _) = run.crash();
+
+    let mut short = folder.resume(&state, SPOOL);
+    feed(&mut short, &input[..MIB], true);
+    short.ends("failed").assert_says(&format!("ends after {MIB} bytes"));
+    let mut run = folder.resume(&state, SPOOL);
+    feed(&mut run, &input, true);
+    run.succeeds();
+    assert_same(&folder.read("out"), &xor(input, 3));
+}
+
+#[test]
+fn a_live_command_outlasts_the_spool_through_commands_on_a_pool() {
+    let (folder, input) = (Folder::new(), noise(BYTES, 2));
+    folder.write("first", &input[..BYTES / 4 * 3 + 1]);
+    folder.write("second", &input[BYTES / 4 * 3 + 1..]);
+    let body = r#"
+        let camera = sh('''cd "$LC_TEST_FOLDER"; if [ $(tally camera) = 1 ]; then cat first; hold never; else cat second; fi''', live: true)
+        camera | append("all")
+        camera | chunks(2MiB) | each(piece => piece.data | exec(["cat"]) on pool(size: 2), width: 2) | append("out")"#;
+    let mut run = folder.start_body(body, SPOOL);
+    until_acknowledged(&mut run, BYTES / 2);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    run.until("all was acknowledged", |events| events.acknowledged("all") > BYTES / 4 * 3);
+    let (state, _) = run.crash();
+    folder.resume(&state, &format!("{SPOOL} --again camera/sh")).succeeds();
+    assert_same(&folder.read("all"), &input);
+    assert_same(&folder.read("out"), &input);
+}
+
+#[test]
+fn nothing_is_dropped_that_a_command_would_need_again() {
+    let (folder, input) = (Folder::new(), noise(BYTES / 2, 3));
+    let body = r#"let input = stdin()
+        input | append("out")
+        input | exec(["cat"], repeatable: true) | append("copy")"#;
+    let mut run = folder.start_body(body, SPOOL);
+    feed(&mut run, &input, true);
+    let ended = run.ends("over_limit");
+    let mut run = folder.resume(&ended.state, "--spool 1GiB");
+    feed(&mut run, &input, true);
+    run.succeeds();
+    assert_same(&folder.read("copy"), &input);
+}

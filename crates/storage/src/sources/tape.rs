@@ -1,0 +1,173 @@
+//! The saved copy of standard input: a series of logs, of which the first can be removed.
+//!
+//! The first is `stdin`. Each later one is `stdin.OFFSET.BYTES`, with the offset of its first frame in the series, and how
+//! many bytes of input came before it. A log is durable before the next is begun.
+
+use crate::error::{Context, Result};
+use crate::folder::{DATA, Folder};
+use crate::journal::{Log, frames};
+use offshoot_treatment::Fault;
+use parking_lot::Mutex;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+const LOG_BYTES: u64 = 8 << 20;
+const MAGIC_BYTES: u64 = frames::MAGIC.len() as u64;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Part {
+    offset: u64,
+    input_bytes: u64,
+}
+
+impl Part {
+    const FIRST: Self = Self { offset: MAGIC_BYTES, input_bytes: 0 };
+
+    fn name(self) -> String {
+        let Self { offset, input_bytes } = self;
+        if self == Self::FIRST { format!("{DATA}/stdin") } else { format!("{DATA}/stdin.{offset}.{input_bytes}") }
+    }
+
+    fn named(file: &str) -> Option<Self> {
+        match file.split('.').collect::<Vec<_>>()[..] {
+            ["stdin"] => Some(Self::FIRST),
+            ["stdin", offset, bytes] => Some(Self { offset: offset.parse().ok()?, input_bytes: bytes.parse().ok()? }),
+            _ => None,
+        }
+    }
+
+    /// What its own offsets are short of those in the series.
+    fn base(self) -> u64 {
+        self.offset - MAGIC_BYTES
+    }
+}
+
+/// Each frame is a tag, and then any input. One thread appends.
+pub struct Tape {
+    folder: Arc<Folder>,
+    state: Mutex<State>,
+}
+
+struct State {
+    earlier: Vec<Part>,
+    last: (Part, Arc<Log>),
+    input_bytes: u64,
+    is_closed: bool,
+}
+
+impl Tape {
+    /// Also gives the last tag in its last log.
+    pub fn open(folder: &Arc<Folder>) -> Result<(Self, Option<u8>)> {
+        let (data, mut earlier) = (folder.path.join(DATA), Vec::new());
+        for entry in fs::read_dir(&data).cant("read", &data)? {
+            earlier.extend(entry.cant("read", &data)?.file_name().to_str().and_then(Part::named));
+        }
+        earlier.sort();
+        let part = earlier.pop().unwrap_or(Part::FIRST);
+        let (mut last_tag, mut input_bytes) = (None, part.input_bytes);
+        let log = Log::open(folder, &part.name(), u64::MAX, |frame| {
+            (last_tag, input_bytes) = (frame.first().copied(), input_bytes + frame.len() as u64 - 1);
+            Ok(())
+        })?;
+        let state = State { earlier, last: (part, log.into()), input_bytes, is_closed: false };
+        Ok((Self { folder: folder.clone(), state: state.into() }, last_tag))
+    }
+
+    fn last(&self) -> (Part, Arc<Log>) {
+        self.state.lock().last.clone()
+    }
+
+    fn path(&self, part: Part) -> PathBuf {
+        self.folder.path.join(part.name())
+    }
+
+    pub fn len(&self) -> u64 {
+        let (part, log) = self.last();
+        part.base() + log.len()
+    }
+
+    pub fn durable_len(&self) -> u64 {
+        let (part, log) = self.last();
+        part.base() + log.durable_len()
+    }
+
+    pub fn append(&self, frame: &[u8]) -> Result<()> {
+        if self.last().1.len() >= LOG_BYTES {
+            self.sync()?;
+            let (offset, mut state) = (self.len(), self.state.lock());
+            if !state.is_closed {
+                let part = Part { offset, input_bytes: state.input_bytes };
+                let log = Log::open(&self.folder, &part.name(), u64::MAX, |_| Ok(()))?;
+                let (full, _) = std::mem::replace(&mut state.last, (part, log.into()));
+                state.earlier.push(full);
+            }
+        }
+        self.last().1.append(frame)?;
+        self.state.lock().input_bytes += frame.len() as u64 - 1;
+        Ok(())
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.last().1.sync()
+    }
+
+    pub fn read(&self, offset: u64) -> Result<Vec<u8>> {
+        let state = self.state.lock();
+        let ((last, log), earlier) =
+            (state.last.clone(), state.earlier.iter().rfind(|it| it.offset <= offset).copied());
+        drop(state);
+        if offset >= last.offset {
+            return log.read(offset - last.base());
+        }
+        let part = earlier.ok_or_else(|| dropped("`stdin`"))?;
+        let path = self.path(part);
+        frames::read(&File::open(&path).cant("read", &path)?, &path, offset - part.base())
+    }
+
+    /// Gives each frame that it still has to `visit`, with how many bytes of input came before it.
+    pub fn scan(&self, mut visit: impl FnMut(u64, &[u8]) -> Result<()>) -> Result<()> {
+        let parts = { Vec::from_iter(self.state.lock().earlier.iter().copied()) };
+        for part in parts.into_iter().chain([self.last().0]) {
+            let (path, mut before) = (self.path(part), part.input_bytes);
+            // It may have been trimmed meanwhile.
+            let Some(file) = crate::error::found(File::open(&path)).cant("read", &path)? else { continue };
+            let end = frames::scan(&file, &path, u64::MAX, |frame| {
+                let next = before + frame.len() as u64 - 1;
+                visit(std::mem::replace(&mut before, next), frame)
+            })?;
+            if end < file.metadata().cant("read", &path)?.len() {
+                return frames::damaged(&path, end);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.state.lock().input_bytes
+    }
+
+    /// Removes the logs that end at or before `offset`.
+    pub fn trim(&self, offset: u64) {
+        let mut state = self.state.lock();
+        let ends = state.earlier.iter().chain([&state.last.0]).skip(1);
+        let count = ends.take_while(|next| next.offset <= offset).count();
+        let unneeded = Vec::from_iter(state.earlier.drain(..count));
+        drop(state);
+        unneeded.into_iter().for_each(|part| self.folder.remove_stream_data(&self.path(part)));
+    }
+
+    /// Refuses all further writes.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.last.1.close();
+    }
+}
+
+/// For a step that has gone back further than was allowed for.
+pub fn dropped(what: &str) -> Fault {
+    Fault::OverLimit(format!(
+        "a step has asked again for old data of {what}, which was dropped to fit in `--spool`. `resume` needs none of it"
+    ))
+}
