@@ -25,6 +25,8 @@ pub struct Want {
     pub moves: bool,
     /// Whether its subgraph has hand-offs of its own.
     pub nests: bool,
+    /// For an item of a graph: how many more are expected to want such an engine.
+    pub followers: Option<u32>,
 }
 
 /// How far a command has got.

@@ -272,3 +272,13 @@ fn with_no_estimate_an_idle_engine_goes_within_a_minute_and_another_comes_with_t
     story.broker.command(story.now, build, "build/exec", Milestone::Delivered);
     assert!(matches!(story.decisions()[..], [Decision::Order(Order::Start { priority: Priority::Essential, .. })]));
 }
+
+#[test]
+fn engines_are_asked_for_once_for_the_items_that_follow_in_a_graph() {
+    let mut story = Story::new();
+    let mut starts = |id, followers| {
+        story.broker.want(story.now, Want { followers: Some(followers), ..item(id, ROOT, id) });
+        story.decisions().iter().filter(|it| matches!(it, Decision::Order(Order::Start { .. }))).count()
+    };
+    assert_eq!([starts(1, 5), starts(2, 4), starts(3, 3)], [6, 0, 0]);
+}

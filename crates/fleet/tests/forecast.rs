@@ -106,3 +106,19 @@ fn effort_and_counts_are_bounded() {
     check(endless, &[], None, "2048 ()");
     check(include_str!("../../../programs/storm.flow"), &["count=1000000000"], None, "2048 ()");
 }
+
+#[test]
+fn a_named_pool_counts_once_and_whole() {
+    let twice = r#"treatment work(workers: Pool) { exec(["b"]) on workers }
+        treatment main() {
+            let workers = pool(size: 5, cpus: 2)
+            exec(["a"]) on workers
+            range(9) | each(n => work(workers), width: 2)
+        }"#;
+    check(twice, &[], None, "5 (cpus: 2)");
+    let later = r#"let workers = pool(size: 3)
+        let build = exec(["make"], keep: ["*"]) on engine(cpus: 8)
+        let test = exec(["test"], files: build.files, keep: ["*"]) on workers
+        exec(["pack"], files: test.files) on workers"#;
+    check_main(later, "1 (cpus: 8), 3 () after build/exec");
+}

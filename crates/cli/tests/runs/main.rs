@@ -27,11 +27,13 @@ mod contract {
     mod failures;
     mod fallbacks;
     mod generated;
+    mod graphs;
     mod isolation;
     mod items;
     mod libraries;
     mod locators;
     mod logs;
+    mod named_pools;
     mod objects;
     mod outputs;
     mod paths;

@@ -245,8 +245,10 @@ impl Execution {
             cone[step] = true;
             let mut members = self.members(frame, &cone);
             let has_unsettled_input = |id: NodeId| {
-                let mut inputs = reads(&self.nodes[id].step().node).zip(&self.nodes[id].readers);
-                inputs.any(|(wire, &reader)| wire < plan.inputs && !self.streams.is_settled(reader))
+                // The readers of a scope that ran here are idle, so it is its checkpoint that tells.
+                let last = self.nodes[id].checkpoints.last().expect("it is ripe");
+                let mut inputs = reads(&self.nodes[id].step().node).enumerate();
+                inputs.any(|(port, wire)| wire < plan.inputs && !self.has_read_settled(id, port, last))
             };
             if members.all(|id| self.is_ripe(id) && !has_unsettled_input(id)) {
                 drop(members);

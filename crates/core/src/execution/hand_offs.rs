@@ -36,6 +36,9 @@ impl Execution {
 
     fn subgraph(&mut self, id: NodeId) -> Subgraph {
         let body = self.scope(id).body;
+        // A pool asks ahead by itself.
+        let placed = self.nodes[self.deferring(id).unwrap_or(id)].step();
+        let is_on_engine = matches!(placed.node.op, Op::Scope { place: Place::Engine(_), .. });
         Subgraph {
             name: self.node_name(id),
             path: self.node_path(id),
@@ -43,6 +46,7 @@ impl Execution {
             runs_once: self.nodes[id].step().contents.has(Contents::ONCE),
             runs_commands: self.nodes[id].step().contents.has(Contents::COMMAND),
             step: (body, self.frames[self.nodes[id].frame].depth),
+            followers: self.items_foreseen(id, usize::MAX).filter(|_| is_on_engine).map(|count| count as u32),
             supply: self.supply_of(id),
             may_queue: self.may_queue(id),
             may_overlap: self.may_overlap(id),
@@ -294,18 +298,18 @@ impl Execution {
     pub(super) fn pool_for(&mut self, id: NodeId, needs: Needs, size: usize, slots: usize) -> PoolId {
         let node = &self.nodes[id];
         let (mut tenure, mut width, mut last_items) = (Tenure::Item, 1_usize, None);
-        let (mut steps, has_missed, mut foreseen) = (vec![node.index], node.step().contents.has(Contents::DEFERS), 0);
         // The pool that stands in for a deferred `on engine()` is that hand-off's alone.
         let limit =
             self.deferring(id).filter(|_| matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. }));
         let limit = limit.map(|outer| self.nodes[outer].frame);
+        let mut foreseen = self.items_foreseen(id, size).filter(|_| limit.is_none()).unwrap_or(0);
+        let mut steps = vec![node.index];
         for frame in self.ancestry(node.frame).take_while(|&frame| Some(frame) != limit) {
             if let Parent::Scope { node, .. } | Parent::Item { node, .. } = self.frames[frame].parent {
                 steps.push(self.nodes[node].index);
             }
             match &self.frames[frame].parent {
-                &Parent::Item { node, number, .. } => {
-                    foreseen = foreseen.max(self.items_foreseen(node, number, has_missed, size));
+                &Parent::Item { node, .. } => {
                     tenure = Tenure::Each { each: pool_owner(node), innermost: tenure == Tenure::Item };
                     (width, last_items) = (width.saturating_mul(self.width_of(node) as usize), self.last_items(node));
                 }
@@ -317,7 +321,7 @@ impl Execution {
         if let Some(name) = pool_name(&node.step().node) {
             (tenure, step, width, last_items) =
                 (self.declaration(node.frame, name), Default::default(), usize::MAX, None);
-            foreseen = if has_missed { foreseen } else { size };
+            foreseen = if node.step().contents.has(Contents::DEFERS) { foreseen } else { size };
         }
         let item =
             self.item_with_all_commands_in(id).filter(|_| matches!(tenure, Tenure::Each { innermost: true, .. }));

@@ -18,6 +18,8 @@ impl Execution {
     fn starves_another(&self, id: StreamId) -> bool {
         match self.producers[id] {
             _ if self.is_in_the_way(id) => true,
+            // The later item may be waiting for the place of the one that makes this.
+            _ if self.streams.slow_reader(id).is_some_and(|slow| self.gathered_by(slow).is_some()) => true,
             Producer::Node(node) if !self.streams.is_inbound(id) => {
                 self.nodes[node].outs.iter().any(|&out| self.streams.is_awaited(out))
             }
@@ -37,7 +39,9 @@ impl Execution {
         };
         // A file that waits for a pool which is merely busy will move, however full the spool is by then.
         let body = self.body_being_filled(node).filter(|_| self.placement.has_jammed_pool());
-        self.waits_for_other_input(node, id) || self.nodes[node].outs.iter().chain(body).any(blocked_by_stuck)
+        let gathered = self.gathered_by(id);
+        self.waits_for_other_input(node, id)
+            || self.nodes[node].outs.iter().chain(body).chain(&gathered).any(blocked_by_stuck)
     }
 
     /// Whether a node leaves `reader` alone until some other input moves.
@@ -50,7 +54,6 @@ impl Execution {
             State::Scope(ref scope) => scope.hand_off.is_some_and(|id| self.placement.is_in_full_pool(id)),
             // Its items may wait for their sinks' results, and so for the end of this very input.
             State::Each(ref each) if self.plans[&each.body].has_gates && !self.streams.is_settled(reader) => true,
-            State::Each(_) if self.reads_for_later_item(id, reader) => true,
             State::Each(_) => {
                 node.inputs()[1..].iter().any(|&outer| self.streams.is_awaited(self.streams.stream_of(outer)))
             }

@@ -8,7 +8,6 @@ use super::hand_offs::Site;
 use super::pools::{Pool, Tenure};
 use super::{HandOffId, Home, Placement, PoolId};
 use crate::MoveReason;
-use std::collections::BTreeSet;
 
 /// How far a hand-off's inputs from named pools have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,12 +76,17 @@ impl Placement {
         if pool.waiting.is_empty() && pool.free_slots() > usize::from(others.is_empty()) {
             self.admit_flowing(id);
         } else if is_wanted && others.is_empty() && pool.free_slots() == 0 {
-            let restartable = early.into_iter().filter(|&it| self.hand_offs[it].has_lost_input && self.may_restart(it));
+            let restartable = early.into_iter().filter(|&it| self.may_give_way(it));
             if let Some(last) = restartable.max_by_key(|&it| &self.hand_offs[it].subgraph.path) {
-                (self.hand_offs[last].move_reason, self.hand_offs[last].has_lost_input) = (MoveReason::GaveWay, false);
+                (self.hand_offs[last].move_reason, self.hand_offs[last].has_given_way) = (MoveReason::GaveWay, true);
                 self.requeue(last);
             }
         }
+    }
+
+    /// If it lacks its input a second time, the spool may be unable to keep that, and it must run beside its producer.
+    fn may_give_way(&self, id: HandOffId) -> bool {
+        self.hand_offs[id].has_lost_input && !self.hand_offs[id].has_given_way && self.may_restart(id)
     }
 
     /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no named pool
@@ -94,17 +98,19 @@ impl Placement {
         }
     }
 
-    /// More items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
+    /// Later items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
     fn relieve(&mut self, id: PoolId) {
-        let (pool, step_of) = (&self.pools[id], |it: HandOffId| self.hand_offs[it].subgraph.step);
-        let present = BTreeSet::from_iter(pool.turn_holders().map(step_of));
-        let queued = pool.queued().find(|&it| !present.contains(&step_of(it)));
+        let pool = &self.pools[id];
+        let could_help = |it: HandOffId| {
+            let own = &self.hand_offs[it].subgraph;
+            let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
+            !present.any(|holder| holder.step == own.step && holder.items < own.items)
+        };
+        let queued = pool.queued().find(|&it| could_help(it));
         if let Some(queued) = queued {
             return self.recall(queued);
         }
-        let Some(entry) =
-            pool.waiting.iter().chain(&pool.early).find(|(_, it)| !present.contains(&step_of(*it))).cloned()
-        else {
+        let Some(entry) = pool.waiting.iter().chain(&pool.early).find(|(_, it)| could_help(*it)).cloned() else {
             return;
         };
         let least_busy = pool.staying().min_by_key(|(_, member)| member.lanes.len()).map(|(&engine, _)| engine);

@@ -22,6 +22,8 @@ pub(crate) struct Subgraph {
     pub runs_commands: bool,
     /// What the items of one step have in common: its plan and its depth.
     pub step: (PlanId, u32),
+    /// If it is in a linked item: how many more such items are expected to be running soon.
+    pub followers: Option<u32>,
     pub supply: super::Supply,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
@@ -83,6 +85,7 @@ pub(super) struct HandOff {
     pub has_straggled: bool,
     /// In a named pool: whether an input that it was started on is being made again.
     pub has_lost_input: bool,
+    pub has_given_way: bool,
     losses: u32,
 }
 
@@ -114,6 +117,7 @@ impl Placement {
             turn_at: self.now,
             has_straggled: false,
             has_lost_input: false,
+            has_given_way: false,
             losses: 0,
         })
     }
@@ -161,9 +165,10 @@ impl Placement {
     pub(super) fn want(&mut self, hand_off: HandOffId, purpose: Purpose, needs: Needs, optional: bool) -> u64 {
         let (id, parent) = (self.outbox.new_id(), self.outbox.me.id);
         self.wants.insert(id, purpose);
-        let Subgraph { name: subgraph, items, path, nests, .. } = self.hand_offs[hand_off].subgraph.clone();
+        let Subgraph { name: subgraph, items, path, nests, followers, .. } = self.hand_offs[hand_off].subgraph.clone();
         let moves = optional && purpose == Purpose::HandOff(hand_off);
-        let want = Want { id, parent, subgraph, items, path, needs, optional, moves, nests };
+        let followers = followers.filter(|_| self.hand_offs[hand_off].losses == 0 && !optional);
+        let want = Want { id, parent, followers, subgraph, items, path, needs, optional, moves, nests };
         self.outbox.tell_root(ToRoot::Want(Box::new(want)));
         id
     }

@@ -27,6 +27,9 @@ use std::cmp::Reverse;
 use std::time::Duration;
 use stock::{Stage, Stock};
 
+/// The most engines that are asked for ahead on one want's word.
+const FOLLOWERS_MAX: usize = 2048;
+
 /// It keeps the report to some kilobytes.
 const UNMET_KINDS_MAX: usize = 64;
 
@@ -80,7 +83,15 @@ impl Broker {
     fn claim(&mut self, want: Want, site: Option<SiteId>) {
         let is_later = site.is_some_and(|site| self.schedule.later.contains_key(&site));
         let kind = self.stock.kind(&want.needs);
-        kind.foreseen = kind.foreseen.saturating_sub(usize::from(!is_later));
+        kind.foreseen = match want.followers.filter(|_| self.policy.ask_ahead) {
+            // Each count replaces the last, which had this want in it.
+            Some(count) => {
+                let count = (count as usize).min(FOLLOWERS_MAX);
+                kind.foreseen.saturating_sub(std::mem::replace(&mut kind.followers, count).max(usize::from(!is_later)))
+                    + count
+            }
+            None => kind.foreseen.saturating_sub(usize::from(!is_later)),
+        };
         kind.wanted_at = self.now;
         kind.hopeless &= want.optional;
         self.claims.add(self.now, want, site);

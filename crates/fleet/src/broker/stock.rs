@@ -50,6 +50,8 @@ pub(super) struct Kind {
     pub pace: Pace,
     /// Wants that are expected, and haven't come yet.
     pub foreseen: usize,
+    /// How many of those the latest item of a graph has said will follow it.
+    pub followers: usize,
     /// The same for hand-offs that wait for a command, as of the last plan.
     pub scheduled: usize,
     /// When one was last foreseen or wanted.

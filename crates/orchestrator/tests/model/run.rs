@@ -253,6 +253,7 @@ impl Run {
         let id = self.wants.len() as u64;
         self.wants.push(site.engine);
         let want = Want {
+            followers: None,
             id,
             parent: site.engine,
             subgraph: format!("{}[{number}]", site.name),

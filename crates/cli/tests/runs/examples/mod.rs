@@ -3,6 +3,7 @@
 mod build;
 mod hls;
 mod logs;
+mod sharing;
 mod trees;
 
 use crate::support::{Folder, program};

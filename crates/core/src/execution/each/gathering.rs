@@ -3,7 +3,7 @@
 
 use crate::checkpoints::Ending;
 use crate::checkpoints::{End, Pos, Span};
-use crate::execution::{Consumer, Execution, NodeId};
+use crate::execution::{Consumer, Execution, NodeId, State};
 use crate::streams::{Next, ReaderId, StreamId};
 
 #[derive(Default)]
@@ -36,6 +36,14 @@ impl Execution {
                 self.streams.settle_so_far(out);
             }
         }
+    }
+
+    /// The input of a linked item that this reader fills, if it fills one.
+    pub(in crate::execution) fn gathered_by(&self, reader: ReaderId) -> Option<StreamId> {
+        let &Consumer::Node(id) = self.consumers.get(reader)? else { return None };
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        let (&number, _) = each.links.as_ref()?.gathering.iter().find(|(_, it)| it.reader == Some(reader))?;
+        each.lingering.iter().map(|joined| &joined.item).chain(&each.items).nth(number as usize)?.body
     }
 
     fn gathering(&mut self, id: NodeId, number: u64) -> &mut Gathering {

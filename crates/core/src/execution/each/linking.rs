@@ -48,6 +48,10 @@ pub(super) struct Link {
     followers: Vec<u64>,
     /// It skims the result, and then stays at its end to hear of a rollback.
     pub watcher: ReaderId,
+    /// It keeps the result whole while some followers aren't done, and these are how many.
+    keeper: ReaderId,
+    kept_for: usize,
+    is_done: bool,
     has_ended: bool,
     is_settled: bool,
     /// Whether it has had to start again after its frame was dropped.
@@ -84,11 +88,6 @@ impl Execution {
         self.links_of(id).is_some()
     }
 
-    /// Whether the reader gathers a result for an item that names it, which may be waiting for anything.
-    pub(in crate::execution) fn reads_for_later_item(&self, id: NodeId, reader: ReaderId) -> bool {
-        self.links_of(id).is_some_and(|links| links.gathering.values().any(|it| it.reader == Some(reader)))
-    }
-
     /// Adds an item that has no frame yet.
     pub(super) fn add_linked_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
         let (number, key) = (self.links(id).all.len() as u64, self.item_key(id, piece));
@@ -97,10 +96,13 @@ impl Execution {
         joins.iter().for_each(|join| self.streams.set_retained(self.streams.stream_of(join.reader), true));
         let watcher = self.add_reader(self.streams.stream_of(joins[0].reader), Consumer::Node(id));
         self.streams.seek(watcher, Pos::START);
+        let keeper = self.streams.add_reader(self.streams.stream_of(watcher));
+        self.streams.idle(keeper);
         let bytes = 2 * piece.size() as u64 + joins.len() as u64 * OUTPUT_BYTES + after.len() as u64 * NAME_BYTES;
         self.nodes[id].charge.add(bytes);
         let (mut awaited, mut unsettled) = (0, 0);
         for &earlier in &after {
+            self.keep_result(id, earlier, true);
             let link = self.link(id, earlier);
             link.followers.push(number);
             (awaited, unsettled) = (awaited + usize::from(!link.has_ended), unsettled + usize::from(!link.is_settled));
@@ -112,7 +114,8 @@ impl Execution {
         let each = self.each(id);
         each.items.push_back(Item { start, frame: None, body: None, parcel: None, joins, done: None });
         each.running += 1;
-        let (links, (followers, has_ended, is_settled, is_revived)) = (self.links(id), Default::default());
+        let (links, (followers, kept_for, is_done, has_ended, is_settled, is_revived)) =
+            (self.links(id), Default::default());
         links.all.push(Link {
             value,
             key,
@@ -120,6 +123,9 @@ impl Execution {
             after,
             followers,
             watcher,
+            keeper,
+            kept_for,
+            is_done,
             has_ended,
             is_settled,
             is_revived,
@@ -131,10 +137,23 @@ impl Execution {
         links.ready.extend((awaited == 0).then_some(number));
     }
 
+    /// Counts one follower more, or one fewer, that may yet read a result.
+    fn keep_result(&mut self, id: NodeId, number: u64, is_wanted: bool) {
+        let link = self.link(id, number);
+        link.kept_for = if is_wanted { link.kept_for + 1 } else { link.kept_for - 1 };
+        match (link.kept_for, link.keeper) {
+            (0, keeper) => self.streams.idle(keeper),
+            (1, keeper) => self.streams.unseek(keeper),
+            _ => {}
+        }
+    }
+
     /// Removes the readers that only links have.
     pub(super) fn drop_links(&mut self, links: Links) {
         let gatherers = links.gathering.into_values().filter_map(|gathering| gathering.reader);
-        gatherers.chain(links.watchers.into_keys()).for_each(|reader| self.remove_reader(reader));
+        gatherers
+            .chain(links.all.iter().flat_map(|link| [link.watcher, link.keeper]))
+            .for_each(|reader| self.remove_reader(reader));
     }
 
     /// Something has happened to one of the node's readers. Says whether that is a watcher.
@@ -253,7 +272,10 @@ impl Execution {
 
     pub(super) fn note_linked_item_done(&mut self, id: NodeId, number: u64) {
         let item = self.each(id).item(number);
-        let has_finished = item.done.is_some() && item.frame.is_some();
+        let (is_done, has_finished) = (item.done.is_some(), item.done.is_some() && item.frame.is_some());
+        if std::mem::replace(&mut self.link(id, number).is_done, is_done) != is_done {
+            self.link(id, number).after.clone().into_iter().for_each(|named| self.keep_result(id, named, !is_done));
+        }
         let finished = &mut self.links(id).finished;
         _ = if has_finished { finished.insert(number) } else { finished.remove(&number) };
     }
@@ -381,17 +403,22 @@ impl Execution {
         }
     }
 
-    /// How many items may come to a pool that this one has come to: any that have yet to start or, if it came for a miss
-    /// in the cache, those that rest on it. It stops counting at `most`.
-    pub(in crate::execution) fn items_foreseen(&self, id: NodeId, number: u64, has_missed: bool, most: usize) -> usize {
-        let Some(links) = self.links_of(id) else { return 0 };
-        if !has_missed {
-            return links.unstarted as usize;
+    /// For a hand-off in a linked item: how many other items will want an engine like it, up to `most` and the width.
+    /// Those are all that have yet to start or, if it is for a miss in the cache, those that rest on this one.
+    pub(in crate::execution) fn items_foreseen(&self, id: NodeId, most: usize) -> Option<usize> {
+        let (each, links, number) =
+            self.ancestry(self.nodes[id].frame).find_map(|frame| match self.frames[frame].parent {
+                Parent::Item { node, number, .. } => Some((node, self.links_of(node)?, number)),
+                _ => None,
+            })?;
+        let most = most.min(self.width_of(each) as usize);
+        if self.deferring(id).is_none() {
+            return Some(most.min(links.unstarted as usize));
         }
         let (mut seen, mut pending) = (BTreeSet::new(), vec![number]);
         while let Some(number) = pending.pop().filter(|_| seen.len() < most) {
             pending.extend(links.all[number as usize].followers.iter().take(most).filter(|&&it| seen.insert(it)));
         }
-        seen.len()
+        Some(most.min(seen.len()))
     }
 }

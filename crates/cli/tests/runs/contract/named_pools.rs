@@ -1,0 +1,72 @@
+//! A pool with a name, shared by steps, treatments and levels of a recursion.
+
+use crate::support::*;
+
+/// Each level adds a line, and a second step counts them. From the seventh on, those that add wait for `go`.
+const LEVELS: &str = r#"
+    treatment grow(text: Stream<Byte>, goal: Int, workers: Pool) -> Stream<Byte> {
+        let longer = text | sh('''tally grow > /dev/null; cat; [ $(wc -l < "$LC_TEST_FOLDER/grow.tally") -lt 7 ] || hold go; echo x''') on workers
+        let length = longer | exec(["wc", "-l"]) on workers | text() | to_int()
+        if length >= goal { longer } else { longer | grow(goal, workers) }
+    }
+    treatment main(size: Int) {
+        let workers = pool(size: size)
+        range(4) | each(n => "" | bytes() | grow(n + 2, workers), width: 4) | exec(["wc", "-l"]) on workers | write("lines")
+    }"#;
+
+#[test]
+fn all_steps_and_levels_run_once_on_as_many_engines_as_its_size() {
+    for size in [1, 2] {
+        let folder = Folder::new();
+        folder.release("go");
+        let ended = folder.run(LEVELS, &format!("size={size}"));
+        assert_eq!((folder.text("lines").trim(), folder.tally("grow")), ("14", 14));
+        assert!(ended.events.distinct_engines() <= size);
+        ended.assert_nothing_restarted();
+    }
+}
+
+#[test]
+fn a_reader_leaves_the_only_slot_to_the_step_that_it_waits_for() {
+    let body = r#"
+        let one = pool(size: 1)
+        let made = sh('''head -c 30000000 /dev/zero''', after: [sh('''true''').status]) on one
+        made | exec(["wc", "-c"]) on one | stdout()"#;
+    assert_eq!(printed(body).trim(), "30000000");
+}
+
+#[test]
+fn two_steps_stream_when_the_pool_has_room() {
+    let body = r#"
+        let two = pool(size: 2)
+        sh('''echo first; hold seen; echo second''') on two | sh('''read line; release seen; cat''') on two | stdout()"#;
+    assert_eq!(printed(body), "second\n");
+}
+
+#[test]
+fn its_engines_are_let_go_when_its_last_user_has_finished() {
+    let folder = Folder::new();
+    let body = r#"
+        let workers = pool(size: 1)
+        let first = exec(["true"]) on workers
+        sh('''hold go''', after: [first.status])"#;
+    let mut run = folder.start_body(body, "");
+    let engine = run.engine("first/exec", 1);
+    wait_until("its engine has gone", || !folder.is_alive(engine.pid));
+    folder.release("go");
+    run.succeeds();
+}
+
+#[test]
+fn the_work_goes_on_after_its_only_engine_is_killed_and_after_the_root_is() {
+    let folder = Folder::new();
+    let mut run = folder.start(LEVELS, "size=1");
+    run.until_held("go", 1);
+    let engine = run.engine_at(1);
+    run.lose(&engine);
+    run.until_held("go", 2);
+    let (state, _) = run.crash();
+    folder.release("go");
+    folder.resume(&state, "").succeeds();
+    assert_eq!(folder.text("lines").trim(), "14");
+}

@@ -1,0 +1,48 @@
+//! Items that wait for one another.
+
+use crate::story;
+use offshoot_sim::{Hazard, Story};
+
+/// Item `n` runs `build-n`. Items 1 and 2 name 0, item 3 names both of those, and item 4 names none.
+fn diamond(script: &str, place: &str) -> Story {
+    story(&format!(
+        r#"range(5) | each((n, earlier) => exec(["build-{{n}}", "prelude=60", "differs_from=0"{script}], files: earlier, keep: ["kept*"]).files
+                on {place} | under("{{n}}"),
+            label: n => "{{n}}", after: n => [[], ["0"], ["0"], ["1", "2"], []][n], width: 3)
+            | each(file => file.data) | sha256() | bytes() | write("data")"#
+    ))
+}
+
+#[test]
+fn an_item_has_no_place_before_those_that_it_names_have_ended() {
+    diamond("", "engine()").tell(|run| {
+        run.keep_running("build-1");
+        run.until(|run| run.successes("build-2") + run.successes("build-4") == 2);
+        run.wait_ms(500);
+        assert_eq!((run.place_of("build-3"), run.most_starts()), (None, 1));
+    });
+}
+
+#[test]
+fn a_loss_at_any_moment_leaves_one_consistent_build() {
+    for place in ["engine()", "pool(size: 2)"] {
+        diamond("", place).at_every_step(|run| run.engines().into_iter().take(1).for_each(|engine| run.kill(engine)));
+    }
+}
+
+#[test]
+fn items_that_took_long_are_settled_and_outlive_the_root() {
+    diamond(r#", "works_ms=3000""#, "pool(size: 2)").tell(|run| {
+        run.keep_running("build-3");
+        run.until(|run| run.starts("build-3") == 1);
+        run.wait_ms(8000);
+        run.kill(run.root());
+        run.until(|run| run.starts("build-3") == 2);
+        assert_eq!([0, 1, 2, 4].map(|n| run.starts(&format!("build-{n}"))), [1; 4]);
+    });
+}
+
+#[test]
+fn it_holds_in_any_weather() {
+    diamond("", "pool(size: 2)").weathers(<Hazard as clap::ValueEnum>::value_variants(), 150);
+}

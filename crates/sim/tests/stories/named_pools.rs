@@ -1,0 +1,60 @@
+//! Steps that share a pool by its name, and read one another's output.
+
+use crate::story;
+use offshoot_sim::Story;
+
+/// Each item builds and then tests, and a last step packs all the reports.
+fn stages(size: u32) -> Story {
+    story(&format!(
+        r#"let workers = pool(size: {size})
+        range(6) | each(n => {{
+            let build = exec(["build-{{n}}", "prelude=90", "differs_from=0"], keep: ["kept*"]) on workers
+            exec(["test-{{n}}"], files: build.files) on workers
+        }}, width: 6) | exec(["pack"]) on workers | write("data")"#
+    ))
+}
+
+#[test]
+fn it_keeps_to_its_size_and_nothing_stands_still() {
+    for size in 1..=3 {
+        stages(size).tell(|run| {
+            let began = run.now();
+            run.until(|run| {
+                assert!(run.engines().len() <= size as usize && run.processes().len() <= size as usize);
+                !run.outcomes().is_empty()
+            });
+            assert!(run.most_starts() == 1 && (run.now() - began).as_secs() < 5);
+        });
+    }
+}
+
+#[test]
+fn a_step_that_waits_for_another_leaves_its_slot_to_other_work() {
+    stages(2).tell(|run| {
+        run.keep_running("build-0");
+        run.until(|run| (1..6).all(|n| run.successes(&format!("test-{n}")) == 1));
+        assert_eq!((run.place_of("test-0"), run.place_of("pack")), (None, None));
+    });
+}
+
+#[test]
+fn a_loss_at_any_moment_never_leaves_readers_waiting_in_all_the_slots() {
+    story(
+        r#"let one = pool(size: 1)
+        exec(["first", "prelude=200", "differs_from=0"]) on one | exec(["second"]) on one | exec(["third"]) on one | write("data")"#,
+    )
+    .at_every_step(|run| run.engines().into_iter().for_each(|engine| run.kill(engine)));
+}
+
+#[test]
+fn a_search_shares_its_slot_with_the_reader_that_ends_it() {
+    story(
+        r#"let one = pool(size: 1)
+        range(1000) | each(n => if n < 2 { "{n}" } else { fail("unneeded") }, stop_early: true) on one | take(2) on one
+            | unlines() | write("data")"#,
+    )
+    .tell(|run| {
+        run.until(|run| run.is_over());
+        assert_eq!(run.acknowledged("data"), 4);
+    });
+}
