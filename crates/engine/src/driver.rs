@@ -250,7 +250,7 @@ impl Driver {
             Action::ReadPage { page } => {
                 tasks.push(self.task(move |spool| [Input::PageRead { page, pieces: spool.read(page) }]));
             }
-            Action::DropPage { page } => tasks.extend(self.0.spool.forget(page).map(|file| {
+            Action::DropPage { page } => tasks.extend(self.0.spool.forget(page).into_iter().map(|file| {
                 Task::new(move || {
                     _ = std::fs::remove_file(file);
                     None

@@ -1,7 +1,7 @@
 //! Stream data on disk, one page a file. Any number of threads may use it at once.
 //!
 //! The file of a dropped page is written over by a later one, which costs the system no new blocks or cache pages.
-//! Only a few are kept for that, so disk use stays near the pages that are live.
+//! So disk use never passes the most that was live at once, and it falls when few pages are left.
 
 mod page;
 
@@ -13,9 +13,11 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
-/// A window's worth of dropped pages, which is how they are usually dropped.
-const SPARE_BYTES_MAX: u64 = 32 << 20;
-const SPARE_FILES_MAX: usize = 64;
+/// The spare files that an empty spool keeps: a window's worth, which is how pages are often dropped.
+const SPARE_BYTES_MIN: u64 = 32 << 20;
+/// Items are dropped whole, and the next one soon takes their place.
+const SPARES_A_PAGE: u64 = 4;
+const SPARE_FILES_MAX: usize = 256;
 /// With less free than this, the engine is short of disk.
 const FREE_BYTES_MIN: u64 = 256 << 20;
 
@@ -89,17 +91,20 @@ impl Spool {
         page::read(&mut File::open(self.path(number)).ok()?, seal)
     }
 
-    /// Forgets a page without touching the disk. The caller removes the file that this gives.
-    pub fn forget(&self, page: u64) -> Option<PathBuf> {
+    /// Forgets a page without touching the disk. The caller removes the files that this gives.
+    pub fn forget(&self, page: u64) -> Vec<PathBuf> {
         let mut state = self.state.lock();
-        let (number, Seal { bytes, .. }) = state.pages.remove(&page)?;
+        let Some((number, Seal { bytes, .. })) = state.pages.remove(&page) else { return Vec::new() };
         state.page_bytes -= bytes;
-        let spare_bytes: u64 = state.spares.iter().map(|spare| spare.bytes).sum();
-        if state.spares.len() == SPARE_FILES_MAX || spare_bytes + bytes > SPARE_BYTES_MAX {
-            return Some(self.path(number));
-        }
         state.spares.push(Slot { number, bytes });
-        None
+        let mut spare_bytes: u64 = state.spares.iter().map(|spare| spare.bytes).sum();
+        let mut files = Vec::new();
+        while state.spares.len() > SPARE_FILES_MAX || spare_bytes > SPARE_BYTES_MIN + state.page_bytes * SPARES_A_PAGE {
+            let spare = state.spares.pop().expect("there are too many");
+            spare_bytes -= spare.bytes;
+            files.push(self.path(spare.number));
+        }
+        files
     }
 
     /// True once, when a disk that had room runs short. One that was short from the start doesn't count, or engines
@@ -183,7 +188,7 @@ mod tests {
             drop_page(page);
         }
         let sizes = fs::read_dir(&spool.folder).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
-        assert!(sizes.sum::<u64>() <= SPARE_BYTES_MAX);
+        assert!(sizes.sum::<u64>() <= SPARE_BYTES_MIN);
     }
 
     #[test]
