@@ -20,6 +20,7 @@ mod token;
 pub use offshoot_builtins::record;
 pub use offshoot_builtins::typed::{Data, Emitter, Fault, Parameters, Transform, transform};
 pub use offshoot_graph as graph;
+pub use offshoot_os::Allocator;
 pub use offshoot_treatment::{self as treatment, Registry};
 
 use clap::Parser;

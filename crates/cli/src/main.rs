@@ -1,3 +1,6 @@
+#[global_allocator]
+static ALLOCATOR: offshoot::Allocator = offshoot::Allocator;
+
 fn main() -> std::process::ExitCode {
     offshoot::main_with(|_| {})
 }

@@ -2,9 +2,10 @@
 //!
 //! The core's budget counts what is in use. The allocator also keeps what has been freed, and sockets and threads take
 //! their share. So near the limit the allocator is made to give memory back, and the core is told what is left.
+//! Far below the limit, a busy engine's allocator spends some memory to save page faults.
 
 use offshoot_core::{Input, Time};
-use offshoot_os::ResidentSize;
+use offshoot_os::{Heap, ResidentSize, Thrift};
 use std::sync::Once;
 use std::time::Duration;
 
@@ -12,8 +13,13 @@ use std::time::Duration;
 const READ_INTERVAL: Duration = Duration::from_millis(2);
 /// Giving memory back takes at most this share of the time.
 const TRIM_TIME_PARTS: u32 = 5;
+/// An engine whose heap has grown this much is busy with data. What a lavish heap keeps needs a limit of this size.
+const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
+const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
 
 pub struct Resident {
+    heap: Heap,
+    thrift: Thrift,
     size: ResidentSize,
     memory_bytes: u64,
     read_at: Time,
@@ -25,6 +31,8 @@ pub struct Resident {
 impl Resident {
     pub fn new(memory_bytes: u64) -> Self {
         Self {
+            heap: Heap::default(),
+            thrift: Thrift::Usual,
             size: ResidentSize::new(),
             memory_bytes,
             read_at: Time::ZERO,
@@ -41,8 +49,8 @@ impl Resident {
         self.read_at = now;
         let mut bytes = self.size.bytes()?;
         let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
+        self.choose_thrift(is_near);
         if is_near != self.frugal.is_some() {
-            offshoot_os::set_allocator_frugal(is_near);
             self.has_released_code.call_once(offshoot_os::release_code_pages);
             self.frugal = is_near.then_some((0, now));
         } else if !is_near {
@@ -51,12 +59,25 @@ impl Resident {
         if let Some((lowest, trim_at)) = &mut self.frugal {
             let is_long_ago = now >= *trim_at + Duration::from_secs(1);
             if now >= *trim_at && (bytes > *lowest + self.memory_bytes / 32 || is_long_ago) {
-                offshoot_os::trim_allocator();
+                self.heap.trim();
                 (bytes, *trim_at) = (self.size.bytes()?, now + (offshoot_os::now() - now) * TRIM_TIME_PARTS);
                 *lowest = bytes;
             }
             *lowest = bytes.min(*lowest);
         }
         Some(Input::Resident { bytes: if is_near { bytes } else { 0 } })
+    }
+
+    fn choose_thrift(&mut self, is_near: bool) {
+        let is_busy = self.memory_bytes >= LAVISH_MEMORY_BYTES_MIN && self.heap.bytes() >= LAVISH_HEAP_BYTES_MIN;
+        let thrift = match () {
+            () if is_near => Thrift::Frugal,
+            () if is_busy => Thrift::Lavish,
+            () => Thrift::Usual,
+        };
+        if std::mem::replace(&mut self.thrift, thrift) != thrift {
+            self.heap.set_thrift(thrift);
+        }
+        self.heap.follow_growth();
     }
 }

@@ -5,6 +5,7 @@
 mod access;
 mod clock;
 mod files;
+mod heap;
 mod host;
 mod locks;
 mod machine;
@@ -26,12 +27,11 @@ pub use files::{
     FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full,
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
+pub use heap::{Allocator, Heap, Thrift, tune_allocator};
 pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
 pub use locks::{try_lock_advisory, unlock_advisory};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
-pub use memory::{
-    ResidentSize, peak_rss_bytes, release_code_pages, set_allocator_frugal, trim_allocator, tune_allocator,
-};
+pub use memory::{ResidentSize, peak_rss_bytes, release_code_pages};
 pub use names::{HOME_VARIABLES, TEMPORARY_VARIABLES, os_str_bytes, os_string_from_bytes, path_bytes, path_from_bytes};
 pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, terminate_process};

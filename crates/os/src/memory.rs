@@ -1,45 +1,6 @@
-//! The allocator's settings, and what a process has used.
+//! What a process has resident.
 
 use std::io;
-
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-const HEAP_BYTES_MAX: i32 = 2 << 20;
-
-/// Makes freed stream buffers serve again without page faults, while resident memory stays near what is live.
-/// Call it before any thread starts. Only glibc needs it.
-pub fn tune_allocator() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    for (setting, value) in [
-        // Stream buffers come from the heap. Larger values get a mapping of their own, which `free` gives back.
-        (libc::M_MMAP_THRESHOLD, HEAP_BYTES_MAX),
-        // Room for the buffers in flight on a busy stream, so that the heap doesn't shrink and grow for each.
-        (libc::M_TRIM_THRESHOLD, 8 << 20),
-        // Buffers are freed by other threads than made them, and every arena would keep its own peak.
-        (libc::M_ARENA_MAX, 1),
-    ] {
-        // SAFETY: `mallopt` takes the allocator's lock and changes only these settings.
-        unsafe { libc::mallopt(setting, value) };
-    }
-}
-
-/// While it is frugal, buffers get mappings of their own. That costs page faults, but leaves no holes in the heap.
-pub fn set_allocator_frugal(is_frugal: bool) {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: `mallopt` takes the allocator's lock and changes only this setting.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, if is_frugal { 128 << 10 } else { HEAP_BYTES_MAX })
-    };
-    _ = is_frugal;
-}
-
-/// Gives the holes in the heap back to the system. Other allocators than glibc's do that by themselves.
-pub fn trim_allocator() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it takes the allocator's lock, and touches only what is free.
-    unsafe {
-        libc::malloc_trim(0)
-    };
-}
 
 /// Lets go of the pages of the program's own code. Those that it uses again come back by themselves, and those that only
 /// its start needed, such as the compiler's, don't.
