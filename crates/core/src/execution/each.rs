@@ -6,6 +6,7 @@
 
 mod gathering;
 mod joining;
+mod lead;
 mod lingering;
 mod linking;
 mod settling;
@@ -41,6 +42,7 @@ pub(crate) struct Each {
     ended_until: Option<crate::Time>,
     /// How many of `items` aren't done.
     running: u64,
+    lead: lead::Lead,
     /// The latest item to have reached a pool that keeps the commands to `width` itself.
     in_pool: Option<u64>,
     /// The number of the first item that isn't done. Those after it run ahead.
@@ -146,6 +148,7 @@ impl Execution {
             acknowledged: 0,
             ended_until: None,
             running: 0,
+            lead: lead::Lead::new(width, node.step().contents),
             in_pool: None,
             front: head,
             filling: None,

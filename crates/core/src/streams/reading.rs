@@ -194,6 +194,18 @@ impl Streams {
         }
     }
 
+    /// How much to look at for the rest of the file that the reader is in, and no more: `bytes_max` at most.
+    pub fn rest_of_file(&self, id: ReaderId, bytes_max: u64) -> u64 {
+        let reader = &self.readers[id];
+        let Found::Cells(cells, at) = self.streams[reader.stream].buffer.find(reader.pos.offset) else {
+            return bytes_max;
+        };
+        let near =
+            cells.range(at..).take(BATCH_PIECES_MAX).map(|cell| (cell.end.offset - reader.pos.offset, &cell.part));
+        let mut within = near.take_while(|&(length, _)| length < bytes_max);
+        within.find(|(_, part)| matches!(part, Part::Here(Piece::FileEnd))).map_or(bytes_max, |(length, _)| length)
+    }
+
     /// Whether what comes next for the reader would be a reference. Looking then has no other effect.
     pub fn may_skim(&self, id: ReaderId, reading: Reading) -> bool {
         let reader = &self.readers[id];

@@ -142,6 +142,7 @@ impl Execution {
 
     /// Moves on from a joined item.
     fn retire(&mut self, id: NodeId, item: Item) {
+        self.review_lead(id, &item);
         let checkpoint = item.done.clone().expect("it is done");
         self.witness_outer(id, &checkpoint);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();

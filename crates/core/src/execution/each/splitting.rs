@@ -10,8 +10,6 @@ use crate::plan::Contents;
 use crate::streams::{Next, Part, Remaking, StreamId, Streams};
 use offshoot_graph::{FileHeader, Piece, Shape, Type, Value, file, item};
 
-/// How many times its width an `each` holds for a slow reader, counting the items that are running.
-const BACKLOG_WIDTHS: u64 = 2;
 /// How many items start before other nodes get a turn.
 const STARTS_IN_A_ROW: usize = 64;
 
@@ -38,10 +36,9 @@ impl Execution {
     fn has_place(&mut self, id: NodeId) -> bool {
         let crowded = !self.has_memory_for_item(id);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
-        let (items, running, width) = (each.items.len() as u64, each.running, each.width);
+        let (items, running, width, lead) = (each.items.len() as u64, each.running, each.width, each.lead);
         let is_narrow = running < width || running.saturating_sub(self.items_kept_to_width(id)) < width;
-        items == 0
-            || (is_narrow && !crowded && (items < width.saturating_mul(BACKLOG_WIDTHS) || !self.is_held_back(id)))
+        items == 0 || (is_narrow && !crowded && (lead.has_room(items) || !self.is_held_back(id)))
     }
 
     /// An item is begun beyond the width only once the one before it is in the pool, so that they get there in order.
@@ -177,6 +174,7 @@ impl Execution {
         let each = self.each(id);
         each.items.push_back(Item { start, frame: Some(frame), body, parcel, joins, done: None });
         each.running += 1;
+        each.lead.cover(each.items.len() as u64);
         each.filling = body;
         if each.stopping {
             self.stop_joining(id, number);
@@ -200,6 +198,7 @@ impl Execution {
         let eager = self.has_place(id) && (!self.each(id).stopping || self.runs_every_item(id));
         self.streams.set_eager(body, eager);
         let (from, room) = (self.streams.pos(reader), self.streams.room(body));
+        let room = self.streams.rest_of_file(reader, room);
         let pieces = match self.streams.look(reader, room, self.streams.passing(reader, body)) {
             Next::Wait => return false,
             Next::Barrier => return true,

@@ -1,0 +1,49 @@
+//! How many items an `each` holds for a slow reader, counting those that are running.
+//!
+//! That is twice its width at most. But large files that are done long before they are read only fill memory and disks.
+//! So without commands the lead starts short. It grows when the reader runs out, which lets more items start, and
+//! shrinks for each large file that is done before its turn. Commands keep the whole lead, since the next may take far
+//! longer than the last.
+
+use super::Item;
+use crate::execution::{Execution, NodeId};
+use crate::plan::Contents;
+
+const WIDTHS_MAX: u64 = 2;
+/// One that is being read, and one that is being made.
+const ITEMS_MIN: u64 = 2;
+
+#[derive(Clone, Copy)]
+pub(super) struct Lead {
+    items: u64,
+    items_min: u64,
+    items_max: u64,
+}
+
+impl Lead {
+    pub fn new(width: u64, contents: Contents) -> Self {
+        let items_max = width.saturating_mul(WIDTHS_MAX);
+        let items_min = if contents.has(Contents::COMMAND) { items_max } else { ITEMS_MIN };
+        Self { items: items_min, items_min, items_max }
+    }
+
+    pub fn has_room(self, items: u64) -> bool {
+        items < self.items
+    }
+
+    /// This many items have been needed at once.
+    pub fn cover(&mut self, items: u64) {
+        self.items = items.clamp(self.items, self.items_max);
+    }
+}
+
+impl Execution {
+    /// An item has been joined.
+    pub(super) fn review_lead(&mut self, id: NodeId, joined: &Item) {
+        let is_large = joined.body.is_some_and(|body| self.streams.head(body).offset > self.limits.page_bytes);
+        let each = self.each(id);
+        if is_large && each.items.front().is_some_and(|next| next.done.is_some()) {
+            each.lead.items = (each.lead.items - 1).max(each.lead.items_min);
+        }
+    }
+}
