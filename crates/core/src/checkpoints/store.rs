@@ -38,6 +38,8 @@ pub(crate) struct CheckpointStore {
     entries: RefCell<Leaves>,
     /// For an `each` some of whose items have been spared, how far they have been gone over.
     spared_below: BTreeMap<Path, u64>,
+    /// The last path that was searched from, and the first entry after it. Items that start in order fall in between.
+    gap: RefCell<Option<(Path, Option<Path>)>>,
     account: Account,
 }
 
@@ -49,7 +51,7 @@ impl CheckpointStore {
     pub fn new(limits: &Limits, archive: Archive) -> Self {
         let account = Account::default();
         let entries = Leaves::new(account.charge(0), limits.work_bytes / 4, archive).into();
-        Self { entries, spared_below: BTreeMap::new(), account }
+        Self { entries, spared_below: BTreeMap::new(), gap: None.into(), account }
     }
 
     /// What it has in memory.
@@ -61,8 +63,13 @@ impl CheckpointStore {
         self.entries.borrow().len() == 0
     }
 
+    fn entries_mut(&mut self) -> &mut Leaves {
+        self.gap.take();
+        self.entries.get_mut()
+    }
+
     pub fn apply(&mut self, update: Update) {
-        let entries = self.entries.get_mut();
+        let entries = self.entries_mut();
         match update {
             Update::Checkpoints { path, keep, checkpoints } => {
                 let steps = entries.len();
@@ -121,7 +128,17 @@ impl CheckpointStore {
     }
 
     pub fn has_any_under(&self, prefix: &[u64]) -> bool {
-        self.entries.borrow_mut().visit(under(prefix), |_, _| ControlFlow::Break(()))
+        let mut gap = self.gap.borrow_mut();
+        gap.take_if(|(from, next)| prefix < &from[..] || next.as_ref().is_some_and(|next| prefix > &next[..]));
+        let (_, next) = gap.get_or_insert_with(|| {
+            let mut next = None;
+            self.entries.borrow_mut().visit(prefix.to_vec()..vec![u64::MAX], |path, _| {
+                next = Some(path.clone());
+                ControlFlow::Break(())
+            });
+            (prefix.to_vec(), next)
+        });
+        next.as_ref().is_some_and(|next| next.starts_with(prefix))
     }
 
     /// The updates that would give an empty store everything under `prefix`.
@@ -141,7 +158,7 @@ impl CheckpointStore {
 
     /// Drops the checkpoints under `prefix` that `unwanted` picks. It is told whether a checkpoint is committed.
     pub fn remove(&mut self, prefix: &[u64], unwanted: impl Fn(&Checkpoint, bool) -> bool) {
-        self.entries.get_mut().prune(under(prefix), |_, entry| {
+        self.entries_mut().prune(under(prefix), |_, entry| {
             entry.checkpoints.retain(|checkpoint| !unwanted(checkpoint, false));
             entry.committed.take_if(|checkpoint| unwanted(checkpoint, true));
         });
@@ -149,7 +166,7 @@ impl CheckpointStore {
 
     /// Drops everything under `prefix`.
     pub fn clear(&mut self, prefix: &[u64]) {
-        self.entries.get_mut().prune(under(prefix), |_, entry| *entry = Entry::default());
+        self.entries_mut().prune(under(prefix), |_, entry| *entry = Entry::default());
         self.spared_below.extract_if(under(prefix), |_, _| true).for_each(drop);
     }
 }

@@ -22,6 +22,13 @@ fn add_label(name: &mut String, label: &str) {
     name.push_str(label);
 }
 
+/// A copy that the usual few steps and items can be added to.
+fn with_room(path: &[u64]) -> Path {
+    let mut copy = Vec::with_capacity(path.len() + 8);
+    copy.extend_from_slice(path);
+    copy
+}
+
 impl Execution {
     /// The frame and those around it on this engine, innermost first.
     pub(super) fn ancestry(&self, id: FrameId) -> impl Iterator<Item = FrameId> {
@@ -66,8 +73,8 @@ impl Execution {
 
     pub(super) fn frame_path(&self, id: FrameId) -> Path {
         let (mut path, more) = match &self.frames[id].parent {
-            Parent::Run(path) => (path.clone(), [None, None]),
-            Parent::Guest(guest) => (guest.place.path.clone(), [None, None]),
+            Parent::Run(path) => (with_room(path), [None, None]),
+            Parent::Guest(guest) => (with_room(&guest.place.path), [None, None]),
             Parent::Scope { node, branch } => (self.body_path(*node), [*branch, None]),
             Parent::Item { node, number, key, .. } => (self.body_path(*node), [Some(*number), *key]),
         };
