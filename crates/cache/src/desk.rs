@@ -87,7 +87,7 @@ impl Desk {
                 crate::threads::start(|| errand.run())?;
                 errands.insert(id, sender);
             }
-            (CommandOrder::Kill | CommandOrder::Stop, Some(_)) => _ = errands.remove(&id),
+            (CommandOrder::Stop, Some(_)) => _ = errands.remove(&id),
             (order, Some(errand)) => _ = errand.send(order),
             (order, None) => return Ok(Some(order)),
         }

@@ -516,7 +516,7 @@ impl Execution {
             CommandEvent::Fed { input } => {
                 let reader = self.nodes[id].inputs()[input];
                 self.command(id).feeds[input] = Feed::Ready;
-                self.streams.advance(reader, self.streams.pos(reader));
+                self.streams.unpin(reader);
             }
             CommandEvent::Closed { input } if self.command(id).feeds[input] == Feed::Over => {}
             CommandEvent::Closed { input } => {

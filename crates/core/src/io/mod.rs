@@ -159,9 +159,7 @@ pub enum CommandOrder {
         bytes_max: usize,
     },
     LogSaved,
-    /// No event follows.
-    Kill,
-    /// As `Kill`, but `Log` and `Finished` still follow.
+    /// Ends it. Only `Log` and `Finished` still follow.
     Stop,
     /// Comes with the id of a [`offshoot_graph::SharedTree`], which no later command will use.
     Unshare,

@@ -89,9 +89,9 @@ impl Streams {
     /// the rest within its window. Those that have gone to the spool are read back a little ahead.
     pub(super) fn fetch_ahead(&mut self, id: ReaderId) {
         let Reader { stream, pos: Pos { offset: at, .. }, fetched_to, read_back_to, .. } = self.readers[id];
-        let buffer = &self.streams[stream].buffer;
+        let (buffer, reach) = (&self.streams[stream].buffer, self.reach());
         let near = buffer.references_from(at.max(read_back_to));
-        for (start, reference) in near.take_while(|(start, _)| *start < at + self.limits.page_bytes * 2) {
+        for (start, reference) in near.take_while(|(start, _)| *start < at + reach) {
             self.shelf.read_back(reference.name, stream);
             self.readers[id].read_back_to = start + reference.span.length;
         }

@@ -114,7 +114,7 @@ impl Streams {
     }
 
     /// How far ahead of a reader a page is read, and kept in memory.
-    fn reach(&self) -> u64 {
+    pub(super) fn reach(&self) -> u64 {
         self.limits.page_bytes * 2
     }
 

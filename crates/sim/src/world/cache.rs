@@ -109,7 +109,7 @@ impl World<'_> {
             }
             CommandOrder::EndInput { .. } => errand.open_inputs -= 1,
             CommandOrder::Read { output, bytes_max } => errand.requests[output as usize] = Some(bytes_max),
-            CommandOrder::Kill | CommandOrder::Stop => events.push(CommandEvent::Finished(CommandOutcome::Lost)),
+            CommandOrder::Stop => events.push(CommandEvent::Finished(CommandOutcome::Lost)),
             _ => {}
         }
         if errand.open_inputs == 0 && events.is_empty() {

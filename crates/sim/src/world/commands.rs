@@ -16,7 +16,6 @@ impl World<'_> {
         match (order, commands.get_mut(&id)) {
             (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
             (CommandOrder::Unshare, _) => drop(unshared.insert(id)),
-            (CommandOrder::Kill, _) => drop(commands.remove(&id)),
             (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
