@@ -101,7 +101,7 @@ impl Execution {
         }
         // An input that was stopped may yet be rolled back by a retry, and the scope then starts again.
         let may_reopen = checkpoint.ins.iter().any(|pos| pos.end == End::Short);
-        if done && !self.flush.has_void() && !may_reopen {
+        if done && !self.flush.has_void() && !may_reopen && !self.may_run_again_in_part(id) {
             self.pass_updates(id, false);
             self.report_redone();
         } else {
@@ -118,6 +118,13 @@ impl Execution {
         if done {
             self.drop_guest(id);
         }
+    }
+
+    /// Whether a finished guest may be asked again for one output, after its other work has been acknowledged.
+    fn may_run_again_in_part(&self, id: FrameId) -> bool {
+        let frame = &self.frames[id];
+        let is_settled = |&wire: &u32| self.streams.settled_rank(frame.streams[wire as usize]) > 0;
+        frame.plan.own_steps().any(|step| step.nondeterministic) && frame.plan.outputs.iter().any(is_settled)
     }
 
     pub(super) fn drop_guest(&mut self, id: FrameId) {

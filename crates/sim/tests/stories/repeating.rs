@@ -115,3 +115,25 @@ fn a_resume_runs_no_item_twice() {
         assert!(before.iter().all(|(starts, item)| run.starts(item) <= starts + 1));
     });
 }
+
+#[test]
+fn a_scope_that_runs_again_for_one_output_leaves_its_acknowledged_command_alone() {
+    story(
+        r#"
+        let both = {
+            (log: exec(["build", "prelude=100", "differs_from=0", "works_ms=30", "saved_at=log"]).stdout, data: random_bytes(500))
+        } on engine()
+        both.log | write("log")
+        both.data | exec(["test"]) | write("report")
+        "#,
+    )
+    .with(|it| (it.settings.limits.copy_bytes_a_worked_second, it.settings.limits.checkpoint_every_bytes) = (1, 1000))
+    .tell(|run| {
+        run.keep_running("test");
+        run.until(|run| run.acknowledged("log") > 0 && run.staged("report") == 500);
+        run.kill(run.root());
+        run.finish();
+
+        assert_eq!(run.starts("build"), 1);
+    });
+}
