@@ -249,6 +249,10 @@ impl Execution {
             return Ok(());
         }
         if node.values.len() != node.blocks_ended {
+            // One attempt at a command gave no status, and the next no failure. The rollback of one is on its way.
+            if node.step().nondeterministic_blocks {
+                return Ok(());
+            }
             return Err(Fault::Failed("what it was given makes no sense: a block without its one value".into()));
         }
         if !self.ask_to_begin(id)? || !self.join_share(id) {

@@ -1,6 +1,6 @@
 //! A message's bytes: its body in postcard, then for a batch the kind and length of each piece, then the pieces.
 
-use super::{Batch, Body, Downstream, Message};
+use super::{Batch, Body, Downstream, Message, ToOwner};
 use bytes::{Buf, Bytes};
 use offshoot_graph::Piece;
 
@@ -50,6 +50,24 @@ impl Message {
             }
             _ => None,
         }
+    }
+
+    /// The attempt that a pool's engine gives back, if it does.
+    pub fn gives_back(&self) -> Option<u64> {
+        if let Body::ToOwner { attempt, news: ToOwner::GivenBack } = self.0 { Some(attempt) } else { None }
+    }
+
+    /// The attempt whose checkpoints it carries, if it does.
+    pub fn saves(&self) -> Option<u64> {
+        match self.0 {
+            Body::ToOwner { attempt, news: ToOwner::Checkpoints { .. } | ToOwner::Commit(_) } => Some(attempt),
+            _ => None,
+        }
+    }
+
+    /// Whether it carries stream data, or references to some.
+    pub fn moves_data(&self) -> bool {
+        matches!(&self.0, Body::Downstream { news: Downstream::Batch(batch), .. } if batch.after.is_some())
     }
 
     /// Whether it is large stream data, which may overtake or fall behind other messages.

@@ -2,7 +2,7 @@
 
 use super::{Check, Failure};
 use crate::oracle::Reference;
-use offshoot_core::{Event, MoveReason, Outcome};
+use offshoot_core::{EngineId, Event, Message, MoveReason, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What one root and its engines have done.
@@ -15,6 +15,35 @@ pub struct Effort {
     pub starts: BTreeMap<String, u64>,
     pub rejections: BTreeMap<String, u64>,
     pub events: Vec<Event>,
+    pub guesses: Guesses,
+}
+
+/// A step that was sent to an engine ahead of its time may be taken back. That may cost bytes only if it had begun.
+#[derive(Debug, Default)]
+pub struct Guesses {
+    /// By owner and attempt.
+    saved: BTreeSet<(EngineId, u64)>,
+    has_recalled_saved_item: bool,
+    /// Those that have sent or been sent stream data, or have sent checkpoints.
+    begun: BTreeSet<EngineId>,
+}
+
+impl Guesses {
+    pub fn note_message(&mut self, from: EngineId, to: EngineId, message: &Message) {
+        self.saved.extend(message.saves().map(|attempt| (to, attempt)));
+        self.has_recalled_saved_item |= message.gives_back().is_some_and(|it| self.saved.contains(&(to, it)));
+        self.begun.extend((message.moves_data() || message.saves().is_some()).then_some(from));
+        self.begun.extend(message.moves_data().then_some(to));
+    }
+
+    fn have_cost_work(&self, events: &[Event]) -> bool {
+        let mut hosts = BTreeMap::new();
+        let is_put_off_midway = |event| match event {
+            &Event::EngineStarted { engine, ref subgraph, attempt, .. } => hosts.insert(subgraph, engine).is_some_and(|earlier| attempt > 1 && self.begun.contains(&earlier)),
+            _ => false,
+        };
+        self.has_recalled_saved_item || events.iter().any(is_put_off_midway)
+    }
 }
 
 impl Effort {
@@ -32,7 +61,8 @@ impl Effort {
         let starts = self.events.iter().filter(|event| matches!(event, Event::EngineStarted { .. })).count() as u64;
         let detail = format_args!("{starts} events for {} hand-offs", reference.hand_offs);
         Failure::unless(starts >= reference.hand_offs, Check::Events, "a hand-off has no engine_started", detail)?;
-        Failure::unless(outcome.bytes_redone == 0, Check::Waste, "bytes were redone without a fault", outcome)
+        let is_thrifty = outcome.bytes_redone == 0 || self.guesses.have_cost_work(&self.events);
+        Failure::unless(is_thrifty, Check::Waste, "bytes were redone without a fault", outcome)
     }
 
     /// Whether any command took back what it had printed.
