@@ -7,7 +7,7 @@ from pathlib import Path
 import tree_sitter_rust
 from tree_sitter import Language, Node, Parser
 
-# A range of bytes and what takes its place. `#` stands for the call that says whether the mutant is on.
+# A range of bytes and what takes its place. `#` stands for the mutant's number.
 Edit = tuple[int, int, str]
 
 _PARSER = Parser(Language(tree_sitter_rust.language()))
@@ -16,15 +16,28 @@ _EFFECTS = ("call_expression", "assignment_expression", "compound_assignment_exp
 
 # What the switches call. It is added to the crate's root.
 SUPPORT = """
+/// Call it where the mutant would make a difference. Each such mutant is written to the file `REACHED`, once.
 pub(crate) fn mutant(number: usize) -> bool {
-    use std::sync::LazyLock;
+    use std::sync::{LazyLock, atomic::{AtomicBool, Ordering::Relaxed}};
     static ON: LazyLock<Option<usize>> = LazyLock::new(|| std::env::var("MUTANT").ok()?.parse().ok());
+    static REACHED: [AtomicBool; 10_000] = [const { AtomicBool::new(false) }; 10_000];
+    if !REACHED[number].load(Relaxed) {
+        REACHED[number].store(true, Relaxed);
+        if let Ok(path) = std::env::var("REACHED") {
+            let mut file = std::fs::File::options().append(true).open(path).unwrap();
+            std::io::Write::write_all(&mut file, format!("{number} ").as_bytes()).unwrap();
+        }
+    }
     *ON == Some(number)
 }
 
-/// Compares with `order`, and lets equals pass if `inclusive`.
-pub(crate) fn compare<T: PartialOrd>(order: std::cmp::Ordering, inclusive: bool, a: &T, b: &T) -> bool {
-    a.partial_cmp(b) == Some(order) || (inclusive && a == b)
+pub(crate) fn force(number: usize, forced: bool, value: bool) -> bool {
+    if value != forced && mutant(number) { forced } else { value }
+}
+
+/// Compares with `order`. Equals pass if it is `inclusive`, and the mutant turns that round.
+pub(crate) fn compare<T: PartialOrd>(number: usize, order: std::cmp::Ordering, inclusive: bool, a: &T, b: &T) -> bool {
+    a.partial_cmp(b) == Some(order) || (a == b && inclusive != mutant(number))
 }
 """
 
@@ -56,7 +69,7 @@ def apply(source: bytes, mutants: dict[int, Mutant]) -> bytes:
         for at, (start, end, text) in enumerate(mutant.edits):
             # Where several meet, closing comes before opening, and the widest is outermost.
             nesting = (1, -width, -number) if at == 0 else (0, width, number)
-            edits.append((start, end, nesting, text.replace("#", f"crate::mutant({number})").encode()))
+            edits.append((start, end, nesting, text.replace("#", str(number)).encode()))
     for start, end, _, inserted in sorted(edits, reverse=True):
         source = source[:start] + inserted + source[end:]
     return source
@@ -76,24 +89,25 @@ def _changes(node: Node) -> Iterator[tuple[Node, str, tuple[Edit, ...]]]:
         yield _forced(condition, True)
         yield _forced(condition, False)
     if node.type == "expression_statement" and node.named_children[0].type in _EFFECTS:
-        yield node, "left out", _around(node, "if !# { ", " }")
+        yield node, "left out", _around(node, "if !crate::mutant(#) { ", " }")
     if node.type == "binary_expression":
         left, sign, right = (child for child in node.children if not child.is_extra)
         if sign.type in ("&&", "||"):
             operands = (side for side in (left, right) if all(child.type != sign.type for child in side.children[1:]))
             yield from (_forced(side, sign.type == "&&") for side in operands)
         elif sign.type in ("==", "!="):
-            yield node, "negated", _around(node, "(# != (", "))")
+            yield node, "negated", _around(node, "(crate::mutant(#) != (", "))")
         elif sign.type in _BOUNDARIES:
-            order, inclusive = "Less" if "<" in sign.type else "Greater", "!#" if "=" in sign.type else "#"
-            opening, closing = _around(node, f"crate::compare(std::cmp::Ordering::{order}, {inclusive}, &(", "))")
+            order, inclusive = "Less" if "<" in sign.type else "Greater", str("=" in sign.type).lower()
+            opening, closing = _around(node, f"crate::compare(#, std::cmp::Ordering::{order}, {inclusive}, &(", "))")
             edits = (opening, (sign.start_byte, sign.end_byte, "), &("), closing)
             yield node, f"with {_BOUNDARIES[sign.type]}", edits
 
 
 def _forced(node: Node, value: bool) -> tuple[Node, str, tuple[Edit, ...]]:
     """It is still evaluated, for its effects."""
-    return node, f"always {str(value).lower()}", _around(node, "((", ") | #)" if value else ") & !#)")
+    word = str(value).lower()
+    return node, f"always {word}", _around(node, f"crate::force(#, {word}, ", ")")
 
 
 def _around(node: Node, before: str, after: str) -> tuple[Edit, Edit]:
