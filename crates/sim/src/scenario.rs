@@ -141,6 +141,8 @@ pub struct Scenario {
     /// By path.
     pub inputs: BTreeMap<String, Bytes>,
     pub lets: Vec<String>,
+    /// Whether its `finally` runs a command whose name has the status.
+    pub cleans_up: bool,
     pub settings: Settings,
     pub timing: Timing,
     pub plant: Option<Plant>,
@@ -193,6 +195,7 @@ impl Scenario {
             arguments,
             inputs,
             lets,
+            cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,
             timing,
             plant: options.plant,

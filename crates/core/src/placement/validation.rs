@@ -11,7 +11,8 @@ impl Placement {
         require(self.outbox.is_root() || from.id == self.parent.id, "an order to another engine's child")?;
         match (order, self.guest(from.id, attempt)) {
             (ToDelegate::Start(_), guest) => require(guest.is_none(), "a second start of one subgraph"),
-            (ToDelegate::Unshare(_), _) | (_, Some(_)) => Ok(()),
+            // An engine that has been let go may get an abort whose start was dropped.
+            (ToDelegate::Unshare(_) | ToDelegate::Abort, _) | (_, Some(_)) => Ok(()),
             (_, None) => {
                 let latest = self.latest_attempts.get(&from.id);
                 require(latest.is_some_and(|&latest| attempt <= latest), "an order for a subgraph that never started")

@@ -78,7 +78,8 @@ impl Streams {
 
     /// Counts a write that is about to start, unless it would pass the quota.
     pub(super) fn begin_write(&mut self, bytes: u64) -> bool {
-        self.spool.refused = self.spooled_bytes() + bytes > self.spool_quota();
+        // A page of references has no bytes, but a full disk refuses it too.
+        self.spool.refused = self.spooled_bytes() + bytes.max(1) > self.spool_quota();
         if !self.spool.refused {
             (self.spool.writes, self.spool.writing_bytes) = (self.spool.writes + 1, self.spool.writing_bytes + bytes);
         }

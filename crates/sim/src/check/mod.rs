@@ -212,7 +212,9 @@ fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str]) -> 
         let Some(rest) = labels.strip_prefix(&own[..]) else { return false };
         let leads = |body: &GraphId| leads_to_once_command(program, *body, rest);
         match &node.op {
-            Op::Command(command) => rest.is_empty() && command.has(CommandOption::Once),
+            Op::Command(command) => {
+                rest.is_empty() && (command.has(CommandOption::Once) || command.has(CommandOption::Live))
+            }
             Op::Scope { body, .. } | Op::Each { body, .. } => leads(body),
             Op::If { then, otherwise, .. } => leads(then) || leads(otherwise),
             Op::Value | Op::Builtin { .. } => false,

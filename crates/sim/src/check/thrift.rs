@@ -39,7 +39,9 @@ impl Guesses {
     fn have_cost_work(&self, events: &[Event]) -> bool {
         let mut hosts = BTreeMap::new();
         let is_put_off_midway = |event| match event {
-            &Event::EngineStarted { engine, ref subgraph, attempt, .. } => hosts.insert(subgraph, engine).is_some_and(|earlier| attempt > 1 && self.begun.contains(&earlier)),
+            &Event::EngineStarted { engine, ref subgraph, attempt, .. } => {
+                hosts.insert(subgraph, engine).is_some_and(|earlier| attempt > 1 && self.begun.contains(&earlier))
+            }
             _ => false,
         };
         self.has_recalled_saved_item || events.iter().any(is_put_off_midway)

@@ -40,7 +40,8 @@ impl Generator {
             _ => 0,
         };
         if ports.files_out {
-            arguments.push("keep: [\"kept*\"]".into());
+            let emits = !self.real_commands && self.lifetimes.percent(30);
+            arguments.push(format!("{}: [\"kept*\"]", if emits { "emit" } else { "keep" }));
         }
         let program =
             if self.real_commands { real_program(&script, &ports) } else { format!("exec({}", script.argv()) };
@@ -99,9 +100,11 @@ impl Generator {
 
     fn command_options(&mut self, scope: &mut Scope, script: &Script) -> Vec<String> {
         let after = self.sometimes(Feature::Blocks, 15).then(|| self.read(scope, Kind::Int).name);
+        // In a `try`, timing decides how much a live command has printed when its input fails.
+        let is_live = !self.real_commands && scope.on_failure != OnFailure::Catch && self.lifetimes.percent(40);
         let options = [
             script.differs_from.is_none().then(|| "repeatable: true".into()),
-            script.once.then(|| "once: true".into()),
+            script.once.then(|| format!("{}: true", if is_live { "live" } else { "once" })),
             (self.caching.0.percent(self.caching.1) && !script.once).then(|| "cache: true".into()),
             script.unchecked.then(|| "check: false".into()),
             (script.failures > 0 && !script.unchecked).then(|| format!("retries: {}", script.failures)),

@@ -24,6 +24,9 @@ use std::collections::BTreeSet;
 /// The message of a `fail` that nothing catches.
 pub const REFUSAL: &str = "refused by the program";
 
+/// Precedes the run's status in the name of the command that `finally` runs.
+pub const CLEAN_UP: &str = "clean-up:";
+
 /// Is in the message of a failure that no reader comes to.
 pub const UNNEEDED: &str = "unneeded";
 
@@ -146,6 +149,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
         cut_percent: dice.one_of([15, 35, 70]),
         caching: (Dice::new(seed, "caching"), recipe.cached_percent),
+        lifetimes: Dice::new(seed, "lifetimes"),
         names: 0,
         generated: Generated { text: String::new(), inputs: Vec::new(), lets: Vec::new(), keep_going: false },
         dice,
@@ -162,6 +166,8 @@ struct Generator {
     steps_left: u64,
     cut_percent: u64,
     caching: (Dice, u64),
+    /// For `live`, `emit` and `finally`.
+    lifetimes: Dice,
     names: u32,
     generated: Generated,
 }
@@ -184,6 +190,11 @@ impl Generator {
             }
         }
         self.generated.text += &format!("treatment main(dir: String, out: String) {}\n", scope.block(""));
+        if !self.real_commands && self.has(Feature::Commands) && self.lifetimes.percent(25) {
+            let place = if self.has(Feature::Engines) { self.lifetimes.one_of(["", " on engine()"]) } else { "" };
+            self.generated.text +=
+                &format!("\ntreatment finally(status: String) {{ exec([\"{CLEAN_UP}{{status}}\"]){place} }}\n");
+        }
     }
 
     fn has(&self, feature: Feature) -> bool {

@@ -83,6 +83,8 @@ pub struct Disk {
     inputs: BTreeMap<String, Bytes>,
     sinks: BTreeMap<String, Staging>,
     swap_payloads: bool,
+    /// Whether the last job only waited for a stored stream to grow.
+    pub has_napped: bool,
     /// A treatment can't fail the simulation itself, so it leaves its finding here.
     pub failure: Option<Failure>,
 }

@@ -12,12 +12,13 @@ use std::sync::Arc;
 type Started = Result<Box<dyn Treatment>, Fault>;
 type Starter = fn(&Storage, Start<'_>) -> Started;
 
-const ENDS: [(&str, Role, Starter); 5] = [
+const ENDS: [(&str, Role, Starter); 6] = [
     ("read(path: String) -> Stream<Byte>", Role::Source, read),
     ("write(data: Stream<Byte>, path: String) -> Block<Int>", Role::Sink { live: false }, write),
     ("append(data: Stream<Byte>, path: String) -> Block<Int>", Role::Sink { live: true }, write),
     ("_store<T>(data: Stream<T>, key: String) -> Block<Int>", Role::Sink { live: false }, store),
     ("_stored<T>(key: String) -> Stream<T>", Role::Source, stored),
+    ("_follow<T>(key: String) -> Stream<T>", Role::Source, follow),
 ];
 
 /// The pure built-ins, and sources and sinks that use `storage`. An engine with none can't start them.
@@ -62,6 +63,11 @@ fn stored(storage: &Storage, start: Start<'_>) -> Started {
     }
 }
 
+fn follow(storage: &Storage, start: Start<'_>) -> Started {
+    let (storage, path) = (storage.clone(), format!("{STORED}{}", start.args[0].to_text()));
+    Ok(Box::new(Source { growing: Some((storage, path)), ..Source::new(Bytes::new(), Vec::new(), &start)? }))
+}
+
 fn write(storage: &Storage, start: Start<'_>) -> Started {
     Sink::start(storage, start.args[0].to_text(), start)
 }
@@ -78,24 +84,45 @@ struct Source {
     /// Whether its data may be cut anywhere, or holds whole items.
     divisible: bool,
     offset: usize,
+    /// Where more may yet be acknowledged.
+    growing: Option<(Storage, String)>,
 }
 
 impl Source {
     fn start(content: Bytes, pieces: Vec<(usize, Piece)>, start: Start<'_>) -> Started {
+        Ok(Box::new(Self::new(content, pieces, &start)?))
+    }
+
+    fn new(content: Bytes, pieces: Vec<(usize, Piece)>, start: &Start<'_>) -> Result<Self, Fault> {
         let offset = start.state.map_or(Ok(0), postcard::from_bytes).map_err(|_| Fault::StaleState)?;
         let divisible = matches!(start.output, Shape::Stream(Type::Byte | Type::File));
-        Ok(Box::new(Self { content, pieces, divisible, offset }))
+        Ok(Self { content, pieces, divisible, offset, growing: None })
+    }
+
+    fn look_for_more(&mut self) {
+        let Some((storage, path)) = self.growing.clone() else { return };
+        let mut disk = storage.lock();
+        if let Some((staging, state)) = disk.sinks.get(&path).and_then(|it| Some((it, it.acknowledged.as_ref()?))) {
+            self.content = staging.bytes[..state.length].to_vec().into();
+            self.pieces = staging.pieces.clone();
+            self.growing.take_if(|_| state.complete);
+        }
+        disk.has_napped = self.growing.is_some() && self.offset >= self.content.len();
     }
 }
 
 impl Treatment for Source {
     fn wants(&self) -> Want {
-        if self.offset < self.content.len() { Want::Room } else { Want::Nothing }
+        if self.offset < self.content.len() || self.growing.is_some() { Want::Room } else { Want::Nothing }
     }
 
     fn step(&mut self, _: Input, out: &mut Output) -> Result<(), Fault> {
+        if self.offset >= self.content.len() {
+            self.look_for_more();
+            return Ok(());
+        }
         let (end, piece) = &self.pieces[self.pieces.partition_point(|(end, _)| *end <= self.offset)];
-        let mut end = *end;
+        let mut end = self.content.len().min(*end);
         if let Piece::Data(_) = piece {
             if self.divisible {
                 end = end.min(self.offset + out.room());

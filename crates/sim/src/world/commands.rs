@@ -78,13 +78,14 @@ impl World<'_> {
     }
 
     /// Whether the engine is an earlier root's, or has been given up.
-    fn is_orphan(&self, id: EngineId) -> bool {
+    pub(super) fn is_orphan(&self, id: EngineId) -> bool {
         let is_given_up = |event: &Event| matches!(event, Event::EngineLost { engine, .. } | Event::EngineFinished { engine } if *engine == id);
         id < self.root || self.effort.events.iter().any(is_given_up)
     }
 
     fn record_start(&mut self, engine: EngineId, script: &Script) -> Checked {
         self.check_order(engine, script)?;
+        self.check_clean_up(engine, script)?;
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();
         Failure::unless(!script.once || attempt == 0, Check::Once, "a once command started twice", &script.name)?;

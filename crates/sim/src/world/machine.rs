@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 const ACTIONS_MAX: u32 = 1_000_000;
 /// How late a timer may fire.
 const TIMER_SLACK: Time = Time::from_micros(50);
+/// How long a job sleeps if what it follows hasn't grown.
+const NAP: Time = Time::from_millis(50);
 /// By how much planted bugs overstate a limit.
 const LIE: u32 = 1000;
 
@@ -136,7 +138,12 @@ impl World<'_> {
         match task {
             Task::Input(input) => return self.hand_in(id, input),
             Task::Timer(time) => return self.ring(id, time),
-            Task::Run(job) => self.later(self.scenario.timing.job, id, Task::Input(Input::JobDone(job.run()))),
+            Task::Run(job) => {
+                let done = Task::Input(Input::JobDone(job.run()));
+                let nap = if std::mem::take(&mut self.storage.lock().has_napped) { NAP } else { Time::ZERO };
+                let time = self.soon(self.scenario.timing.job) + nap;
+                self.at(time, Due::On(id, done));
+            }
             Task::WritePage(page, pieces) => return self.finish_write(id, page, pieces),
             Task::ReadPage(page) => return self.finish_read(id, page),
             Task::Command(command) => self.advance_command(id, command),

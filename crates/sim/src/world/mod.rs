@@ -1,6 +1,7 @@
 //! Drives the cores of one run, as the real driver would, on a virtual clock.
 
 mod cache;
+mod clean_up;
 mod command;
 mod commands;
 mod ending;
