@@ -94,7 +94,7 @@ impl Coordinator {
             Decision::Postpone { engine } => self.postpone(engine),
             Decision::Unload { engine } => self.tell_parent(engine, FromRoot::Unload { engine }),
             Decision::KeepInputs { engine } => self.tell_parent(engine, FromRoot::KeepInputs { engine }),
-            Decision::Exited { engine, reason } => self.revoke(engine, reason, true),
+            Decision::Exited { engine, reason } => self.give_up_for_parent(engine, reason, true),
             Decision::NoEngine { want, message } => {
                 if let Some((_, _, subgraph)) = self.wanters.remove(&want) {
                     self.end_run(Outcome { subgraph: Some(subgraph), ..Outcome::new(Status::NoEngine, message) });
@@ -178,8 +178,16 @@ impl Coordinator {
         self.broker.experience(complete)
     }
 
-    /// Gives an engine up on the word of anyone but its parent, and tells its parent.
+    /// Gives up an engine that is alive. It may not hear of that, and its commands then last until its lease ends.
     pub(super) fn revoke(&mut self, engine: EngineId, reason: String, charged: bool) {
+        if self.has_commands_on(engine) {
+            self.expect_orphans();
+        }
+        self.give_up_for_parent(engine, reason, charged);
+    }
+
+    /// Gives an engine up on the word of anyone but its parent, and tells its parent.
+    fn give_up_for_parent(&mut self, engine: EngineId, reason: String, charged: bool) {
         let parent = self.parent_of(engine);
         if self.members.get(&engine).is_some_and(|member| !member.children.is_empty()) {
             self.expect_orphans();
