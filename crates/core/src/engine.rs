@@ -229,7 +229,7 @@ impl Engine {
             self.coordinator.iter_mut().for_each(|coordinator| coordinator.review_shortage());
         }
         self.execution.placement_mut().expire_leases();
-        self.execution.placement_mut().watch_pools();
+        self.execution.placement_mut().doubt_silent_children();
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.tick());
         self.route();
         self.execution.tick();

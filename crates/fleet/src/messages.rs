@@ -27,6 +27,8 @@ pub struct Want {
     pub nests: bool,
     /// For an item of a graph: how many more are expected to want such an engine.
     pub followers: Option<u32>,
+    /// An engine that has gone silent, whose place it will take.
+    pub replaces: Option<EngineId>,
 }
 
 /// How far a command has got.

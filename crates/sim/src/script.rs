@@ -26,6 +26,10 @@ pub struct Script {
     pub once: bool,
     /// It exits no sooner than this after its start.
     pub works_ms: u64,
+    /// Its first attempt works this much longer.
+    pub straggles_ms: u64,
+    /// Whether it says `duplicate: true`.
+    pub duplicate: bool,
     /// An output that must be there when it starts.
     pub needs: Option<String>,
     /// An output that is made from all of its `stdout`. Once that is acknowledged, it must never start again.
@@ -44,6 +48,8 @@ impl Script {
             ("unchecked", self.unchecked.then_some(1)),
             ("once", self.once.then_some(1)),
             ("works_ms", Some(self.works_ms).filter(|time| *time > 0)),
+            ("straggles_ms", Some(self.straggles_ms).filter(|time| *time > 0)),
+            ("duplicate", self.duplicate.then_some(1)),
         ];
         let paths = [("needs", self.needs.clone()), ("saved_at", self.saved_at.clone())];
         let settings = settings.into_iter().map(|(key, value)| (key, value.map(|it| it.to_string()))).chain(paths);
@@ -65,6 +71,8 @@ impl Script {
             unchecked: get("unchecked").is_some(),
             once: get("once").is_some(),
             works_ms: get("works_ms").unwrap_or(0),
+            straggles_ms: get("straggles_ms").unwrap_or(0),
+            duplicate: get("duplicate").is_some(),
             needs: text("needs").map(Into::into),
             saved_at: text("saved_at").map(Into::into),
         }

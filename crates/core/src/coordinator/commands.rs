@@ -7,6 +7,8 @@ use crate::{Action, CommandEnding, EngineId, Event, Time};
 pub(super) struct RunningCommand {
     name: String,
     attempt: u32,
+    /// That of the step that it has reached.
+    log_attempt: u32,
     since: Time,
 }
 
@@ -14,11 +16,21 @@ impl Coordinator {
     /// `log` is the name of the command, or of the step that it has reached.
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
-        let Some(Begun { id, name, cached_on }) = begun else { return };
         let attempt = *self.log_attempt(log);
+        let Some(Begun { id, name, cached_on }) = begun else {
+            let commands = self.commands.range_mut((engine, 0)..=(engine, u64::MAX)).map(|(_, command)| command);
+            let is_its_step =
+                |it: &&mut RunningCommand| log.strip_prefix(&it.name).is_some_and(|it| it.starts_with('/'));
+            return commands.filter(is_its_step).for_each(|command| command.log_attempt = attempt);
+        };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None);
         self.outbox.act(Action::Event(Event::CommandStarted { name: name.clone(), attempt, engine, cached_on }));
-        self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now });
+        self.commands.insert((engine, id), RunningCommand { name, attempt, log_attempt: attempt, since: self.now });
+    }
+
+    /// It isn't the latest attempt if a duplicate has started since.
+    pub(super) fn own_log_attempt(&self, engine: EngineId, id: u64) -> Option<u32> {
+        self.commands.get(&(engine, id)).map(|command| command.log_attempt)
     }
 
     pub(super) fn on_command_finished(
@@ -28,7 +40,7 @@ impl Coordinator {
         outcome: CommandEnding,
         exit_code: Option<i64>,
     ) {
-        let Some(RunningCommand { name, attempt, since }) = self.commands.remove(&(engine, id)) else { return };
+        let Some(RunningCommand { name, attempt, since, .. }) = self.commands.remove(&(engine, id)) else { return };
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));
     }

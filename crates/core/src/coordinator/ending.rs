@@ -186,7 +186,14 @@ impl Coordinator {
         }
     }
 
-    /// The same for engines that are given up with their parent, and that nobody hears from again.
+    /// A silent engine isn't waited for only to hear the end of a log.
+    pub(super) fn expect_no_last_words(&mut self, engine: EngineId) {
+        if !self.awaits_finally() {
+            self.on_commands_stopped(engine);
+        }
+    }
+
+    /// Has `finally` wait for engines that are given up with their parent, and that nobody hears from again.
     pub(super) fn expect_orphans(&mut self) {
         if self.awaits_finally() {
             self.orphans_until = Some(self.now + self.settings.lease);

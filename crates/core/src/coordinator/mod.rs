@@ -190,17 +190,24 @@ impl Coordinator {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(*want),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
-            ToRoot::Started { engine, subgraph, losses, items, path } => {
+            ToRoot::Started { engine, subgraph, losses, is_duplicate, items, path } => {
                 self.broker.working_on(engine, items, path);
-                self.on_started_on(engine, subgraph, losses);
+                self.on_started_on(engine, subgraph, losses, is_duplicate);
             }
             ToRoot::Advanced { engine, items, path } => self.broker.working_on(engine, items, path),
-            ToRoot::Release { engine } => self.release_engine(engine),
+            ToRoot::Release { engine, is_silent } => {
+                self.release_engine(engine);
+                if is_silent {
+                    self.expect_no_last_words(engine);
+                }
+            }
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
             ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),
             ToRoot::Moved { subgraph, from: engine, reason } => {
                 // Leaving its parent, it has yet to make its first attempt on an engine of its own.
-                self.attempts.entry(subgraph.clone()).or_default().restarts += u32::from(engine != from.id);
+                if engine != from.id {
+                    self.note_restart(&subgraph);
+                }
                 self.outbox.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
             }
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
@@ -255,7 +262,8 @@ impl Coordinator {
     }
 
     fn on_log(&mut self, from: Peer, command: u64, name: String, text: Bytes) {
-        let (id, attempt) = (self.on_receipt(from, FromRoot::Logged { id: command }), *self.log_attempt(&name));
+        let id = self.on_receipt(from, FromRoot::Logged { id: command });
+        let attempt = self.own_log_attempt(from.id, command).unwrap_or_else(|| *self.log_attempt(&name));
         self.outbox.act(Action::Log { id, name, attempt, text });
     }
 }

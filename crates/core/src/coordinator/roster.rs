@@ -31,13 +31,21 @@ impl Member {
 /// Counted here by name, so that the budget doesn't multiply with depth.
 #[derive(Default)]
 pub(super) struct Attempts {
-    pub restarts: u32,
+    restarts: u32,
+    /// Whether the next restart has been counted, as the duplicate that will carry on.
+    is_duplicated: bool,
     losses: u32,
 }
 
 impl Coordinator {
     fn attempt(&self, subgraph: &str) -> u32 {
         1 + self.attempts.get(subgraph).map_or(0, |attempts| attempts.restarts)
+    }
+
+    pub(super) fn note_restart(&mut self, subgraph: &str) -> &mut Attempts {
+        let attempts = self.attempts.entry(subgraph.into()).or_default();
+        attempts.restarts += u32::from(!std::mem::take(&mut attempts.is_duplicated));
+        attempts
     }
 
     pub fn on_notice(&mut self, notice: Notice) {
@@ -117,7 +125,11 @@ impl Coordinator {
         self.tell(to, FromRoot::Assigned { want, engine });
     }
 
-    pub(super) fn on_started_on(&mut self, engine: EngineId, subgraph: String, losses: u32) {
+    pub(super) fn on_started_on(&mut self, engine: EngineId, subgraph: String, losses: u32, is_duplicate: bool) {
+        if is_duplicate {
+            let attempts = self.attempts.entry(subgraph.clone()).or_default();
+            (attempts.restarts, attempts.is_duplicated) = (attempts.restarts + 1, true);
+        }
         let attempt = self.attempt(&subgraph).max(losses.saturating_add(1));
         let Some(member) = self.members.get_mut(&engine) else { return };
         member.subgraph = Some(subgraph.clone());
@@ -200,7 +212,7 @@ impl Coordinator {
         let engines = self.subtree(engine);
         for &lost in &engines {
             if let Some(subgraph) = self.members[&lost].subgraph.clone().filter(|_| lost != engine) {
-                self.attempts.entry(subgraph).or_default().restarts += 1;
+                self.note_restart(&subgraph);
             }
             self.dismiss(
                 lost,
@@ -219,8 +231,7 @@ impl Coordinator {
         self.give_up(engine, reason);
         for subgraph in subgraphs {
             let most = self.settings.attempts;
-            let attempts = self.attempts.entry(subgraph.clone()).or_default();
-            attempts.restarts += 1;
+            let attempts = self.note_restart(&subgraph);
             attempts.losses += u32::from(charged);
             if attempts.losses >= most {
                 let message =

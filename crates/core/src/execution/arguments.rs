@@ -9,6 +9,7 @@ use crate::EngineId;
 use crate::checkpoints::{Ending, Pos};
 use crate::placement::HandOffId;
 use crate::plan::PlanId;
+use crate::streams::ReaderId;
 use crate::wire::{Argument, Source, Start};
 use offshoot_graph::{Piece, Value, View};
 use std::collections::BTreeMap;
@@ -75,10 +76,11 @@ impl Execution {
         &mut self,
         id: NodeId,
         hand_off: HandOffId,
+        senders: &[ReaderId],
     ) -> (Vec<Argument>, Vec<(u32, Pos, bool)>) {
         let (plan, mut args, mut blocks) = (self.scope(id).body, self.scope(id).args.clone(), Vec::new());
         let is_pooled = self.placement.is_pooled(hand_off);
-        for (port, &sender) in (0..).zip(self.nodes[id].inputs()).filter(|_| is_pooled) {
+        for (port, &sender) in (0..).zip(senders).filter(|_| is_pooled) {
             if let Some((value, end, settled)) = self.streams.offer_shared_block(sender) {
                 args.push(Value::String(value));
                 blocks.push((port, end, settled));

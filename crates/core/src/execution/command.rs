@@ -146,7 +146,7 @@ impl Execution {
         paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
         spec.held = spec.once || spec.live || paused_until.is_some() || !self.has_turn(id);
         spec.shared_tree = self.shared_tree(id);
-        spec.reports_exit = self.is_in_lane(id);
+        spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
         if let Some(errand) = &mut spec.errand {
             (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
         } else if spec.same_path || !spec.cache_folders.is_empty() {
@@ -512,6 +512,7 @@ impl Execution {
             CommandEvent::Exited => {
                 self.command(id).stage = Stage::Exited;
                 self.pass_turn_if_done(id);
+                self.note_contest_step(id);
             }
             CommandEvent::Fed { input } => {
                 let reader = self.nodes[id].inputs()[input];
@@ -570,6 +571,9 @@ impl Execution {
 
     fn on_exit(&mut self, id: NodeId, outcome: CommandOutcome) {
         let is_accepted = matches!(outcome, CommandOutcome::Accepted(_));
+        if !is_accepted && self.is_understudy(self.top_of(id)) {
+            return self.withdraw(self.top_of(id));
+        }
         self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
         self.count_work(id, false);
         let (code, message) = match outcome {

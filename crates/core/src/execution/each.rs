@@ -307,6 +307,11 @@ impl Execution {
         each.width
     }
 
+    pub(super) fn running_in(&self, id: NodeId) -> u64 {
+        let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
+        each.running
+    }
+
     /// If no more items will start, how many are running.
     pub(super) fn last_items(&self, id: NodeId) -> Option<u64> {
         let State::Each(each) = &self.nodes[id].state else { return None };

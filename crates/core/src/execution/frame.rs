@@ -47,6 +47,7 @@ pub(super) struct Guest {
     pub place: Place,
     pub pooled: bool,
     pub turn: Option<super::turns::Turn>,
+    pub contest: Option<Box<super::contests::Contest>>,
     /// As in [`crate::wire::Start`].
     pub failures: Option<i64>,
     pub premises: Premises,
@@ -199,9 +200,13 @@ impl Execution {
     pub(super) fn review_frame(&mut self, id: FrameId) {
         let Some(frame) = self.frames.get_mut(id) else { return };
         frame.queued = false;
+        if !self.review_contest(id) {
+            return;
+        }
         self.review_groups(id);
         let frame = &self.frames[id];
         let delivered = match &frame.parent {
+            Parent::Guest(_) if self.is_understudy(id) => false,
             Parent::Guest(guest) => {
                 frame.unfinished == 0 && guest.senders.iter().all(|&sender| self.streams.is_delivered(sender))
             }

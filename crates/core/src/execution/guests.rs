@@ -16,7 +16,7 @@ impl Execution {
 
     pub(super) fn tell_owner(&mut self, id: FrameId, news: ToOwner) {
         let guest = self.guest(id).id;
-        self.placement.tell_owner(guest, news);
+        self.keep_back(id, news).into_iter().for_each(|news| self.placement.tell_owner(guest, news));
     }
 
     pub fn on_order(&mut self, owner: Peer, attempt: u64, order: ToDelegate) {
@@ -37,6 +37,8 @@ impl Execution {
             (ToDelegate::Abort, Some(id)) => self.drop_guest(id),
             (ToDelegate::Recall, Some(id)) => self.on_recall(id),
             (ToDelegate::Unshare(name), _) => self.unshare(name),
+            (ToDelegate::Race, Some(id)) => self.on_race(id),
+            (ToDelegate::Promote(role), Some(id)) => self.on_promoted(id, role),
             (_, None) => {}
         }
     }
@@ -62,6 +64,7 @@ impl Execution {
             place: start.place,
             pooled: start.pooled,
             turn: None,
+            contest: Self::new_contest(start.role),
             failures: start.failures,
             premises: start.premises,
             suspects: start.suspects,
@@ -78,6 +81,7 @@ impl Execution {
             self.consumers.insert(sender, Consumer::Output(id, port));
             self.streams.open_sender(sender);
         }
+        self.follow_role(id);
         start.lane.into_iter().for_each(|lane| self.enter_lane(id, lane));
     }
 

@@ -5,11 +5,11 @@ use super::named_pools::pool_name;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::EngineId;
-use crate::checkpoints::Checkpoint;
+use crate::checkpoints::{Checkpoint, Update};
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolUse, Subgraph, Tenure};
 use crate::plan::{Contents, Plan, PlanId};
 use crate::streams::{ReaderId, StreamId};
-use crate::wire::{Source, Start, ToDelegate, ToOwner, ToRoot};
+use crate::wire::{Role, Source, Start, ToDelegate, ToOwner, ToRoot};
 use offshoot_fleet::Milestone;
 use offshoot_graph::{Needs, Op, Place};
 use slotmap::{Key, KeyData};
@@ -23,6 +23,9 @@ pub(super) fn pool_owner(each: NodeId) -> u64 {
 impl Execution {
     pub(super) fn hand_off(&mut self, id: NodeId, home: Home) {
         self.unplace(id);
+        if self.expects_duplicate(id) {
+            self.nodes[id].inputs().iter().for_each(|&it| self.streams.keep_from_bypass(self.streams.stream_of(it)));
+        }
         let subgraph = self.subgraph(id);
         let hand_off = self.placement.hand_off(subgraph, home);
         self.await_pooled_inputs(id, hand_off);
@@ -49,13 +52,14 @@ impl Execution {
             followers: self.items_foreseen(id, usize::MAX).filter(|_| is_on_engine).map(|count| count as u32),
             supply: self.supply_of(id),
             may_queue: self.may_queue(id),
-            may_overlap: self.may_overlap(id),
+            may_race: self.may_race(id),
+            kind: (self.frames[self.nodes[id].frame].plan_id, self.nodes[id].index),
             nests: self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF)),
         }
     }
 
     /// Stops whatever attempt there is. What its consumers have received stays good until it is contradicted.
-    fn unplace(&mut self, id: NodeId) {
+    pub(super) fn unplace(&mut self, id: NodeId) {
         self.set_done(id, false);
         let site = std::mem::replace(&mut self.scope(id).site, Site::Nowhere);
         self.leave_site(id, site);
@@ -75,7 +79,16 @@ impl Execution {
             | Event::MayMove(it)
             | Event::Dequeued(it)
             | Event::MayRecall(it)
+            | Event::UnderstudyPlaced(it)
+            | Event::UnderstudyDropped(it)
+            | Event::Promoted(it)
                 if !self.hand_offs.contains_key(it) => {}
+            Event::UnderstudyPlaced(hand_off) => self.add_understudy(hand_off),
+            Event::UnderstudyDropped(hand_off) => {
+                let senders = std::mem::take(&mut self.scope(self.hand_offs[hand_off]).understudy);
+                self.remove_understudy(self.hand_offs[hand_off], senders);
+            }
+            Event::Promoted(hand_off) => self.follow_promotion(hand_off),
             Event::Dequeued(hand_off) => self.follow_queueing(hand_off),
             Event::MayRecall(hand_off) => self.consider_recall(hand_off),
             Event::Unplaced(hand_off) => self.unplace(self.hand_offs[hand_off]),
@@ -96,21 +109,30 @@ impl Execution {
 
     pub(super) fn ship(&mut self, hand_off: HandOffId) {
         let Some(attempt) = self.placement.begin_shipping(hand_off) else { return };
-        let id = self.hand_offs[hand_off];
-        let (plan, senders) = (self.scope(id).body, self.nodes[id].inputs().to_vec());
-        let (args, blocks) = self.arguments_to_send(id, hand_off);
+        let (id, role) = (self.hand_offs[self.placement.first_of(hand_off)], self.placement.role_of(hand_off));
+        let (plan, is_understudy) = (self.scope(id).body, matches!(role, Role::Understudy { .. }));
+        let senders = if is_understudy { self.scope(id).understudy.clone() } else { self.nodes[id].inputs().to_vec() };
+        let (args, blocks) = self.arguments_to_send(id, hand_off, &senders);
         let inputs = senders.iter().map(|&sender| self.new_offer(sender).unwrap_or_default()).collect();
         let suspects = senders.iter().map(|&sender| self.suspect(self.streams.stream_of(sender))).collect();
         let place = self.body_place(id);
         let mut checkpoints = self.checkpoints.export(&place.path);
         checkpoints.retain(|update| update.path().len() > place.path.len());
+        // From a slow attempt's checkpoints a duplicate could succeed without the output that it is wanted for.
+        let is_duplicate = is_understudy && !self.placement.is_doubted(self.placement.first_of(hand_off));
+        if is_duplicate && checkpoints.iter().all(|update| matches!(update, Update::Checkpoints { .. })) {
+            checkpoints.clear();
+        }
         let (plans, pooled) = (self.unsent_plans(hand_off, plan), self.placement.is_pooled(hand_off));
         let premises = self.inner_premises(id);
-        self.scope(id).premises = premises;
+        if !is_understudy {
+            self.scope(id).premises = premises;
+        }
         let failures = self.placement.failures_in_pool(hand_off).filter(|_| self.is_one_retried_command(id));
         let lane = self.placement.lane_of(hand_off);
         let mut start = Start {
             lane,
+            role,
             premises,
             plans,
             plan,
@@ -161,7 +183,7 @@ impl Execution {
         unsent
     }
 
-    fn new_offer(&mut self, sender: ReaderId) -> Option<Source> {
+    pub(super) fn new_offer(&mut self, sender: ReaderId) -> Option<Source> {
         let stream = self.streams.stream_of(sender);
         let is_local = !self.streams.is_inbound(stream);
         let unplaced = matches!(self.producers[stream], Producer::Node(node) if is_local && self.is_unplaced(node));
@@ -179,8 +201,14 @@ impl Execution {
                         self.placement.tell_delegate(hand_off, ToDelegate::Input { port: port as u32, source });
                     }
                 }
+                Consumer::Understudy(id) => self.announce_to_understudy(id, sender),
                 // Otherwise going to another engine would take something back.
                 Consumer::Output(frame, _) if self.is_queued_guest(frame) => {}
+                Consumer::Output(frame, _) if self.withholds_output(frame) => {
+                    if self.streams.is_asking(sender) {
+                        self.need_readers(frame);
+                    }
+                }
                 Consumer::Output(frame, port) => {
                     if let Some(source) = self.new_offer(sender) {
                         self.tell_owner(frame, ToOwner::Output { port, source });
@@ -209,9 +237,14 @@ impl Execution {
 
     pub fn on_delegate_news(&mut self, attempt: u64, news: ToOwner) {
         let Some(hand_off) = self.placement.hand_off_of(attempt) else { return };
-        let id = self.hand_offs[hand_off];
+        let id = self.hand_offs[self.placement.first_of(hand_off)];
+        if let ToOwner::Checkpoints { .. } | ToOwner::Aligned { .. } | ToOwner::Commit(_) = news {
+            self.placement.note_advance(hand_off, !matches!(news, ToOwner::Checkpoints { .. }));
+        }
         let node = &self.nodes[id];
         match news {
+            ToOwner::Succeeded => self.placement.on_succeeded(hand_off),
+            ToOwner::Withdrawn => self.placement.on_withdrawn(hand_off),
             ToOwner::Output { port, source } => self.streams.set_source(node.outs[port as usize], source),
             ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
@@ -219,6 +252,7 @@ impl Execution {
                 self.nodes[id].worked = worked;
                 self.placement.credit_delegate(hand_off);
                 self.placement.note_finished(hand_off, may_hold);
+                self.placement.on_succeeded(hand_off);
                 self.on_attempt_finished(id, Arc::unwrap_or_clone(checkpoint));
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),

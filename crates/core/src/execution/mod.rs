@@ -11,6 +11,7 @@ mod agenda;
 mod arguments;
 mod builtin;
 mod command;
+mod contests;
 mod copies;
 mod deferral;
 mod demand;
@@ -39,6 +40,7 @@ mod stalls;
 mod status;
 mod trimming;
 mod turns;
+mod understudies;
 mod validation;
 mod values;
 mod winding_up;
@@ -99,6 +101,8 @@ enum Consumer {
     Node(NodeId),
     /// An output of a graph that was handed to this engine.
     Output(FrameId, u32),
+    /// An input of this scope's second attempt.
+    Understudy(NodeId),
 }
 
 pub(crate) struct Execution {
@@ -130,6 +134,8 @@ pub(crate) struct Execution {
     hand_offs: SecondaryMap<HandOffId, NodeId>,
     /// The hand-offs in named pools that read each stream which may come from such a pool.
     pooled_readers: BTreeMap<StreamId, BTreeSet<HandOffId>>,
+    /// The scopes whose second attempts count against the width of an `each`, and that `each`.
+    duplicates: BTreeMap<NodeId, NodeId>,
     guests: SecondaryMap<GuestId, FrameId>,
     /// The guests that have each lane's turn or wait for it, in order.
     lanes: BTreeMap<u64, Vec<FrameId>>,
@@ -192,6 +198,7 @@ impl Execution {
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),
             pooled_readers: BTreeMap::new(),
+            duplicates: BTreeMap::new(),
             guests: SecondaryMap::new(),
             lanes: BTreeMap::new(),
             commands: BTreeMap::new(),

@@ -237,7 +237,7 @@ impl Execution {
         {
             return Ok(());
         }
-        if self.waits_for_readers(id) || self.skip_if_doomed(id) {
+        if self.waits_for_readers(id) || !self.may_reach_out(id) || self.skip_if_doomed(id) {
             return Ok(());
         }
         if matches!(self.nodes[id].step().node.op, Op::Command(_)) && !self.may_prepare(id) {
@@ -370,6 +370,9 @@ impl Execution {
 
     /// Takes a finished node's last checkpoint, if its inputs have all ended.
     fn conclude(&mut self, id: NodeId) {
+        if self.nodes[id].step().contents.has(Contents::COMMAND) {
+            self.note_contest_step(id);
+        }
         let count = self.nodes[id].readers.len();
         if self.nodes[id].done
             || (0..count).filter(|&at| self.streams.finish_reading(self.nodes[id].readers[at])).count() < count

@@ -51,18 +51,10 @@ impl Execution {
         })
     }
 
-    /// Whether it has commands, all with `duplicate`, and nothing else that two attempts could both touch.
-    pub(super) fn may_overlap(&self, id: NodeId) -> bool {
-        let step = self.nodes[id].step();
-        let nests = |body| self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF));
-        step.contents.has(Contents::COMMAND)
-            && ![Contents::EXCLUSIVE, Contents::ONCE, Contents::SINK].into_iter().any(|kind| step.contents.has(kind))
-            && !crate::plan::bodies(&step.node.op).any(nests)
-    }
-
     pub(super) fn follow_queueing(&mut self, hand_off: HandOffId) {
-        let is_queued = self.placement.is_queued(hand_off);
-        self.nodes[self.hand_offs[hand_off]].inputs().iter().for_each(|&it| self.streams.set_tentative(it, is_queued));
+        let id = self.hand_offs[hand_off];
+        let is_tentative = self.placement.is_queued(hand_off) || self.expects_duplicate(id);
+        self.nodes[id].inputs().iter().for_each(|&it| self.streams.set_tentative(it, is_tentative));
     }
 
     pub(super) fn consider_recall(&mut self, hand_off: HandOffId) {

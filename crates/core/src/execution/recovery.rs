@@ -69,6 +69,7 @@ impl Execution {
         let node = &self.nodes[id];
         let is_from_search = |&wire: &u32| node.plan.wires[wire as usize].risks.has(Contents::SEARCH);
         !node.checkpoints.is_empty()
+            && !self.withholds_output(self.top_of(id))
             && node.outs.iter().any(|&out| self.streams.has_unsought(out))
             && !node.outs.iter().any(|&out| self.streams.is_awaited(out))
             && !node.step().node.inputs.iter().any(is_from_search)

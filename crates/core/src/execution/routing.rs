@@ -16,6 +16,7 @@ impl Execution {
 
     pub fn tick(&mut self) {
         self.streams.tick_shelf();
+        self.watch_hand_offs();
         self.review_stalls();
         self.wake_askers();
         self.review_waiters();

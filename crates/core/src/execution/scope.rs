@@ -5,7 +5,7 @@ use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::checkpoints::Checkpoint;
 use crate::placement::{HandOffId, Home};
 use crate::plan::{Contents, PlanId, is_remote_path};
-use crate::streams::StreamId;
+use crate::streams::{ReaderId, StreamId};
 use crate::wire::Premises;
 use offshoot_graph::{Op, Place, Value};
 use offshoot_treatment::Fault;
@@ -28,11 +28,13 @@ pub(super) struct Scope {
     pub hand_off: Option<HandOffId>,
     /// As its delegate was last told them.
     pub premises: Premises,
+    /// If a second attempt has an engine, the senders of its inputs.
+    pub understudy: Vec<ReaderId>,
 }
 
 impl Scope {
     pub fn new(body: PlanId, args: Vec<Value>) -> Self {
-        Self { body, args, site: Site::Nowhere, hand_off: None, premises: Premises::default() }
+        Self { body, args, site: Site::Nowhere, hand_off: None, premises: Premises::default(), understudy: Vec::new() }
     }
 }
 
@@ -40,6 +42,11 @@ impl Execution {
     pub(super) fn scope(&mut self, id: NodeId) -> &mut Scope {
         let State::Scope(scope) = &mut self.nodes[id].state else { unreachable!("it is a running scope") };
         scope
+    }
+
+    pub(super) fn hand_off_at(&self, id: NodeId) -> Option<HandOffId> {
+        let State::Scope(scope) = &self.nodes[id].state else { return None };
+        scope.hand_off
     }
 
     pub(super) fn begin_scope(
@@ -105,6 +112,7 @@ impl Execution {
             self.forget_pooled_inputs(id, hand_off);
             self.placement.withdraw(hand_off);
         }
+        self.remove_understudy(id, scope.understudy);
         self.leave_site(id, scope.site);
     }
 

@@ -48,12 +48,12 @@ impl Execution {
         guest.turn.as_ref().map(|turn| turn.stage)
     }
 
-    fn top_of(&self, id: NodeId) -> FrameId {
+    pub(super) fn top_of(&self, id: NodeId) -> FrameId {
         self.frames[self.nodes[id].frame].top
     }
 
     /// What comes over the link: its inputs, and the bodies that it fetches for their locators.
-    fn guest_inputs(&self, id: FrameId) -> Vec<StreamId> {
+    pub(super) fn guest_inputs(&self, id: FrameId) -> Vec<StreamId> {
         let frame = &self.frames[id];
         let wraps_fetch = |step: &&Step| match step.node.op {
             Op::Scope { place: Place::Root, body, .. } => self.plans[&body].steps.first().is_some_and(is_fetch),
@@ -83,6 +83,7 @@ impl Execution {
             }
             if is_new_turn {
                 self.flush_soon();
+                self.review(id);
                 for sender in self.guest(id).senders.clone() {
                     self.agenda.defer(Errand::Announce(self.streams.stream_of(sender)));
                 }
@@ -131,9 +132,20 @@ impl Execution {
 
     /// A queued guest that has saved nothing leaves no trace if it goes to another engine.
     pub(super) fn keeps_checkpoints(&self, id: FrameId) -> bool {
-        self.frames.contains_key(id)
-            && self.is_queued_guest(id)
-            && !self.frames[id].plan.own_steps().any(|step| step.acknowledges)
+        self.frames.contains_key(id) && self.is_queued_guest(id)
+    }
+
+    /// Whether the node may begin. One with an effect beyond this engine waits while its guest may yet be dropped with no
+    /// trace, and is woken afterwards. A source has none.
+    pub(super) fn may_reach_out(&mut self, id: NodeId) -> bool {
+        let step = self.nodes[id].step();
+        let reaches_out = match &step.node.op {
+            Op::Scope { place: Place::Here, .. } => false,
+            Op::Scope { place: Place::Root, .. } => step.contents.has(Contents::EFFECTS),
+            op => matches!(op, Op::Scope { .. }),
+        };
+        let top = self.top_of(id);
+        !reaches_out || (!self.is_understudy(top) && (!self.is_queued_guest(top) || self.await_turn(id)))
     }
 
     pub(super) fn is_in_lane(&self, id: NodeId) -> bool {
@@ -150,7 +162,7 @@ impl Execution {
     pub(super) fn may_prepare(&mut self, id: NodeId) -> bool {
         let top = self.top_of(id);
         match self.stage_of(top) {
-            Some(Stage::Receiving) => true,
+            None | Some(Stage::Receiving) => true,
             // Its slot may be another's by now.
             Some(Stage::Over) => {
                 self.flush_checkpoints();
@@ -171,7 +183,8 @@ impl Execution {
     }
 
     pub(super) fn has_turn(&self, id: NodeId) -> bool {
-        matches!(self.stage_of(self.top_of(id)), None | Some(Stage::Running { .. }))
+        let top = self.top_of(id);
+        matches!(self.stage_of(top), None | Some(Stage::Running { .. })) && !self.stands_by(top)
     }
 
     pub(super) fn is_queued_command(&self, id: NodeId) -> bool {
@@ -191,7 +204,7 @@ impl Execution {
         }
     }
 
-    fn have_commands_exited(&self, id: FrameId) -> bool {
+    pub(super) fn have_commands_exited(&self, id: FrameId) -> bool {
         let nodes = self.frames[id].nodes.iter().map(|&node| &self.nodes[node]);
         nodes.filter(|node| node.step().contents.has(Contents::COMMAND) && !node.done).all(|node| match &node.state {
             State::Command(run) => run.has_exited(),

@@ -6,7 +6,7 @@ use crate::checkpoints::{Territory, validate_ending};
 use crate::plan::PlanId;
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
-use crate::wire::{FromRoot, Source, Start, ToDelegate, ToOwner};
+use crate::wire::{FromRoot, Role, Source, Start, ToDelegate, ToOwner};
 use offshoot_graph::Shape;
 use std::collections::BTreeSet;
 
@@ -36,11 +36,13 @@ impl Execution {
             (ToDelegate::Input { port, source }, Some(frame)) => {
                 self.validate_source_of(from, frame.streams[..frame.plan.inputs as usize].get(*port as usize), source)
             }
+            (ToDelegate::Promote(Role::Understudy { .. }), _) => Err("a promotion that isn't one"),
             (ToDelegate::NeedOutput { port }, Some(frame)) => {
                 require(frame.plan.outputs.len() > *port as usize, NO_SUCH_PORT)
             }
             (ToDelegate::Premises(_) | ToDelegate::Acknowledged(_) | ToDelegate::Abort | ToDelegate::Recall, _)
             | (ToDelegate::Unshare(_), _)
+            | (ToDelegate::Race | ToDelegate::Promote(Role::Sole | Role::Contender), _)
             | (_, None) => Ok(()),
         }
     }
@@ -70,7 +72,9 @@ impl Execution {
 
     pub fn validate_delegate_news(&self, from: Peer, attempt: u64, news: &ToOwner) -> Validity {
         self.placement.validate_delegate_news(from, attempt, news)?;
-        let Some(id) = self.placement.hand_off_of(attempt).map(|hand_off| self.hand_offs[hand_off]) else {
+        let Some(id) =
+            self.placement.hand_off_of(attempt).map(|hand_off| self.hand_offs[self.placement.first_of(hand_off)])
+        else {
             return Ok(());
         };
         let node = &self.nodes[id];
@@ -93,6 +97,7 @@ impl Execution {
                 commit.updates().try_for_each(|update| territory.validate_update(&update))
             }
             ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
+            ToOwner::Succeeded | ToOwner::Withdrawn => Ok(()),
         }
     }
 

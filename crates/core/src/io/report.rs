@@ -76,7 +76,7 @@ pub enum MoveReason {
     GaveWay,
     /// Its command failed, and is tried again in its pool.
     Retry,
-    /// Its engine in a pool is slow or silent.
+    /// Its engine is slow or silent, and a second attempt has succeeded first.
     Straggler,
 }
 

@@ -2,6 +2,8 @@
 
 use super::lanes::Recall;
 use super::moving::Move;
+use super::stragglers::{Kind, Pace};
+use super::understudies::Understudy;
 use super::{Event, HandOffId, Placement, PoolId, Purpose};
 use crate::checkpoints::Path;
 use crate::plan::PlanId;
@@ -27,8 +29,9 @@ pub(crate) struct Subgraph {
     pub supply: super::Supply,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
-    /// Whether an attempt may start before the last has certainly stopped.
-    pub may_overlap: bool,
+    /// Whether two attempts may run at once.
+    pub may_race: bool,
+    pub kind: Kind,
     /// Whether it may ask for engines itself.
     pub nests: bool,
 }
@@ -82,10 +85,13 @@ pub(super) struct HandOff {
     /// It was lost or needed a second turn, so from now on it has a lane to itself until it has finished.
     pub goes_alone: bool,
     pub turn_at: Time,
-    pub has_straggled: bool,
     /// In a named pool: whether an input that it was started on is being made again.
     pub has_lost_input: bool,
     pub has_given_way: bool,
+    pub pace: Pace,
+    /// Its understudy, which is a hand-off of its own; and if it is one, whose.
+    pub second: Option<HandOffId>,
+    pub understudy: Option<Understudy>,
     losses: u32,
 }
 
@@ -115,9 +121,11 @@ impl Placement {
             recall: Recall::No,
             goes_alone: false,
             turn_at: self.now,
-            has_straggled: false,
             has_lost_input: false,
             has_given_way: false,
+            pace: Pace::default(),
+            second: None,
+            understudy: None,
             losses: 0,
         })
     }
@@ -140,6 +148,7 @@ impl Placement {
     /// The delegate says that it has run the subgraph to its end.
     pub fn note_finished(&mut self, id: HandOffId, may_hold: bool) {
         self.note_turn(id);
+        self.drop_understudy(id);
         if let Site::On { stage, delegate, .. } = &mut self.hand_offs[id].site {
             *stage = Stage::Finished;
             self.children.get_mut(&delegate.id).into_iter().for_each(|child| child.may_hold |= may_hold);
@@ -168,7 +177,9 @@ impl Placement {
         let Subgraph { name: subgraph, items, path, nests, followers, .. } = self.hand_offs[hand_off].subgraph.clone();
         let moves = optional && purpose == Purpose::HandOff(hand_off);
         let followers = followers.filter(|_| self.hand_offs[hand_off].losses == 0 && !optional);
-        let want = Want { id, parent, followers, subgraph, items, path, needs, optional, moves, nests };
+        let is_silent = |engine: &EngineId| self.children.get(engine).is_some_and(|child| child.is_silent);
+        let replaces = self.delegate_of(self.first_of(hand_off)).filter(is_silent);
+        let want = Want { id, parent, followers, subgraph, items, path, needs, optional, moves, nests, replaces };
         self.outbox.tell_root(ToRoot::Want(Box::new(want)));
         id
     }
@@ -181,7 +192,7 @@ impl Placement {
 
     pub fn on_assigned(&mut self, want: u64, engine: Peer) {
         let Some(purpose) = self.wants.remove(&want) else {
-            return self.outbox.tell_root(ToRoot::Release { engine: engine.id });
+            return self.outbox.tell_root(ToRoot::Release { engine: engine.id, is_silent: false });
         };
         self.add_child(engine, purpose);
         self.outbox.send(engine, Body::Lease(Lease::Adopt));
@@ -203,6 +214,11 @@ impl Placement {
         let attempt = self.outbox.new_id();
         self.attempts.insert(attempt, id);
         self.hand_offs[id].site = Site::On { delegate, attempt, stage: Stage::Unshipped };
+        if let Some(Understudy { first, .. }) = self.hand_offs[id].understudy {
+            self.hand_offs[id].turn_at = self.now;
+            self.watch(first);
+            return self.events.push_back(Event::UnderstudyPlaced(first));
+        }
         if delegate != self.outbox.root && !self.hand_offs[id].is_queued {
             self.report_start(id);
         }
@@ -211,13 +227,13 @@ impl Placement {
 
     pub(super) fn report_start(&mut self, id: HandOffId) {
         self.hand_offs[id].turn_at = self.now;
-        if self.hand_offs[id].subgraph.may_overlap {
-            self.watch_soon();
-        }
+        self.hand_offs[id].pace.restart(self.now);
+        self.watch(id);
         let (engine, subgraph) =
             (self.delegate_of(id).expect("it is placed"), self.hand_offs[id].subgraph.name.clone());
         let Subgraph { items, path, .. } = self.hand_offs[self.oldest_on(engine).unwrap_or(id)].subgraph.clone();
-        self.outbox.tell_root(ToRoot::Started { engine, subgraph, losses: self.hand_offs[id].losses, items, path });
+        let (losses, is_duplicate) = (self.hand_offs[id].losses, self.hand_offs[id].understudy.is_some());
+        self.outbox.tell_root(ToRoot::Started { engine, subgraph, losses, is_duplicate, items, path });
     }
 
     pub fn hand_off_of(&self, attempt: u64) -> Option<HandOffId> {
@@ -229,9 +245,10 @@ impl Placement {
         Some(delegate.id)
     }
 
-    /// The hand-offs that a child runs.
+    /// The hand-offs that a child runs, without understudies.
     pub fn hand_offs_on(&self, engine: EngineId) -> Vec<HandOffId> {
-        self.attempts.values().copied().filter(|&id| self.delegate_of(id) == Some(engine)).collect()
+        let firsts = self.attempts.values().copied().filter(|&id| self.first_of(id) == id);
+        firsts.filter(|&id| self.delegate_of(id) == Some(engine)).collect()
     }
 
     pub fn is_pooled(&self, id: HandOffId) -> bool {
@@ -279,19 +296,22 @@ impl Placement {
 
     /// Ends an attempt on another engine, and lets that engine go if it has nothing else to do.
     pub(super) fn end_attempt(&mut self, id: HandOffId) {
+        self.drop_understudy(id);
         let Site::On { delegate, attempt, stage } = std::mem::replace(&mut self.hand_offs[id].site, Site::Nowhere)
         else {
             return;
         };
         self.attempts.remove(&attempt);
-        match self.children.get(&delegate.id).map(|child| child.purpose) {
-            Some(Purpose::HandOff(_)) => return self.release_child(delegate.id),
-            Some(Purpose::Pool(pool)) => self.free_pool_slot(pool, delegate.id, id),
-            _ if delegate != self.outbox.root => return,
-            _ => {}
-        }
-        if stage == Stage::Running {
+        let child = self.children.get(&delegate.id);
+        let stays =
+            child.map_or(delegate == self.outbox.root, |it| it.may_hold || matches!(it.purpose, Purpose::Pool(_)));
+        if stays && stage == Stage::Running {
             self.outbox.send(delegate, Body::ToDelegate { attempt, order: ToDelegate::Abort });
+        }
+        match child.map(|child| child.purpose) {
+            Some(Purpose::HandOff(_)) => self.release_child(delegate.id),
+            Some(Purpose::Pool(pool)) => self.free_pool_slot(pool, delegate.id, id),
+            _ => {}
         }
     }
 
@@ -307,18 +327,23 @@ impl Placement {
                 Vec::new()
             }
         };
+        let (lost, understudies): (Vec<_>, Vec<_>) = lost.into_iter().partition(|&id| self.first_of(id) == id);
         let started = lost.iter().filter(|&&id| !self.hand_offs[id].is_queued);
         let subgraphs = started.map(|&id| self.hand_offs[id].subgraph.name.clone()).collect();
         self.outbox.tell_root(ToRoot::Lost { engine, reason, subgraphs, charged });
+        understudies.into_iter().for_each(|second| self.drop_understudy(self.first_of(second)));
         for id in lost {
             self.hand_offs[id].losses += u32::from(!self.hand_offs[id].is_queued);
             self.hand_offs[id].lane = None;
             // If one of them is what kills its engine, the next loss is then charged to that one alone.
             self.hand_offs[id].goes_alone |= charged;
-            // The new request comes first, so that it gets whichever engine the move had on its way.
+            // The new request comes first, so that it gets whichever engine a move or an understudy had on its way.
+            let early_want = self.understudy_of(id).and_then(|second| self.hand_offs[second].want.take());
             let want = self.hand_offs[id].want.take();
-            self.replace_delegate(id);
-            want.into_iter().for_each(|want| self.unwant(want));
+            if !self.promote(id) {
+                self.replace_delegate(id);
+            }
+            want.into_iter().chain(early_want).for_each(|want| self.unwant(want));
             self.cancel_move(id);
         }
     }

@@ -34,7 +34,9 @@ impl Pool {
     }
 
     pub(super) fn lanes_in_use(&self) -> usize {
-        self.members.values().map(|member| member.lanes.len()).sum()
+        // An understudy on a reserve has the place of its silent first attempt.
+        let working = self.members.values().filter(|member| member.reserve_for.is_none());
+        working.map(|member| member.lanes.len()).sum()
     }
 
     /// How many more items may have a turn at once.
@@ -45,7 +47,9 @@ impl Pool {
     /// Results that can't leave would fill the engine's disk.
     pub(super) fn takes_no_items(&self, member: &Member) -> bool {
         let returning = member.running.len() - member.lanes.values().map(Vec::len).sum::<usize>();
-        member.accuser.is_some() || returning >= self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS)
+        member.accuser.is_some()
+            || member.is_silent
+            || returning >= self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS)
     }
 
     pub(super) fn queued(&self) -> impl Iterator<Item = HandOffId> {
@@ -73,6 +77,11 @@ impl Placement {
     pub fn items_kept_to_width(&self, each: u64) -> usize {
         let pools = self.pools.values().filter(|pool| pool.usage.tenure == Tenure::Each { each, innermost: true });
         pools.filter(|pool| pool.wants_item()).map(|pool| pool.running().count() + pool.waiting.len()).sum()
+    }
+
+    /// Whether its pool keeps its commands, and any duplicate's, to the width of its `each`.
+    pub fn is_kept_to_width(&self, id: HandOffId) -> bool {
+        matches!(self.hand_offs[id].home, Home::Pool(pool) if self.pools[pool].usage.keeps_width)
     }
 
     pub(super) fn ask_for_items(&mut self, id: PoolId) {
@@ -131,10 +140,10 @@ impl Placement {
     /// The delegate says that the hand-off's commands have exited, and that it has passed the turn on.
     pub fn on_turn_over(&mut self, id: HandOffId, length: Time) {
         let (&Home::Pool(pool), Some(engine)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
-        self.pools[pool].record.add(length);
         let usual = &mut self.pools[pool].turn_length;
         *usual = Some(usual.map_or(length, |usual| usual / 2 + length / 2));
         self.note_turn(id);
+        self.on_succeeded(id);
         self.leave_lane(pool, engine, id);
     }
 
@@ -151,7 +160,11 @@ impl Placement {
         loop {
             let pool = &self.pools[id];
             let expected = pool.wants.len().saturating_mul(pool.usage.slots).min(pool.spare_width());
-            let Some(&(_, next)) = pool.waiting.first().filter(|_| pool.waiting.len() > expected) else { return };
+            let Some(&(_, next)) =
+                pool.waiting.first().filter(|_| pool.waiting.len() > expected && !self.awaits_lane(pool))
+            else {
+                return;
+            };
             let Some((engine, lane)) = self.lane_for(pool, next) else { return };
             self.enter_lane(id, next, engine, lane);
         }
@@ -188,6 +201,10 @@ impl Placement {
         // The last first, so that the turn can't pass over one.
         let stranded: Vec<HandOffId> = leaving.flat_map(Member::queued).collect();
         stranded.into_iter().rev().for_each(|hand_off| self.recall(hand_off));
+        let suspects = self.pools[id].members.values().filter(|member| member.accuser.is_some() || member.is_retiring);
+        for hand_off in suspects.flat_map(Member::queued).collect::<Vec<_>>().into_iter().rev() {
+            self.consider_recall(hand_off);
+        }
         let pool = &self.pools[id];
         let idle = pool.free_slots().min(pool.spare_width());
         for _ in self.recalls(pool) + pool.waiting.len()..idle {
@@ -199,8 +216,14 @@ impl Placement {
                 pool.free_member(&self.hand_offs[last]).map(|_| (at, last))
             });
             let Some((_, hand_off)) = lasts.max_by_key(|&(at, _)| at) else { return };
-            self.hand_offs[hand_off].recall = Recall::Asked;
-            self.events.push_back(Event::MayRecall(hand_off));
+            self.consider_recall(hand_off);
+        }
+    }
+
+    fn consider_recall(&mut self, id: HandOffId) {
+        if self.hand_offs[id].recall == Recall::No {
+            self.hand_offs[id].recall = Recall::Asked;
+            self.events.push_back(Event::MayRecall(id));
         }
     }
 

@@ -26,13 +26,17 @@ impl Placement {
         }
     }
 
+    pub(super) fn beat_interval(&self) -> Time {
+        self.lease_length / ASKS_A_LEASE
+    }
+
     pub fn is_beat_due(&self) -> bool {
         self.now >= self.next_beat
     }
 
     /// `busy` says whether this engine has itself made progress since the last beat.
     pub fn beat(&mut self, busy: bool) {
-        self.next_beat = self.now + self.lease_length / ASKS_A_LEASE;
+        self.next_beat = self.now + self.beat_interval();
         self.relieve_still_pools();
         self.preempt_pools();
         let working = self.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
@@ -72,8 +76,10 @@ impl Placement {
                 working: false,
                 worked_at: self.now,
                 may_hold: false,
+                is_silent: false,
             },
         );
+        self.note_heard(peer.id);
     }
 
     /// The root keeps the lease of an engine that has no parent yet.
@@ -108,6 +114,7 @@ impl Placement {
                     (child.working, child.worked_at) = (true, self.now);
                 }
                 self.answer(from.id);
+                self.note_heard(from.id);
             }
             Lease::Grant { sent, length } => {
                 // A parent echoes `sent`, so if that is in the future there is no telling which end is at fault.

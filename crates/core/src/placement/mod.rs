@@ -14,7 +14,10 @@ mod lease;
 mod leasing;
 mod moving;
 mod pools;
+mod reserves;
+mod silence;
 mod stragglers;
+mod understudies;
 mod validation;
 
 pub(crate) use admission::Supply;
@@ -49,6 +52,11 @@ pub(crate) enum Event {
     Dequeued(HandOffId),
     /// It is queued, and another engine is free. [`Placement::answer_recall`] answers.
     MayRecall(HandOffId),
+    /// Its understudy has an engine, and is to be shipped.
+    UnderstudyPlaced(HandOffId),
+    UnderstudyDropped(HandOffId),
+    /// Its attempt is over, and that of its understudy has taken its place.
+    Promoted(HandOffId),
     /// [`Placement::serve_pool`] has something to look at.
     PoolDue(PoolId),
     /// A child has been let go, with whatever it held.
@@ -58,7 +66,9 @@ pub(crate) enum Event {
     /// Its chunks are to be taken off it now.
     Recalled,
     /// The pool of this `each` could queue another item.
-    Room { each: u64 },
+    Room {
+        each: u64,
+    },
 }
 
 /// What an engine was asked for.
@@ -86,6 +96,8 @@ struct Child {
     worked_at: Time,
     /// Whether it has said that other engines may fetch from it.
     may_hold: bool,
+    /// Whether its ask for its lease is overdue.
+    is_silent: bool,
 }
 
 pub(crate) struct Placement {
@@ -104,6 +116,8 @@ pub(crate) struct Placement {
     next_expiry: Time,
     /// When to look for stragglers.
     next_watch: Time,
+    records: BTreeMap<stragglers::Kind, stragglers::Record>,
+    vigil: silence::Vigil,
     wants: BTreeMap<u64, Purpose>,
     hand_offs: SlotMap<HandOffId, HandOff>,
     attempts: BTreeMap<u64, HandOffId>,
@@ -134,6 +148,8 @@ impl Placement {
             children: BTreeMap::new(),
             next_expiry: Time::MAX,
             next_watch: Time::MAX,
+            records: BTreeMap::new(),
+            vigil: silence::Vigil::default(),
             wants: BTreeMap::new(),
             hand_offs: SlotMap::default(),
             attempts: BTreeMap::new(),
@@ -161,7 +177,7 @@ impl Placement {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.own_expiry().min(self.next_beat).min(self.next_expiry).min(self.next_watch)
+        self.own_expiry().min(self.next_beat).min(self.next_expiry).min(self.next_watch).min(self.vigil.due)
     }
 
     pub fn parent(&self) -> Peer {

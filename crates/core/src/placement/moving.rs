@@ -57,6 +57,7 @@ impl Placement {
 
     pub fn vacate(&mut self, engine: EngineId) {
         match self.children.get(&engine).map(|child| child.purpose) {
+            Some(Purpose::HandOff(id)) if self.first_of(id) != id => self.drop_understudy(self.first_of(id)),
             Some(Purpose::HandOff(id)) if self.hand_offs[id].moving.is_none_or(|it| it.engine.id != engine) => {
                 self.ask_to_move(id);
             }

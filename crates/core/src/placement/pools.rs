@@ -38,17 +38,28 @@ pub(super) struct Member {
     pub used: usize,
     /// It takes no more items, and is let go once they have moved.
     pub leaving: bool,
+    /// It takes no more items, and is let go once they have finished.
+    pub is_retiring: bool,
     needs: Needs,
     /// Items in a row that failed here and then succeeded elsewhere.
     strikes: u32,
-    /// An item that was slow here. Until it has run elsewhere, the engine takes no more.
+    /// An item that is slow here. Until it has run elsewhere, the engine takes no more.
     pub accuser: Option<HandOffId>,
+    pub is_silent: bool,
+    /// The silent member whose place it is ready to take.
+    pub reserve_for: Option<EngineId>,
+}
+
+impl Member {
+    pub(super) fn is_staying(&self) -> bool {
+        !self.leaving && !self.is_retiring && self.reserve_for.is_none()
+    }
 }
 
 /// A pool's request for an engine.
 #[derive(Debug)]
 pub(super) struct Request {
-    want: u64,
+    pub want: u64,
     optional: bool,
     needs: Needs,
     /// The item that it was made for, by which the root ranks it.
@@ -84,6 +95,10 @@ pub(super) struct Pool {
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     pub wants: Vec<Request>,
+    /// Each with the silent member that it is for.
+    pub reserve_wants: Vec<(EngineId, Request)>,
+    /// Those that wait for a slot.
+    pub understudies: Vec<HandOffId>,
     /// Whether its items have had different needs. Each still gets an engine of just its kind.
     pub is_mixed: bool,
     /// How many items have come.
@@ -92,7 +107,6 @@ pub(super) struct Pool {
     pub placed_at: Time,
     /// How long its items have lately kept their turn.
     pub turn_length: Option<Time>,
-    pub record: super::stragglers::Record,
     is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
@@ -106,14 +120,14 @@ impl Request {
 
 impl Pool {
     pub(super) fn staying(&self) -> impl Iterator<Item = (&EngineId, &Member)> {
-        self.members.iter().filter(|(_, member)| !member.leaving)
+        self.members.iter().filter(|(_, member)| member.is_staying())
     }
 
     fn has_free_slot(&self) -> bool {
         self.staying().any(|(_, member)| self.free_slots_of(member) > 0)
     }
 
-    fn free_slots_of(&self, member: &Member) -> usize {
+    pub(super) fn free_slots_of(&self, member: &Member) -> usize {
         if self.takes_no_items(member) { 0 } else { self.usage.slots.saturating_sub(member.lanes.len()) }
     }
 
@@ -121,8 +135,12 @@ impl Pool {
         self.staying().map(|(_, member)| self.free_slots_of(member)).fold(0, usize::saturating_add)
     }
 
+    pub(super) fn fits(&self, member: &Member, needs: &Needs) -> bool {
+        !self.is_mixed || member.needs == *needs
+    }
+
     fn members_for<'a>(&'a self, needs: &'a Needs) -> impl Iterator<Item = (&'a EngineId, &'a Member)> {
-        self.staying().filter(move |(_, member)| !self.is_mixed || member.needs == *needs)
+        self.staying().filter(move |(_, member)| self.fits(member, needs))
     }
 
     /// The least busy member that has a free slot. Equals take turns. An item that has failed waits for another engine,
@@ -149,7 +167,7 @@ impl Placement {
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             return id;
         }
-        let (members, waiting, wants, is_mixed, turn_length, record, is_due, bad_members) = Default::default();
+        let (members, waiting, wants, is_mixed, turn_length, is_due, bad_members) = Default::default();
         self.pools.insert(Pool {
             usage,
             members,
@@ -160,7 +178,8 @@ impl Placement {
             items: 1,
             placed_at: self.now,
             turn_length,
-            record,
+            reserve_wants: Vec::new(),
+            understudies: Vec::new(),
             is_due,
             bad_members,
         })
@@ -252,7 +271,8 @@ impl Placement {
 
     pub(super) fn remove_pool(&mut self, id: PoolId) {
         let pool = self.pools.remove(id).expect("the pool exists");
-        pool.wants.into_iter().for_each(|request| self.unwant(request.want));
+        let reserve_wants = pool.reserve_wants.into_iter().map(|(_, request)| request);
+        pool.wants.into_iter().chain(reserve_wants).for_each(|request| self.unwant(request.want));
         pool.members.into_keys().for_each(|engine| self.release_child(engine));
     }
 
@@ -267,13 +287,16 @@ impl Placement {
         let entry = (self.hand_offs[hand_off].subgraph.items.clone(), hand_off);
         self.pools[id].waiting.remove(&entry);
         self.pools[id].early.remove(&entry);
+        self.pools[id].understudies.retain(|&other| other != hand_off);
         self.review_pool(id);
     }
 
     pub(super) fn join_pool(&mut self, id: PoolId, want: u64, engine: EngineId) {
         let pool = &mut self.pools[id];
-        let needs = pool.wants.extract_if(.., |request| request.want == want).next().expect("it asked").needs;
-        pool.members.insert(engine, Member { needs, ..Member::default() });
+        let (reserve_for, reserve) = pool.reserve_wants.extract_if(.., |(_, it)| it.want == want).next().unzip();
+        let request = reserve.or_else(|| pool.wants.extract_if(.., |request| request.want == want).next());
+        pool.members
+            .insert(engine, Member { needs: request.expect("it asked").needs, reserve_for, ..Member::default() });
         self.review_pool(id);
     }
 
@@ -311,8 +334,10 @@ impl Placement {
     pub fn serve_pool(&mut self, id: PoolId) {
         let Some(pool) = self.pools.get_mut(id) else { return };
         pool.is_due = false;
+        self.review_reserves(id);
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
         self.grow_pool(id);
+        self.place_understudies(id);
         while self.pools[id].has_free_slot() {
             if let Some(&hand_off) = self.stranded(id).first() {
                 self.requeue(hand_off);
@@ -354,6 +379,9 @@ impl Placement {
     }
 
     pub(super) fn requeue(&mut self, hand_off: HandOffId) {
+        if self.first_of(hand_off) != hand_off {
+            return self.drop_understudy(self.first_of(hand_off));
+        }
         if !self.hand_offs[hand_off].is_queued {
             self.report_move(hand_off);
         }
@@ -387,7 +415,7 @@ impl Placement {
         replaced.into_iter().for_each(|request| self.unwant(request.want));
     }
 
-    fn request(&mut self, id: PoolId, hand_off: HandOffId, optional: bool) -> Request {
+    pub(super) fn request(&mut self, id: PoolId, hand_off: HandOffId, optional: bool) -> Request {
         let needs = self.hand_offs[hand_off].pool_needs.clone();
         let items = self.hand_offs[hand_off].subgraph.items.clone();
         Request { want: self.want(hand_off, Purpose::Pool(id), needs.clone(), optional), optional, needs, items }
@@ -438,7 +466,7 @@ impl Placement {
 
     fn shrink_pool(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        let users = (pool.running().count() + pool.waiting.len()) as u64;
+        let users = (pool.running().filter(|&it| self.first_of(it) == it).count() + pool.waiting.len()) as u64;
         let no_more_items = match pool.usage.tenure {
             Tenure::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
             Tenure::Item => true,
@@ -447,14 +475,17 @@ impl Placement {
         if pool.usage.tenure == Tenure::Item && users == 0 {
             return self.remove_pool(id);
         }
-        let unneeded = pool.waiting.is_empty() && self.stranded(id).is_empty();
+        let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && self.stranded(id).is_empty();
         let no_more_items = no_more_items && (pool.queued().next().is_none() || pool.spare_width() == 0);
+        let mut keeps_one = no_more_items && self.may_need_duplicate(pool);
         let pool = &mut self.pools[id];
         // A request that the run can't do without must not outlive the item that made it so.
         let wants: Vec<_> =
             pool.wants.extract_if(.., |request| unneeded && (no_more_items || !request.optional)).collect();
-        let idle =
-            pool.members.extract_if(.., |_, member| member.running.is_empty() && (member.leaving || no_more_items));
+        let idle = pool.members.extract_if(.., |_, member| {
+            let mut is_surplus = || no_more_items && member.is_staying() && !std::mem::take(&mut keeps_one);
+            member.running.is_empty() && (member.leaving || member.is_retiring || is_surplus())
+        });
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
         wants.into_iter().for_each(|request| self.unwant(request.want));
         idle.into_iter().for_each(|engine| self.release_child(engine));

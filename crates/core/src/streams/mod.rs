@@ -18,6 +18,7 @@ mod routing;
 mod sending;
 mod settled;
 mod shelf;
+mod spares;
 mod spool;
 mod stalls;
 mod stream;

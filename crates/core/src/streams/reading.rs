@@ -48,6 +48,7 @@ impl Streams {
             read_back_to: 0,
             is_tentative: false,
             is_new: false,
+            is_spare: false,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -449,7 +450,7 @@ impl Streams {
 
     /// Those that count and haven't stopped, or `None` if the stream has no reader that counts.
     pub fn live_readers(&self, id: StreamId) -> Option<Vec<ReaderId>> {
-        let is_live = |reader: &ReaderId| matches!(self.readers[*reader].mode, Mode::Active | Mode::Unsought);
+        let is_live = |&reader: &ReaderId| self.readers[reader].counts() && self.readers[reader].mode != Mode::Stopped;
         self.counted_readers(id).next().map(|_| self.streams[id].readers.iter().copied().filter(is_live).collect())
     }
 
@@ -472,6 +473,6 @@ impl Streams {
     }
 
     pub(super) fn counted_readers(&self, id: StreamId) -> impl Iterator<Item = &Reader> {
-        self.streams[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.mode != Mode::Idle)
+        self.streams[id].readers.iter().map(|&reader| &self.readers[reader]).filter(|reader| reader.counts())
     }
 }

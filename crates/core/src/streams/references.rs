@@ -97,7 +97,7 @@ impl Streams {
         }
         let to = at + self.shared_window(stream);
         for (start, reference) in buffer.references_from(at.max(fetched_to)) {
-            if start >= to && !reference.shared {
+            if start >= to && !reference.shared && !self.streams[stream].hoarded {
                 break;
             }
             self.shelf.fetch_ahead(reference.name);

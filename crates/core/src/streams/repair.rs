@@ -147,7 +147,7 @@ impl Streams {
             } else {
                 stream.head.end == End::Short && (hungry || reader.check != Check::Good)
             };
-            reader.mode == Mode::Active && gone && !reader.abandoned && !reader.pos.ended()
+            reader.mode == Mode::Active && gone && !reader.is_spare && !reader.abandoned && !reader.pos.ended()
         });
         let Some(reader) = lacking.min_by_key(|&reader| self.readers[reader].pos.offset) else {
             self.streams[id].missed_since.take_if(|since| self.now < *since + RESTART_PATIENCE);

@@ -87,7 +87,7 @@ impl Streams {
         let reader = &self.readers[id];
         let (stream, sender) = (&self.streams[reader.stream], reader.sender.as_ref().expect("it is a sender"));
         if let Some(inbound) = stream.inbound.as_ref().filter(|_| self.is_bypassed(reader.stream)) {
-            return inbound.source.clone();
+            return if reader.is_spare { sender.announced.clone() } else { inbound.source.clone() };
         }
         let here = Source::At { engine: self.outbox.me, sender: sender.id, token: vec![sender.id] };
         if sender.announced == here {

@@ -189,6 +189,11 @@ impl Streams {
         Need::Unsure
     }
 
+    /// Whether a sender has a question for a consumer that has yet to come.
+    pub fn is_asking(&self, id: ReaderId) -> bool {
+        self.readers[id].sender.as_ref().is_some_and(|sender| sender.asks)
+    }
+
     pub fn is_sender(&self, id: ReaderId) -> bool {
         self.readers[id].sender.is_some()
     }

@@ -107,6 +107,11 @@ impl Streams {
         self.spool.is_idle() && (write_failed || self.is_at_quota() || self.usage.unread >= unread_max)
     }
 
+    /// Whether a stream that runs ahead only by choice can't go on until its readers move.
+    pub fn is_out_of_room(&self, id: StreamId) -> bool {
+        self.usage.unread >= self.limits.buffer_bytes / 2 + self.spool_quota() / 2 || self.is_spool_full(id)
+    }
+
     /// The full streams, if it is time to look at them. Each is to be given to [`Self::review_stall`].
     pub fn take_stalled(&mut self) -> Vec<StreamId> {
         if self.stall_review.take_if(|&mut due| due <= self.now).is_none() {

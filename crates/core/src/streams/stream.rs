@@ -77,6 +77,8 @@ pub(super) struct Stream {
     pub log: Option<u64>,
     /// Whether its producer should run ahead into the spool.
     pub eager: bool,
+    /// Whether the bytes of all its references are fetched at once, and not only those that its reader is near.
+    pub hoarded: bool,
     /// It is eager for good, and is fetched even before any reader asks, so that its producer's engine can end.
     pub taken_in: bool,
     /// The same, so that a reader can start. Its bytes may stay where they are.
@@ -155,6 +157,8 @@ pub(super) struct Reader {
     pub is_tentative: bool,
     /// Its step has no checkpoint and has yet to begin, so it will seek the start.
     pub is_new: bool,
+    /// See [`super::spares`].
+    pub is_spare: bool,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.
@@ -168,6 +172,10 @@ pub(super) struct Reader {
 }
 
 impl Reader {
+    pub fn counts(&self) -> bool {
+        self.mode != Mode::Idle && !self.is_spare
+    }
+
     /// The lowest offset that it needs. A stopped reader needs only to have its position checked.
     pub fn needs_from(&self) -> u64 {
         if self.mode == Mode::Stopped { self.pos.offset } else { self.pin }
@@ -201,6 +209,7 @@ impl Stream {
             is_read_once: false,
             log: None,
             eager: false,
+            hoarded: false,
             taken_in: false,
             is_wanted_whole: false,
             window,

@@ -71,6 +71,7 @@ impl Streams {
     pub(super) fn hindmost(&self, id: StreamId) -> Option<(super::ReaderId, &Reader)> {
         let stream = &self.streams[id];
         let pins = |reader: &Reader| match reader.mode {
+            _ if reader.is_spare => false,
             Mode::Idle => false,
             Mode::Unsought | Mode::Active => !reader.abandoned,
             Mode::Stopped => stream.nondeterministic && reader.check != Check::Good,

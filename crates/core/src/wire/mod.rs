@@ -190,6 +190,21 @@ pub(crate) enum ToDelegate {
     Acknowledged(Vec<(Path, u64)>),
     /// No later subgraph will have this input. It holds although the attempt has ended.
     Unshare(SharedName),
+    /// To an understudy: its commands may start.
+    Race,
+    /// To an understudy: it is the first attempt now.
+    Promote(Role),
+}
+
+/// Whether an attempt at a scope has another beside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Sole,
+    /// Its commands say `duplicate`, so a second may come to race it.
+    Contender,
+    Understudy {
+        is_racing: bool,
+    },
 }
 
 /// The engine that a `shared` stream comes from, and its number there.
@@ -208,8 +223,8 @@ pub(crate) struct Start {
     pub blocks: Vec<(u32, Pos, bool)>,
     /// For each input, its name if a command may share it.
     pub shared: Vec<Option<SharedName>>,
-    /// Of the attempt, its lane and the five above. A plan doesn't know the types of its arguments, so they can be checked only
-    /// by this.
+    /// Of the attempt, its lane, its role and the five above. A plan doesn't know the types of its arguments, so they can be
+    /// checked only by this.
     pub digest: u64,
     pub inputs: Vec<Source>,
     /// For each input, the command to name if a replay of it differs.
@@ -221,12 +236,13 @@ pub(crate) struct Start {
     pub failures: Option<i64>,
     /// If its commands must take turns with those of other items.
     pub lane: Option<Lane>,
+    pub role: Role,
     pub premises: Premises,
 }
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, self.lane))
+        digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, self.lane, self.role))
     }
 }
 
@@ -300,6 +316,10 @@ pub(crate) enum ToOwner {
     },
     /// It has no turn, and will get none here.
     GivenBack,
+    /// It has won any race: its commands have succeeded, or its output can be kept back no longer.
+    Succeeded,
+    /// It was an understudy, and failed or ran out of room. The delegate has dropped it.
+    Withdrawn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -370,6 +390,8 @@ pub(crate) enum ToRoot {
         subgraph: String,
         /// How many engines its owner has seen it lose. Word of the last may still be on its way.
         losses: u32,
+        /// Whether it races an attempt that is still running.
+        is_duplicate: bool,
         items: Vec<u64>,
         path: Path,
     },
@@ -381,6 +403,8 @@ pub(crate) enum ToRoot {
     },
     Release {
         engine: EngineId,
+        /// Whether it has stopped answering.
+        is_silent: bool,
     },
     /// `subgraphs` were running there. The loss counts against them if `charged`.
     Lost {

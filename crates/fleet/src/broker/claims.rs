@@ -55,6 +55,8 @@ pub(super) struct Activity {
     pub has_worked: bool,
     /// Whether its parent has been told to take all its output.
     pub unloaded: bool,
+    /// When it, or an engine above it, last went silent.
+    pub doubted_at: Option<Duration>,
 }
 
 /// The claims that wait for one kind of engine.
@@ -213,6 +215,10 @@ impl Claims {
 
     pub fn note_unloaded(&mut self, now: Duration, id: ClaimId) {
         self.edit(id, |claim| claim.activity = Activity { since: now, unloaded: true, ..claim.activity });
+    }
+
+    pub fn note_doubted(&mut self, now: Duration, id: ClaimId) {
+        self.edit(id, |claim| claim.activity.doubted_at = Some(now));
     }
 
     pub fn restart_clock(&mut self, now: Duration, id: ClaimId) {

@@ -77,7 +77,34 @@ impl Broker {
     /// Replaces any waiting want with the same id.
     pub fn want(&mut self, now: Duration, want: Want) {
         self.unwant(now, want.id);
+        want.replaces.into_iter().for_each(|engine| self.expect_loss(engine));
         self.take_want(want);
+    }
+
+    /// Asks at once for all that is below a silent engine, since that would be lost with it.
+    fn expect_loss(&mut self, engine: EngineId) {
+        let mut parents = vec![engine];
+        let is_new = self.claims.of_engine(engine).is_some_and(|id| !self.is_foreseen(&self.claims[id]));
+        while let Some(parent) = parents.pop().filter(|_| is_new) {
+            let Some(id) = self.claims.of_engine(parent) else { continue };
+            self.claims.note_doubted(self.now, id);
+            parents.extend(self.claims.children(parent).filter_map(|child| self.claims[child].engine));
+            if parent != engine {
+                self.foresee_again(self.claims[id].site, &self.claims[id].want.needs.clone());
+            }
+        }
+    }
+
+    /// Whether an engine to replace the claim's has been asked for already.
+    fn is_foreseen(&self, claim: &Claim) -> bool {
+        claim.activity.doubted_at.is_some_and(|at| self.now < at + supply::FORESIGHT_MARGIN)
+    }
+
+    fn foresee_again(&mut self, site: Option<SiteId>, needs: &Needs) {
+        match site.and_then(|site| self.schedule.later.get_mut(&site)) {
+            Some(later) => later.renew(),
+            None => self.foresee(needs, 1),
+        }
     }
 
     fn claim(&mut self, want: Want, site: Option<SiteId>) {
@@ -159,10 +186,9 @@ impl Broker {
         for &engine in engines.iter().rev() {
             let ended = self.retire(engine);
             // The same subtree will be wanted again, and asking for all of it now costs one wait, not one a level.
-            for claim in ended.iter().filter(|_| !evicted) {
-                match claim.site.and_then(|site| self.schedule.later.get_mut(&site)) {
-                    Some(later) => later.renew(),
-                    None => self.foresee(&claim.want.needs, 1),
+            for claim in ended {
+                if !evicted && !self.is_foreseen(&claim) {
+                    self.foresee_again(claim.site, &claim.want.needs);
                 }
             }
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 const ENGINES_PER_SPARE: usize = 8;
 /// Foreseen engines are let go when none has been wanted for this long plus the time of a start. By then, keeping
 /// them has cost as much as asking again would.
-const FORESIGHT_MARGIN: Duration = Duration::from_secs(10);
+pub(super) const FORESIGHT_MARGIN: Duration = Duration::from_secs(10);
 /// The cheapest to give up come first. Of two that are starting, the older is likely to arrive sooner.
 const UNDER_WAY: [Stage; 3] = [Stage::Queued, Stage::Asked, Stage::Starting];
 

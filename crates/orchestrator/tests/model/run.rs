@@ -262,6 +262,7 @@ impl Run {
             needs: each.needs.clone(),
             optional,
             moves: false,
+            replaces: None,
             nests: !each.children.is_empty(),
         };
         self.broker.want(self.now, want);

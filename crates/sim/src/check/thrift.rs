@@ -14,6 +14,8 @@ pub struct Effort {
     /// By the command's name.
     pub starts: BTreeMap<String, u64>,
     pub rejections: BTreeMap<String, u64>,
+    /// The commands that say `duplicate`.
+    pub duplicable: BTreeSet<String>,
     pub events: Vec<Event>,
     pub guesses: Guesses,
 }
@@ -50,9 +52,7 @@ impl Guesses {
 
 impl Effort {
     pub fn check(&self, outcome: &Outcome, reference: &Reference) -> Result<(), Failure> {
-        // With `duplicate`, slowness counts as a fault.
-        let straggled = |event: &Event| matches!(event, Event::SubgraphMoved { reason: MoveReason::Straggler, .. });
-        if self.disturbed || self.is_resumed || self.events.iter().any(straggled) {
+        if self.disturbed || self.is_resumed {
             return Ok(());
         }
         self.check_commands(reference)?;
@@ -63,8 +63,13 @@ impl Effort {
         let starts = self.events.iter().filter(|event| matches!(event, Event::EngineStarted { .. })).count() as u64;
         let detail = format_args!("{starts} events for {} hand-offs", reference.hand_offs);
         Failure::unless(starts >= reference.hand_offs, Check::Events, "a hand-off has no engine_started", detail)?;
-        let is_thrifty = outcome.bytes_redone == 0 || self.guesses.have_cost_work(&self.events);
+        let is_thrifty = outcome.bytes_redone == 0 || self.has_raced() || self.guesses.have_cost_work(&self.events);
         Failure::unless(is_thrifty, Check::Waste, "bytes were redone without a fault", outcome)
+    }
+
+    fn has_raced(&self) -> bool {
+        let straggled = |event: &Event| matches!(event, Event::SubgraphMoved { reason: MoveReason::Straggler, .. });
+        self.events.iter().any(straggled) || self.duplicable.iter().any(|name| self.starts.get(name) > Some(&1))
     }
 
     /// Whether any command took back what it had printed.
@@ -72,12 +77,13 @@ impl Effort {
         !self.rejections.is_empty() || reference.takes_back
     }
 
-    /// A command starts again only after its own rejection, or that of a command which it depends on.
+    /// A command starts again only after its own rejection, or that of a command which it depends on. One that says
+    /// `duplicate` may also be raced once, which costs no other command anything.
     fn check_commands(&self, reference: &Reference) -> Result<(), Failure> {
         let is_unaffected =
             |name: &&String| !self.has_setbacks(reference) || reference.unaffected_by_retries.contains(*name);
         for (name, &starts) in self.starts.iter().filter(|(name, _)| is_unaffected(name)) {
-            let reasons = self.rejections.get(name).copied().unwrap_or(0);
+            let reasons = self.rejections.get(name).copied().unwrap_or(0) + u64::from(self.duplicable.contains(name));
             let summary = "a command started twice without a fault";
             Failure::unless(starts <= 1 + reasons, Check::Waste, summary, (name, starts, &self.rejections))?;
         }

@@ -94,6 +94,7 @@ impl Generator {
             failures: if !once && self.sometimes(Feature::Retries, 30) { self.dice.range(1..=2) } else { 0 },
             unchecked: self.sometimes(Feature::Unchecked, 25),
             once,
+            duplicate: !once && self.sometimes(Feature::Duplicates, 80),
             ..Script::default()
         }
     }
@@ -105,6 +106,7 @@ impl Generator {
         let options = [
             script.differs_from.is_none().then(|| "repeatable: true".into()),
             script.once.then(|| format!("{}: true", if is_live { "live" } else { "once" })),
+            script.duplicate.then(|| "duplicate: true".into()),
             (self.caching.0.percent(self.caching.1) && !script.once).then(|| "cache: true".into()),
             script.unchecked.then(|| "check: false".into()),
             (script.failures > 0 && !script.unchecked).then(|| format!("retries: {}", script.failures)),

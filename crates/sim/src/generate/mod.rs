@@ -5,6 +5,7 @@
 //! only directly under `out`.
 
 mod commands;
+mod duplicates;
 mod failures;
 mod hoarding;
 mod linking;
@@ -79,6 +80,8 @@ pub enum Feature {
     Sharing,
     /// `each` with `after`
     Linking,
+    /// `duplicate: true`, and items whose first attempt is slow
+    Duplicates,
 }
 
 #[derive(Clone, Debug)]
@@ -130,6 +133,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
         (Feature::Hoarding, "hoarding", 25),
         (Feature::Sharing, "sharing", 25),
         (Feature::Linking, "linking", 25),
+        (Feature::Duplicates, "duplicates", 25),
     ];
     let mut features =
         dice.subset(&recipe.features.iter().copied().filter(|it| apart.iter().all(|own| own.0 != *it)).collect());

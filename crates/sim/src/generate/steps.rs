@@ -14,7 +14,7 @@ impl Generator {
         let io = scope.depth == 0 || self.has(Feature::InnerIo);
         let nest = scope.depth < DEPTH_MAX;
         let settles = self.has(Feature::Settling) && !self.real_commands && !scope.is_search;
-        let steps: [(bool, usize, Step); 31] = [
+        let steps: [(bool, usize, Step); 32] = [
             (true, 3, Self::xor),
             (true, 2, Self::records),
             (true, 1, Self::source),
@@ -46,6 +46,7 @@ impl Generator {
             (nest && scope.pool.is_some(), 3, Self::sharing_each),
             (nest && scope.pool.is_some(), 2, Self::sharing_recursion),
             (nest && self.has(Feature::Linking), if scope.depth == 0 { 12 } else { 3 }, Self::linked_each),
+            (scope.copies == 1 && self.has(Feature::Duplicates) && !self.real_commands, 5, Self::stragglers),
         ];
         let allowed = steps.into_iter().filter(|(allowed, ..)| *allowed);
         let weighted: Vec<Step> = allowed.flat_map(|(_, weight, step)| std::iter::repeat_n(step, weight)).collect();

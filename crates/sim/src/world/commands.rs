@@ -54,9 +54,11 @@ impl World<'_> {
 
     fn start_process(&mut self, engine: EngineId, id: u64) -> Checked {
         let script = self.machine(engine).commands[&id].process.script.clone();
-        let (attempt, ends_at) = (self.history[&script.name].len(), self.now + Time::from_millis(script.works_ms));
+        let attempt = self.history[&script.name].len();
+        let ends_at =
+            self.now + Time::from_millis(script.works_ms + if attempt == 0 { script.straggles_ms } else { 0 });
         self.record_start(engine, &script)?;
-        if script.works_ms > 0 {
+        if ends_at > self.now {
             self.at(ends_at, Due::On(engine, Task::Command(id)));
         }
         self.machine(engine).commands.get_mut(&id).expect("it is spawned").start(attempt, ends_at);
@@ -94,6 +96,7 @@ impl World<'_> {
             script.unchecked && attempts.last() == Some(&Ending::Unfinished) && !self.effort.rejections.is_empty();
         attempts.push(Ending::Unfinished);
         // An earlier root's engines have lower numbers.
+        self.effort.duplicable.extend(script.duplicate.then(|| script.name.clone()));
         if engine >= self.root && !is_wanted_after_all {
             *self.effort.starts.entry(script.name.clone()).or_default() += 1;
         }

@@ -20,6 +20,7 @@ mod setbacks;
 mod settling;
 mod settling_items;
 mod sharing;
+mod silences;
 mod staging;
 mod stragglers;
 mod sweeps;

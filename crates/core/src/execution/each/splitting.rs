@@ -34,9 +34,9 @@ impl Execution {
     }
 
     fn has_place(&mut self, id: NodeId) -> bool {
-        let crowded = !self.has_memory_for_item(id);
+        let (crowded, duplicates) = (!self.has_memory_for_item(id), self.duplicates_in(id));
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
-        let (items, running, width, lead) = (each.items.len() as u64, each.running, each.width, each.lead);
+        let (items, running, width, lead) = (each.items.len() as u64, each.running + duplicates, each.width, each.lead);
         let is_narrow = running < width || running.saturating_sub(self.items_kept_to_width(id)) < width;
         items == 0 || (is_narrow && !crowded && (lead.has_room(items) || !self.is_held_back(id)))
     }

@@ -1,0 +1,182 @@
+//! The delegate's side of a hand-off that has two attempts, or may get a second.
+//!
+//! An understudy keeps all its news back until it is promoted. Unrepeatable output is kept back by the first attempt too,
+//! until its commands have succeeded: otherwise a second attempt's win would take back all that had read it.
+
+use super::agenda::Errand;
+use super::{Consumer, Execution, FrameId, NodeId, Parent};
+use crate::plan::Contents;
+use crate::streams::StreamId;
+use crate::wire::{Role, ToOwner};
+
+#[derive(Debug)]
+pub(super) struct Contest {
+    role: Role,
+    /// Whether its outputs run ahead into the spool, and its owner isn't told where they are.
+    withholds: bool,
+    has_succeeded: bool,
+    /// Whether it can't go on without its readers.
+    needs_readers: bool,
+    /// An understudy's.
+    news: Vec<ToOwner>,
+}
+
+impl Execution {
+    fn contest(&self, top: FrameId) -> Option<&Contest> {
+        let Parent::Guest(guest) = &self.frames.get(top)?.parent else { return None };
+        guest.contest.as_deref()
+    }
+
+    fn contest_mut(&mut self, top: FrameId) -> Option<&mut Contest> {
+        let Parent::Guest(guest) = &mut self.frames[top].parent else { return None };
+        guest.contest.as_deref_mut()
+    }
+
+    /// Comes before the guest's frame starts.
+    pub(super) fn new_contest(role: Role) -> Option<Box<Contest>> {
+        let contest = Contest { role, withholds: false, has_succeeded: false, needs_readers: false, news: Vec::new() };
+        (role != Role::Sole).then(|| Box::new(contest))
+    }
+
+    /// Sets the guest's connections as its role has them.
+    pub(super) fn follow_role(&mut self, top: FrameId) {
+        let Some(&Contest { role, has_succeeded, .. }) = self.contest(top) else { return };
+        let plan = &self.frames[top].plan;
+        // What may only end when its readers stop can't wait for its end.
+        let is_unending = plan.outputs.iter().any(|&wire| plan.wires[wire as usize].risks.has(Contents::UNCHECKED));
+        let varies = plan.own_steps().any(|step| step.contents.has(Contents::UNREPEATABLE));
+        let withholds = match role {
+            Role::Sole => false,
+            Role::Contender => varies && !is_unending && !has_succeeded,
+            Role::Understudy { is_racing } => is_racing,
+        };
+        // Readers may have had references to what the first attempt made, and will lose those with it.
+        if role == (Role::Understudy { is_racing: true }) && self.has_commands(top) {
+            self.guest(top)
+                .senders
+                .clone()
+                .into_iter()
+                .for_each(|it| self.streams.keep_whole(self.streams.stream_of(it)));
+        }
+        self.set_withholding(top, withholds);
+        let is_hoarded = matches!(role, Role::Understudy { .. });
+        self.guest_inputs(top).to_vec().into_iter().for_each(|input| self.streams.set_hoarded(input, is_hoarded));
+    }
+
+    fn has_commands(&self, top: FrameId) -> bool {
+        self.frames[top].plan.own_steps().any(|step| step.contents.has(Contents::COMMAND))
+    }
+
+    fn set_withholding(&mut self, top: FrameId, withholds: bool) {
+        let contest = self.contest_mut(top).expect("it is in one");
+        if std::mem::replace(&mut contest.withholds, withholds) == withholds {
+            return;
+        }
+        for sender in self.guest(top).senders.clone() {
+            let stream = self.streams.stream_of(sender);
+            self.streams.set_eager(stream, withholds);
+            self.agenda.defer(Errand::Announce(stream));
+        }
+    }
+
+    pub(super) fn is_contested(&self, top: FrameId) -> bool {
+        self.contest(top).is_some()
+    }
+
+    pub(super) fn is_understudy(&self, top: FrameId) -> bool {
+        self.contest(top).is_some_and(|contest| matches!(contest.role, Role::Understudy { .. }))
+    }
+
+    /// Whether it is an understudy whose commands may not start.
+    pub(super) fn stands_by(&self, top: FrameId) -> bool {
+        self.contest(top).is_some_and(|contest| contest.role == Role::Understudy { is_racing: false })
+    }
+
+    pub(super) fn withholds_output(&self, top: FrameId) -> bool {
+        self.contest(top).is_some_and(|contest| contest.withholds)
+    }
+
+    /// Gives the news back, unless it must wait for a promotion.
+    pub(super) fn keep_back(&mut self, top: FrameId, news: ToOwner) -> Option<ToOwner> {
+        if !self.is_understudy(top) {
+            return Some(news);
+        }
+        self.contest_mut(top).expect("it is in one").news.push(news);
+        None
+    }
+
+    pub(super) fn on_race(&mut self, top: FrameId) {
+        if self.stands_by(top) {
+            self.contest_mut(top).expect("it is in one").role = Role::Understudy { is_racing: true };
+            self.follow_role(top);
+            self.wake_all_in(top);
+        }
+    }
+
+    pub(super) fn on_promoted(&mut self, top: FrameId, role: Role) {
+        if !self.is_understudy(top) {
+            return;
+        }
+        let contest = self.contest_mut(top).expect("it is in one");
+        contest.role = role;
+        let news = std::mem::take(&mut contest.news);
+        news.into_iter().for_each(|news| self.tell_owner(top, news));
+        self.follow_role(top);
+        self.wake_all_in(top);
+    }
+
+    fn wake_all_in(&mut self, top: FrameId) {
+        let nodes = self.nodes.iter().filter(|(_, node)| self.frames[node.frame].top == top).map(|(id, _)| id);
+        nodes.collect::<Vec<_>>().into_iter().for_each(|id| self.wake(id));
+        self.review(top);
+    }
+
+    /// A command in the guest has exited or finished.
+    pub(super) fn note_contest_step(&mut self, id: NodeId) {
+        let top = self.top_of(id);
+        if self.is_contested(top) {
+            self.review(top);
+        }
+    }
+
+    /// Output that is kept back has no more room, or must have an answer from its readers.
+    pub(super) fn need_readers(&mut self, top: FrameId) {
+        self.contest_mut(top).expect("it withholds its output").needs_readers = true;
+        self.review(top);
+    }
+
+    /// The guest that keeps this full stream back, if that is why it is full.
+    pub(super) fn withholder_of(&self, stream: StreamId) -> Option<FrameId> {
+        let &Consumer::Output(top, _) = self.consumers.get(self.streams.slow_reader(stream)?)? else { return None };
+        self.withholds_output(top).then_some(top)
+    }
+
+    /// Tells of its success, and lets out what it may no longer keep back. Says whether the guest is still there.
+    pub(super) fn review_contest(&mut self, top: FrameId) -> bool {
+        let Some(&Contest { has_succeeded: was_known, needs_readers, .. }) = self.contest(top) else { return true };
+        let has_ended =
+            if self.has_commands(top) { self.have_commands_exited(top) } else { self.frames[top].unfinished == 0 };
+        let has_succeeded = was_known || (has_ended && !self.stands_by(top) && !self.is_queued_guest(top));
+        let is_understudy = self.is_understudy(top);
+        if is_understudy && needs_readers && !has_succeeded {
+            self.withdraw(top);
+            return false;
+        }
+        if !was_known && (has_succeeded || needs_readers) {
+            self.contest_mut(top).expect("it is in one").has_succeeded = true;
+            let guest = self.guest(top).id;
+            self.placement.tell_owner(guest, ToOwner::Succeeded);
+        }
+        if !is_understudy && (has_succeeded || needs_readers) {
+            self.set_withholding(top, false);
+        }
+        true
+    }
+
+    /// Leaves the hand-off to its first attempt.
+    pub(super) fn withdraw(&mut self, top: FrameId) {
+        let guest = self.guest(top).id;
+        self.placement.tell_owner(guest, ToOwner::Withdrawn);
+        self.drop_guest(top);
+    }
+}

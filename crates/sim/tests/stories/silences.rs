@@ -1,0 +1,87 @@
+//! A replacement is asked for at an engine's first silence, and its commands wait for the lease.
+
+use crate::story;
+use offshoot_core::{EngineId, Event};
+use offshoot_sim::{Hazard, Scene, Story};
+use std::time::Duration;
+
+const PLACES: [&str; 2] = ["engine()", "pool(size: 1)"];
+
+/// Engines take six seconds to come, and the link needs over a second for the command's files.
+fn slow_to_replace(place: &str) -> Story {
+    story(&format!(
+        r#"range(1) | each(n => {{
+            exec(["work", "works_ms=2000", "differs_from=0"], files: random_bytes(6000) | file("in")) on {place}
+        }}) | write("data")"#
+    ))
+    .with(|conditions| {
+        (conditions.timing.boot, conditions.timing.bulk) = (Duration::from_secs(5), Duration::from_millis(20))
+    })
+}
+
+fn worker(run: &mut Scene<'_>) -> EngineId {
+    run.until(|run| run.starts("work") == 1);
+    run.place_of("work").unwrap()
+}
+
+#[test]
+fn the_replacement_has_its_inputs_when_the_lease_ends_and_starts_no_sooner() {
+    for place in PLACES {
+        slow_to_replace(place).tell(|run| {
+            let first = worker(run);
+            run.strike(Hazard::Vanish, first);
+            run.until(|run| run.events().iter().any(|it| matches!(it, Event::EngineLost { .. })));
+            assert_eq!(run.starts("work"), 1);
+            assert!(run.place_of("work").is_some());
+            run.wait_ms(100);
+            assert_eq!(run.starts("work"), 2);
+        });
+    }
+}
+
+#[test]
+fn an_engine_that_is_heard_again_carries_on_and_its_replacement_is_let_go() {
+    for place in PLACES {
+        slow_to_replace(place).with(|_| {}).tell(|run| {
+            run.keep_running("work");
+            let first = worker(run);
+            run.freeze(first);
+            run.until(|run| run.running("work") == 2);
+            run.thaw(first);
+            run.until(|run| run.engines() == [first]);
+            run.finish();
+            let starts = run.events().iter().filter(|it| matches!(it, Event::EngineStarted { .. })).count();
+            assert_eq!((run.starts("work"), run.engines_lost(), starts), (1, 0, 1));
+        });
+    }
+}
+
+#[test]
+fn all_that_is_below_a_silent_engine_is_asked_for_with_it() {
+    story(r#"{ { exec(["work", "works_ms=60000"]) on engine() | xor(1) } on engine() | xor(1) } on engine() | write("data")"#)
+        .with(|conditions| {
+            conditions.settings.policy.ask_ahead = true;
+            conditions.timing.boot = Duration::from_secs(5);
+        })
+        .tell(|run| {
+            worker(run);
+            let is_top = |event: &Event| match *event {
+                Event::EngineStarted { engine, depth: 1, .. } => Some(engine),
+                _ => None,
+            };
+            run.strike(Hazard::Vanish, run.events().iter().find_map(is_top).unwrap());
+            run.wait_ms(10_200);
+            assert_eq!(run.starts("work"), 2);
+        });
+}
+
+#[test]
+fn a_parent_that_was_paused_doubts_none_of_its_children() {
+    story(r#"exec(["work", "works_ms=20000"]) on engine() | write("data")"#).tell(|run| {
+        worker(run);
+        run.freeze(run.root());
+        run.wait_ms(5000);
+        run.finish();
+        assert_eq!(run.events().iter().filter(|it| matches!(it, Event::EngineRequested { .. })).count(), 1);
+    });
+}
