@@ -72,11 +72,7 @@ async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
     let mut direct = Err(Failure::Other);
     if peer.listens() && !(must_relay && relay.is_some()) {
         let connect_time = if relay.is_some() { DIRECT_CONNECT_TIME_MAX } else { patience };
-        direct = within(patience, async {
-            let stream = within(connect_time, async { Ok(TcpStream::connect(peer.address).await?) }).await?;
-            open_pipe(task, stream, peer.id, false).await
-        })
-        .await;
+        direct = within(patience, connect_directly(task, peer, connect_time)).await;
     }
     let (Some(relay), Err(Failure::Absent | Failure::Other)) = (relay, &direct) else { return direct };
     let relayed = within(patience, async {
@@ -84,6 +80,19 @@ async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
         open_pipe(task, stream.map_err(|_| Failure::Other)?, peer.id, true).await
     });
     relayed.await.or(direct)
+}
+
+/// For a pipe that is relayed. A peer that doesn't listen does this from its side.
+pub async fn try_direct(task: PipeTask, patience: Duration) {
+    let peer = task.contact.lock().peer;
+    if peer.listens() {
+        let _ = within(patience, connect_directly(&task, peer, DIRECT_CONNECT_TIME_MAX)).await;
+    }
+}
+
+async fn connect_directly(task: &PipeTask, peer: Peer, connect_time: Duration) -> Result<(), Failure> {
+    let stream = within(connect_time, async { Ok(TcpStream::connect(peer.address).await?) }).await?;
+    open_pipe(task, stream, peer.id, false).await
 }
 
 async fn ask_peer_to_dial(task: &PipeTask) -> Result<(), Failure> {

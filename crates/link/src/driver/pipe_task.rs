@@ -176,8 +176,10 @@ impl PipeTask {
             self.contact.lock().session.handle_path(path);
         }
         wake.for_each(|pipe| self.contact.wake(&self.hub, pipe));
-        if let Some(Action::Dial { patience }) = action {
-            self.hub.spawn(dial::dial(self.clone(), patience));
+        match action {
+            Some(Action::Dial { patience }) => drop(self.hub.spawn(dial::dial(self.clone(), patience))),
+            Some(Action::TryDirect { patience }) => drop(self.hub.spawn(dial::try_direct(self.clone(), patience))),
+            Some(Action::HangUp(_)) | None => {}
         }
         let moved_bytes = read_bytes + connection.write(&pieces)?;
         Ok(Turn::Continues { moved_bytes, wake_at })

@@ -4,7 +4,8 @@
 //!   receiver drops numbers that it has already delivered.
 //! - Only a side that awaits an answer watches for silence, and any bytes count as an answer. The other side answers
 //!   even part of a message, so a slow link isn't taken for a dead one, and a resting pipe needs no timer.
-//! - Where connections compete, both sides keep the one of highest rank.
+//! - Where connections compete, both sides keep the one of highest rank. So a relayed one gives way to the first
+//!   direct one that can be made.
 
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,8 @@ const ACK_DELAY: Duration = Duration::from_millis(5);
 const ACK_BYTES: usize = 512 << 10;
 /// Dials made with nothing to send: to see whether a peer is still there, or because it asked.
 const CHECKING_DIALS: u32 = 3;
+/// How often a relayed connection that is in use looks for a direct one, at the least.
+const DIRECT_TRY_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// Requests beyond this are dropped, and their callers try again.
 const REQUESTS_MAX: usize = 4096;
 
@@ -61,7 +64,13 @@ pub enum Ending {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
-    Dial { patience: Duration },
+    Dial {
+        patience: Duration,
+    },
+    /// Dial the peer itself, and give no outcome. The present connection stays unless that works.
+    TryDirect {
+        patience: Duration,
+    },
     HangUp(Ending),
 }
 
@@ -78,6 +87,8 @@ struct Attachment {
     terms: Terms,
     since: Instant,
     heard_at: Instant,
+    /// When the direct path was last tried.
+    direct_tried_at: Instant,
     /// When the wait for an answer began, or was last renewed by hearing something.
     waiting_since: Option<Instant>,
     /// The number of the next message to arrive.
@@ -216,6 +227,7 @@ impl Pipe {
             terms,
             since: now,
             heard_at: now,
+            direct_tried_at: now,
             waiting_since: None,
             incoming: None,
             // Tells the peer early what it needn't resend.
@@ -353,6 +365,12 @@ impl Pipe {
         {
             (attachment.probe_due, attachment.waiting_since) = (true, Some(now));
         }
+        if is_due(self.try_direct_at())
+            && let Some(attachment) = &mut self.attachment
+        {
+            attachment.direct_tried_at = now;
+            return Some(Action::TryDirect { patience: self.silence });
+        }
         is_due(self.dial_at()).then(|| {
             self.dials_wanted = self.dials_wanted.saturating_sub(1);
             Action::Dial { patience: self.redial.start() }
@@ -363,7 +381,10 @@ impl Pipe {
     pub fn poll_timeout(&self, can_write: bool) -> Option<Instant> {
         let ack_due = self.attachment.as_ref().and_then(|attachment| attachment.ack_due).filter(|_| can_write);
         let farewell = self.farewell.map(|farewell| farewell.deadline);
-        [ack_due, farewell, self.hang_up_at(), self.keep_alive_at(), self.dial_at()].into_iter().flatten().min()
+        [ack_due, farewell, self.hang_up_at(), self.keep_alive_at(), self.try_direct_at(), self.dial_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// When the connection will first be doubted, if nothing is heard.
@@ -383,6 +404,11 @@ impl Pipe {
         let Upkeep::KeepAlive(period) = self.upkeep else { return None };
         let attachment = self.attachment.as_ref()?;
         attachment.waiting_since.is_none().then_some(attachment.heard_at + period)
+    }
+
+    fn try_direct_at(&self) -> Option<Instant> {
+        let attachment = self.attachment.as_ref().filter(|it| it.terms.relayed && it.heard_at > it.direct_tried_at)?;
+        Some(attachment.direct_tried_at + self.silence.min(DIRECT_TRY_INTERVAL_MAX))
     }
 
     fn dial_at(&self) -> Option<Instant> {

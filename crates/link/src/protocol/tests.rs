@@ -124,6 +124,7 @@ impl World {
                 self.silences += u64::from(pipe.terms().is_some());
                 self.wires.push(Wire { pipe: number, rank: self.dials, dialler: side, ..Wire::default() });
             }
+            Some(Action::TryDirect { .. }) => unreachable!("no wire is relayed"),
             Some(Action::HangUp(ending)) => {
                 self.silences += u64::from(ending == Ending::Broken);
                 pipe.detach(self.now, ending, &mut Vec::new());

@@ -1,4 +1,6 @@
-use offshoot_link::{Options, Peer, RunKeys};
+use std::cell::Cell;
+
+use offshoot_link::{Lane, Options, Peer, RunKeys};
 
 use crate::engine::{Engine, PATIENCE, Traffic, converse, impatient, until};
 use crate::proxy::{Harm, Proxy, sometimes};
@@ -40,6 +42,31 @@ async fn engines_that_are_cut_off_from_each_other_fall_back_on_the_relay() {
     let to_b = Proxy::start(b.peer, |_| Some(Harm::Stall)).await;
     converse([&a, &b], [to_a.peer, to_b.peer], 200, 100_000).await;
     assert!(to_a.connections() + to_b.connections() > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relayed_stream_returns_to_the_direct_path_once_that_is_repaired() {
+    let (keys, root) = start_root();
+    let a = Engine::start(&keys, 1, dial_only(root.peer));
+    let b = Engine::start(&keys, 2, Options { relay: Some(root.peer), ..impatient() });
+    let to_b = Proxy::start(b.peer, |_| Some(Harm::Reset)).await;
+    let sent = Cell::new(0);
+    let send_until = async |condition: &dyn Fn() -> bool| {
+        until(|| {
+            if b.log().messages.len() == sent.get() {
+                a.network.send(to_b.peer, Lane::Bulk, vec![vec![7; 10_000].into()]);
+                sent.set(sent.get() + 1);
+            }
+            condition()
+        })
+        .await;
+    };
+    send_until(&|| sent.get() > 3).await;
+    to_b.set_policy(|_| None);
+    let handshakes = to_b.seen.lock().unwrap().len();
+    send_until(&|| to_b.seen.lock().unwrap().len() > handshakes + 500_000).await;
+    a.network.flush(PATIENCE).await;
+    assert_eq!(b.log().messages.len(), sent.get());
 }
 
 #[tokio::test]
