@@ -145,32 +145,31 @@ impl Execution {
         self.review(top);
     }
 
-    /// The guest that keeps this full stream back, if that is why it is full.
-    pub(super) fn withholder_of(&self, stream: StreamId) -> Option<FrameId> {
+    /// If a stream is full because its guest keeps it back, whether it is to run ahead into the spool all the same.
+    pub(super) fn review_withheld(&mut self, stream: StreamId) -> Option<bool> {
         let &Consumer::Output(top, _) = self.consumers.get(self.streams.slow_reader(stream)?)? else { return None };
-        self.withholds_output(top).then_some(top)
+        let withholds = self.withholds_output(top);
+        if withholds && self.streams.is_out_of_room(stream) {
+            self.need_readers(top);
+        }
+        (withholds || self.is_understudy(top)).then_some(withholds)
     }
 
-    /// Tells of its success, and lets out what it may no longer keep back. Says whether the guest is still there.
-    pub(super) fn review_contest(&mut self, top: FrameId) -> bool {
-        let Some(&Contest { has_succeeded: was_known, needs_readers, .. }) = self.contest(top) else { return true };
+    /// Tells of its success, and lets out what it may no longer keep back.
+    pub(super) fn review_contest(&mut self, top: FrameId) {
+        let Some(&Contest { has_succeeded: false, needs_readers, withholds, .. }) = self.contest(top) else { return };
         let has_ended =
             if self.has_commands(top) { self.have_commands_exited(top) } else { self.frames[top].unfinished == 0 };
-        let has_succeeded = was_known || (has_ended && !self.stands_by(top) && !self.is_queued_guest(top));
-        let is_understudy = self.is_understudy(top);
-        if is_understudy && needs_readers && !has_succeeded {
-            self.withdraw(top);
-            return false;
-        }
-        if !was_known && (has_succeeded || needs_readers) {
+        let has_ended = has_ended && !self.stands_by(top) && !self.is_queued_guest(top);
+        let (guest, is_understudy) = (self.guest(top).id, self.is_understudy(top));
+        if has_ended || (needs_readers && !is_understudy) {
             self.contest_mut(top).expect("it is in one").has_succeeded = true;
-            let guest = self.guest(top).id;
             self.placement.tell_owner(guest, ToOwner::Succeeded);
-        }
-        if !is_understudy && (has_succeeded || needs_readers) {
+            self.set_withholding(top, withholds && is_understudy);
+        } else if needs_readers && withholds {
+            self.placement.tell_owner(guest, ToOwner::Stalled);
             self.set_withholding(top, false);
         }
-        true
     }
 
     /// Leaves the hand-off to its first attempt.

@@ -200,9 +200,7 @@ impl Execution {
     pub(super) fn review_frame(&mut self, id: FrameId) {
         let Some(frame) = self.frames.get_mut(id) else { return };
         frame.queued = false;
-        if !self.review_contest(id) {
-            return;
-        }
+        self.review_contest(id);
         self.review_groups(id);
         let frame = &self.frames[id];
         let delivered = match &frame.parent {

@@ -244,6 +244,7 @@ impl Execution {
         let node = &self.nodes[id];
         match news {
             ToOwner::Succeeded => self.placement.on_succeeded(hand_off),
+            ToOwner::Stalled => self.placement.on_stalled(hand_off),
             ToOwner::Withdrawn => self.placement.on_withdrawn(hand_off),
             ToOwner::Output { port, source } => self.streams.set_source(node.outs[port as usize], source),
             ToOwner::NeedInput { port } => self.streams.on_need(node.inputs()[port as usize]),

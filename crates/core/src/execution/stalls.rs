@@ -11,9 +11,8 @@ impl Execution {
         for stream in self.streams.take_stalled() {
             let diagnose = |slow| Diagnosis { stuck: self.is_stuck(slow, 0), starving: self.starves_another(stream) };
             let diagnosis = self.streams.slow_reader(stream).map(diagnose).unwrap_or_default();
-            if let Some(top) = self.withholder_of(stream).filter(|_| self.streams.is_out_of_room(stream)) {
-                self.need_readers(top);
-            }
+            let diagnosis =
+                self.review_withheld(stream).map_or(diagnosis, |starving| Diagnosis { stuck: false, starving });
             self.streams.review_stall(stream, diagnosis);
         }
     }

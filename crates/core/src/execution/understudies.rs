@@ -107,10 +107,8 @@ impl Execution {
         for hand_off in self.placement.take_watched() {
             let id = self.hand_offs[hand_off];
             let senders = self.scope(id).understudy.clone();
-            if senders.into_iter().any(|sender| self.streams.is_stranded(sender))
-                && !self.placement.is_doubted(hand_off)
-            {
-                self.placement.drop_understudy(hand_off);
+            if senders.into_iter().any(|sender| self.streams.is_stranded(sender)) {
+                self.placement.on_stalled(hand_off);
             }
             self.start_race_if_due(hand_off);
             self.placement.judge(hand_off, self.is_hindered(id));

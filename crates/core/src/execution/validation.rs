@@ -97,7 +97,7 @@ impl Execution {
                 commit.updates().try_for_each(|update| territory.validate_update(&update))
             }
             ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
-            ToOwner::Succeeded | ToOwner::Withdrawn => Ok(()),
+            ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn => Ok(()),
         }
     }
 

@@ -126,7 +126,14 @@ impl Placement {
         self.hand_offs[first].pace.has_succeeded = true;
     }
 
-    /// The delegate has dropped an understudy that failed or ran out of room. It may have been promoted meanwhile.
+    /// The understudy can't win, so it is kept only as a replacement.
+    pub fn on_stalled(&mut self, id: HandOffId) {
+        if !self.is_doubted(self.first_of(id)) {
+            self.drop_understudy(self.first_of(id));
+        }
+    }
+
+    /// The delegate has dropped an understudy that failed. It may have been promoted meanwhile.
     pub fn on_withdrawn(&mut self, id: HandOffId) {
         self.note_finished(id, false);
         self.hand_offs[id].move_reason = MoveReason::Retry;

@@ -33,7 +33,7 @@ impl Placement {
             matches!(site, Site::On { delegate, stage: Stage::Running, .. } if delegate.id == from.id),
             NOT_ITS_OWN,
         )?;
-        let is_verdict = matches!(news, ToOwner::Succeeded | ToOwner::Withdrawn);
+        let is_verdict = matches!(news, ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn);
         require(is_verdict || self.first_of(id) == id, "news from an attempt that must keep it back")?;
         let is_racing = self.hand_offs[id].understudy.is_none_or(|understudy| understudy.is_racing);
         require(!matches!(news, ToOwner::Succeeded) || is_racing, "a win without a race")?;

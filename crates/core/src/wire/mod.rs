@@ -318,7 +318,9 @@ pub(crate) enum ToOwner {
     GivenBack,
     /// It has won any race: its commands have succeeded, or its output can be kept back no longer.
     Succeeded,
-    /// It was an understudy, and failed or ran out of room. The delegate has dropped it.
+    /// It is an understudy that can't go on without its readers.
+    Stalled,
+    /// It was an understudy, and failed. The delegate has dropped it.
     Withdrawn,
 }
 
