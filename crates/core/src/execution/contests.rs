@@ -60,7 +60,7 @@ impl Execution {
         }
         self.set_withholding(top, withholds);
         let is_hoarded = matches!(role, Role::Understudy { .. });
-        self.guest_inputs(top).to_vec().into_iter().for_each(|input| self.streams.set_hoarded(input, is_hoarded));
+        self.guest_inputs(top).into_iter().for_each(|input| self.streams.set_hoarded(input, is_hoarded));
     }
 
     fn has_commands(&self, top: FrameId) -> bool {

@@ -37,12 +37,10 @@ impl Execution {
     pub(super) fn add_understudy(&mut self, hand_off: HandOffId) {
         let id = self.hand_offs[hand_off];
         let runs_commands = self.nodes[id].step().contents.has(Contents::COMMAND);
-        // The input will most likely be needed again anyway, and a command needs it from its start.
         let is_doubted = self.placement.is_doubted(hand_off);
-        let may_rewind = runs_commands && is_doubted;
         let inputs = self.nodes[id].inputs().to_vec();
         let senders: Vec<ReaderId> =
-            inputs.into_iter().map(|it| self.streams.add_spare_sender(it, may_rewind)).collect();
+            inputs.into_iter().map(|it| self.streams.add_spare_sender(it, is_doubted)).collect();
         senders.iter().for_each(|&sender| _ = self.consumers.insert(sender, Consumer::Understudy(id)));
         self.scope(id).understudy = senders;
         // For a silent engine it has the first attempt's place. Otherwise it needs one of its own.

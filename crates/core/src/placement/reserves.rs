@@ -88,7 +88,7 @@ impl Placement {
                 self.pools[id].understudies.retain(|&other| other != second);
                 let lane = self.outbox.new_id();
                 self.enter_lane(id, second, engine, lane);
-            } else if self.hand_offs[second].subgraph.may_race
+            } else if !self.is_doubted(self.first_of(second))
                 && !pool.is_mixed
                 && pool.wants.is_empty()
                 && pool.has_room_to_grow()

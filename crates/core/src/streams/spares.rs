@@ -5,13 +5,15 @@ use super::buffer::Found;
 use super::{Mode, ReaderId, Remaking, StreamId, Streams};
 
 impl Streams {
-    /// Adds a sender beside `first`. If it `may_rewind`, and the data is cheap to make again, it is an ordinary one.
-    pub fn add_spare_sender(&mut self, first: ReaderId, may_rewind: bool) -> ReaderId {
+    /// Adds a sender beside `first`. If that `is_silent` it holds the stream up, and will most likely be replaced. So the
+    /// new one is then an ordinary sender, provided that the data is at hand or cheap to make again.
+    pub fn add_spare_sender(&mut self, first: ReaderId, is_silent: bool) -> ReaderId {
         let id = self.readers[first].stream;
         let stream = &self.streams[id];
         let is_cheap = stream.remaking == Remaking::Cheap && !stream.nondeterministic && stream.inbound.is_none();
+        let is_at_hand = self.can_reread(first) && !self.is_bypassed(id);
         let (was_shared, sender) = (stream.shared, self.add_reader(id));
-        self.readers[sender].is_spare = !(may_rewind && is_cheap);
+        self.readers[sender].is_spare = !(is_silent && (is_cheap || is_at_hand));
         self.open_sender(sender);
         self.streams[id].shared = was_shared;
         sender
