@@ -112,6 +112,7 @@ impl Checker<'_> {
                 Some((Ty::Byte, self.helper(Hidden::Widen.name(), Vec::new(), vec![bytes], Ty::Int).symbol()?))
             }
             Operand::Stream(item, wire) => Some((item, wire)),
+            files @ Operand::Parcel(_) => Some((Ty::File, self.coerce(files, &Ty::stream(Ty::File), span)?.symbol()?)),
             other => {
                 let is_list = matches!(other, Operand::Value(Ty::List(_), _));
                 let help = is_list.then(|| "`| items()` turns a list into a stream".into());

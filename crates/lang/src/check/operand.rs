@@ -105,6 +105,9 @@ impl Checker<'_> {
 
     pub fn try_coerce(&mut self, operand: Operand, wanted: &Ty, span: Span) -> Result<Operand, Box<Diagnostic>> {
         self.convert(operand.clone(), wanted).ok_or_else(|| {
+            if matches!(operand, Operand::Parcel(_)) && operand.ty() == *wanted {
+                return file_held(span, format!("a `{wanted}` can't be used as a value")).into();
+            }
             let part = other_part(&operand, wanted);
             let found = if matches!(wanted, Ty::Bundle(_)) { operand } else { operand.first_part() };
             let help = part.or_else(|| bridge(&found.ty(), wanted));
@@ -224,6 +227,7 @@ fn bridge(found: &Ty, wanted: &Ty) -> Option<String> {
         (Ty::Stream(found), Ty::Stream(wanted)) => match (&**found, &**wanted) {
             (Ty::String, Ty::Byte) => "`| unlines()` turns strings into bytes, one to a line",
             (Ty::Byte, Ty::String) => "`| lines()` cuts bytes into strings",
+            (Ty::List(item), _) if item == wanted => "`| flatten()` gives the items of each list in turn",
             (Ty::Byte, Ty::File) => "`| file(path)` makes one file of the bytes",
             (Ty::File, Ty::Byte) => "`| tar()` packs the files, and `| each(f => f.data)` joins their bodies",
             (_, Ty::Byte) => "`| to_json()` turns items into bytes, one to a line",

@@ -46,7 +46,7 @@ fn files_are_joined_with_values_and_with_files() {
     let named = r#"join_by(odd, items([3, 4, 1, 3]), f => f.size, n => n) | each(p => concat(p.left.data, bytes("={p.right} ")))"#;
     assert_eq!(with_frames(named), "1=1 333=3 333=3 ");
     let both = r#"outer_join_by(frames | take(3), odd | skip(1) | take(2) | under("x"), f => f.path, f => file_name(f.path))
-        | each(p => concat(p.left | take(1) | each(f => f.data), bytes("|"), if is_some(p.right) { unwrap(p.right).data } else { bytes("") }, bytes("\n")))"#;
+        | each(p => concat(p.left | each(f => f.data), bytes("|"), if is_some(p.right) { unwrap(p.right).data } else { bytes("") }, bytes("\n")))"#;
     assert_eq!(with_frames(both), "1|\n22|\n333|333\n|55555\n");
     assert_eq!(with_frames("zip(odd | take(2), frames) | each(p => concat(p.right.data, p.left.data))"), "1122333");
     let values =
