@@ -7,7 +7,7 @@ use crate::execution::Producer;
 use crate::execution::hand_offs::pool_owner;
 use crate::execution::{Consumer, FrameId, NodeId, Parent};
 use crate::plan::Contents;
-use crate::streams::{Next, Part, Remaking, StreamId, Streams};
+use crate::streams::{Next, Part, Reading, Remaking, StreamId, Streams};
 use offshoot_graph::{FileHeader, Piece, Shape, Type, Value, file, item};
 
 /// How many items start before other nodes get a turn.
@@ -199,7 +199,12 @@ impl Execution {
         self.streams.set_eager(body, eager);
         let (from, room) = (self.streams.pos(reader), self.streams.room(body));
         let room = self.streams.rest_of_file(reader, room);
-        let pieces = match self.streams.look(reader, room, self.streams.passing(reader, body)) {
+        let mut next = self.streams.look(reader, room, self.streams.passing(reader, body));
+        // The ends of files are counted, so those that travel together are opened.
+        if matches!(&next, Next::Pieces(parts) if parts[0].0.is_parcel()) {
+            next = self.streams.look(reader, room, Reading::Bytes);
+        }
+        let pieces = match next {
             Next::Wait => return false,
             Next::Barrier => return true,
             // Only a failure ends a stream inside a file.
@@ -214,7 +219,7 @@ impl Execution {
         if self.streams.take_news(reader, from) {
             self.streams.freshen(body);
         }
-        for (part, pos) in pieces {
+        for (part, pos) in pieces.into_iter().take_while(|(part, _)| !part.is_parcel()) {
             let from = self.streams.pos(reader);
             self.streams.advance(reader, pos);
             if matches!(part, Part::Here(Piece::FileEnd)) {
