@@ -145,7 +145,7 @@ ROWS = [
     row("one-object", "One object, the same way in pieces", one_object, STORED, 1.25),
     row("objects-4", "A quarter of `objects`, for a machine with few cores", objects, STORED_QUARTER, 1.25),
     row("one-object-4", "A quarter of `one-object`", one_object, STORED_QUARTER, 1.25),
-    row("objects-small", "900 objects, as `objects` on a pool of 4", small_objects, Load(180 * MB, 25, 4), 1.25),
+    row("objects-small", "500 objects, as `objects` on a pool of 4", small_objects, Load(100 * MB, 20, 4), 1.25),
     row("shuffle", "16 producers to 16 consumers", shuffle, Load(512 * MB, mbit=50, workers=16), 1.4),
     row("busy", "A pool of 4 whose work takes as long as its transfer", busy, Load(384 * MB, 100, 4), 1.35, False),
     row("compressible", "The start of /usr/lib, over one hop", compressible, USUAL, 0.6),

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 
 /// Less than this is sent along. A part of an object can't be shorter, unless it is the last.
 const PART_BYTES_MIN: i64 = 5 << 20;
-/// Staging a file takes five round trips, which a small one isn't worth.
-const FILE_BYTES_MIN: i64 = 512 << 10;
+/// Staging a file takes a request more, which a small one isn't worth.
+const FILE_BYTES_MIN: i64 = 64 << 10;
 
 /// A graph, and a reader in it.
 type Reading = (usize, Reader);

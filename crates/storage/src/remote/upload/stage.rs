@@ -3,10 +3,11 @@
 //! Each attempt writes objects of its own. The root remembers the first that was finished with a given content, and all
 //! attempts name that one. So the output is a function of the input, and no engine's loss can harm what it names.
 
-use super::Uploader;
+use super::{UNSAVED_TIME_MAX, Uploader};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::Result;
 use crate::locators::{Locator, extra_argument, head_of_bytes};
+use crate::prefix::Prefix;
 use crate::remote::leftovers::hidden_name;
 use crate::remote::registrar::{Question, ask};
 use crate::remote::{Fact, reach, wait};
@@ -15,14 +16,21 @@ use crate::sinks::{Kind, SinkState};
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
-use offshoot_s3::Object;
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{Object, Task};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 /// A longer body is staged as several objects, so that the sink can copy one while the next is made.
 const OBJECT_BYTES_MAX: u64 = 256 << 20;
+/// A shorter body is staged in one request, while the next ones come.
+const WHOLE_BYTES_MAX: usize = 1 << 20;
+/// A file is its start, its record and its end.
+const UNGIVEN_MAX: usize = 3 * REQUESTS_MAX;
 /// From this length on, the questions that staging needs are asked while more of the body comes.
 const PREPARED_FROM_BYTES: usize = 256 << 10;
 /// Smaller pieces are joined, so that none holds a larger allocation.
@@ -40,6 +48,9 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         has_holes: decode_state(start.state)?.unwrap_or(false),
         held: Held::default(),
         staging: None,
+        run_id: None,
+        ungiven: VecDeque::new(),
+        given_at: None,
         is_done: false,
     }))
 }
@@ -58,7 +69,18 @@ struct Stager {
     has_holes: bool,
     held: Held,
     staging: Option<Staging>,
+    run_id: Option<u64>,
+    /// Output from the first body on whose request is under way.
+    ungiven: VecDeque<Ungiven>,
+    /// When it last waited for all of that.
+    given_at: Option<Instant>,
     is_done: bool,
+}
+
+enum Ungiven {
+    Ready(Piece),
+    /// With the body's length.
+    Staged(Task<Result<Locator>>, usize),
 }
 
 /// The start of a body that may yet prove short.
@@ -102,16 +124,24 @@ impl Stager {
                 }
                 continue;
             }
-            self.held.push(data.split_to((self.least_bytes - self.held.len).min(data.len())));
+            self.held.push(data.split_to((self.held_bytes_max() - self.held.len).min(data.len())));
             if self.held.len >= PREPARED_FROM_BYTES && self.may_stage.is_none() && self.may_stage()? {
                 // The answer is remembered, and matters only if the body proves long.
                 _ = self.reach_folder();
             }
-            if self.held.len == self.least_bytes {
-                if !self.has_holes && self.may_stage()? { self.begin()? } else { self.flush(out)? }
+            if self.held.len == self.held_bytes_max() {
+                if self.is_worth_staging()? { self.begin(out)? } else { self.flush(out)? }
             }
         }
         Ok(())
+    }
+
+    fn held_bytes_max(&self) -> usize {
+        self.least_bytes.max(WHOLE_BYTES_MAX)
+    }
+
+    fn is_worth_staging(&mut self) -> Result<bool> {
+        Ok(self.held.len >= self.least_bytes && !self.has_holes && self.may_stage()?)
     }
 
     fn may_stage(&mut self) -> Result<bool> {
@@ -126,7 +156,45 @@ impl Stager {
         Ok(reach::object(&self.store, &format!("{}/{}", self.folder, hidden_name(0, 0)))?.parent())
     }
 
-    fn begin(&mut self) -> Result<()> {
+    /// Stages what it holds, which is the rest of a body.
+    fn put_whole(&mut self) -> Result<()> {
+        let (folder, store, step) = (self.reach_folder()?, self.store.clone(), self.step);
+        let stages = || wait(ask(store.clone(), Question::Stages { folder: folder.to_string() }));
+        let run_id = *self.run_id.insert(self.run_id.map_or_else(stages, Ok)?);
+        let (len, pieces) = (self.held.len, Vec::from_iter(self.held.take().filter(|piece| !piece.is_empty())));
+        let content = pieces.iter().fold(Prefix::default(), |content, piece| content.then(piece));
+        let own = Attempt { store: store.clone(), folder: folder.clone(), run_id, number: fastrand::u64(..) };
+        let put = async move {
+            own.object()?.write(pieces).await?;
+            own.offer(step, content).await
+        };
+        let task = Task::spawn(async move { put.await.map_err(|fault| reach::give_up(&store, &folder, fault)) })?;
+        self.ungiven.push_back(Ungiven::Staged(task, len));
+        Ok(())
+    }
+
+    fn ungiven_bytes(&self) -> usize {
+        let bytes = |ungiven: &Ungiven| match ungiven {
+            Ungiven::Ready(piece) => piece.size(),
+            Ungiven::Staged(_, len) => *len,
+        };
+        self.ungiven.iter().map(bytes).sum()
+    }
+
+    /// Gives what is ready. It waits for requests if it must give `all`, or has too many.
+    fn give(&mut self, all: bool, out: &mut Output) -> Result<()> {
+        loop {
+            let waits = all || self.ungiven.len() > UNGIVEN_MAX || self.ungiven_bytes() > self.buffer_bytes_max / 2;
+            match self.ungiven.pop_front_if(|next| waits || matches!(next, Ungiven::Ready(_))) {
+                Some(Ungiven::Ready(piece)) => out.piece(piece),
+                Some(Ungiven::Staged(task, _)) => out.data(wait(task)?.to_record()),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn begin(&mut self, out: &mut Output) -> Result<()> {
+        self.give(true, out)?;
         let (folder, number) = (self.reach_folder()?, fastrand::u64(..));
         let state = SinkState::new(self.step, Kind::Uploads, Bytes::new());
         let mut uploader = Uploader::new(&self.store, folder, true, state, self.buffer_bytes_max, &self.scratch)?;
@@ -136,16 +204,18 @@ impl Stager {
         self.held.take().try_for_each(|piece| staging.add(piece))
     }
 
-    /// Gives the record of all that it has taken.
+    /// Gives the record of all that it has taken, or begins the request that will.
     fn flush(&mut self, out: &mut Output) -> Result<()> {
         if let Some(mut staging) = self.staging.take() {
             let locator = staging.finish(self.step).map_err(|fault| staging.give_up(fault))?;
             out.data(locator.to_record());
+        } else if self.is_worth_staging()? {
+            self.put_whole()?;
         } else if self.held.len > 0 {
-            out.data(head_of_bytes(self.held.len));
-            self.held.take().for_each(|piece| out.data(piece));
+            let record = [head_of_bytes(self.held.len).into()].into_iter().chain(self.held.take());
+            self.ungiven.extend(record.filter(|data| !data.is_empty()).map(|data| Ungiven::Ready(Piece::Data(data))));
         }
-        Ok(())
+        self.give(false, out)
     }
 }
 
@@ -165,24 +235,44 @@ impl Staging {
         uploader.close().and_then(|()| uploader.await_requests())?;
         let staged = uploader.unsaved.pop().expect("it is open");
         let upload = staged.upload(&uploader.folder)?.expect("it has a part");
+        let Uploader { store, folder, run_id, .. } = uploader;
+        let own = Attempt { store: store.clone(), folder: folder.clone(), run_id: *run_id, number: self.number };
         wait(async {
-            let own = &upload.object;
             // The answer to an earlier try may have been lost.
             if let Err(error) = upload.complete(&staged.parts).await {
-                own.head().await?.ok_or(error)?;
+                upload.object.head().await?.ok_or(error)?;
             }
-            let offer = Question::FirstSeen { key: key_of(&("staged", step, staged.content)), value: self.number };
-            let number = ask(uploader.store.clone(), offer).await?;
-            let first = uploader.folder.below(&hidden_name(uploader.run_id, number))?;
-            // Somebody may have cleaned up after a run that had failed.
-            if number != self.number
-                && first.head().await?.is_none()
-                && let Some(head) = own.head().await?
-            {
-                own.copy_to(&first, &head).await?;
-            }
-            Ok(Locator::Staged { key: first.key().into(), content: staged.content })
+            own.offer(step, staged.content).await
         })
+    }
+}
+
+/// One attempt's hidden object for a body.
+struct Attempt {
+    store: Arc<Store>,
+    folder: Object,
+    run_id: u64,
+    number: u64,
+}
+
+impl Attempt {
+    fn object(&self) -> Result<Object> {
+        Ok(self.folder.below(&hidden_name(self.run_id, self.number))?)
+    }
+
+    /// Tells the root that the object is complete. Gives the locator of the first that was, with this content.
+    async fn offer(&self, step: u64, content: Prefix) -> Result<Locator> {
+        let offer = Question::FirstSeen { key: key_of(&("staged", step, content)), value: self.number };
+        let number = ask(self.store.clone(), offer).await?;
+        let (own, first) = (self.object()?, self.folder.below(&hidden_name(self.run_id, number))?);
+        // Somebody may have cleaned up after a run that had failed.
+        if number != self.number
+            && first.head().await?.is_none()
+            && let Some(head) = own.head().await?
+        {
+            own.copy_to(&first, &head).await?;
+        }
+        Ok(Locator::Staged { key: first.key().into(), content })
     }
 }
 
@@ -198,10 +288,15 @@ impl Treatment for Stager {
                 self.flush(out)?;
                 self.has_holes =
                     matches!(&edge, Piece::FileStart(it) if !FileHeader::decode(it).layout.holes.is_empty());
-                out.piece(edge);
+                // As in a sink, only files that follow closely on one another wait for those after them.
+                let is_due = edge == Piece::FileEnd && self.given_at.is_none_or(|at| at.elapsed() >= UNSAVED_TIME_MAX);
+                self.ungiven.push_back(Ungiven::Ready(edge));
+                self.give(is_due, out)?;
+                self.given_at = is_due.then(Instant::now).or(self.given_at);
             }
             Input::End | Input::Room => {
                 self.flush(out)?;
+                self.give(true, out)?;
                 self.is_done = true;
             }
         }
@@ -211,8 +306,8 @@ impl Treatment for Stager {
     fn memory(&self, input_bytes: usize) -> Memory {
         match &self.staging {
             Some(staging) => staging.uploader.memory(input_bytes),
-            None if self.held.len + input_bytes == 0 => Memory::default(),
-            None => Memory::held_up_to(self.held.len, self.least_bytes),
+            None if self.held.len + input_bytes == 0 => Memory::held(self.ungiven_bytes()),
+            None => Memory::held_up_to(self.held.len, self.held_bytes_max()) + Memory::held(self.ungiven_bytes()),
         }
     }
 
@@ -222,7 +317,7 @@ impl Treatment for Stager {
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        (self.held.len == 0 && self.staging.is_none()).then(|| encode(&self.has_holes))
+        (self.held.len == 0 && self.staging.is_none() && self.ungiven.is_empty()).then(|| encode(&self.has_holes))
     }
 }
 
