@@ -9,8 +9,12 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Zstandard's level, by the fastest link on which it takes about half a core. Level 1 is the fastest that codes entropy.
-const LEVELS: [(f64, i32); 2] = [(60e6, 3), (200e6, 1)];
+/// Zstandard's level, by the fastest link on which it takes about half a core.
+const LEVELS: [(f64, i32); 2] = [(60e6, 3), (200e6, GENTLEST_LEVEL)];
+/// The fastest that codes entropy. It also does best on text with many random numbers, as in logs.
+const GENTLEST_LEVEL: i32 = 1;
+/// So one message in this many is compressed at both levels, and the next ones at the better.
+const CONTEST_MESSAGES: u32 = 16;
 /// How long messages must have waited without a break for their rate to say anything about the link.
 const SAMPLE: Time = Time::from_millis(50);
 /// Compressing may itself empty the queue, so it goes on for this long after the link was last the limit.
@@ -94,9 +98,20 @@ impl Link {
 struct Tries {
     untried: u32,
     next_untried: u32,
+    tried: u32,
+    is_gentlest_best: bool,
 }
 
 impl Tries {
+    fn levels(&mut self, affordable: i32) -> Vec<i32> {
+        self.tried = (self.tried + 1) % CONTEST_MESSAGES;
+        match self.tried {
+            1 if affordable != GENTLEST_LEVEL => vec![GENTLEST_LEVEL, affordable],
+            _ if self.is_gentlest_best => vec![GENTLEST_LEVEL],
+            _ => vec![affordable],
+        }
+    }
+
     fn is_due(&mut self) -> bool {
         let is_due = self.untried == 0;
         self.untried = self.untried.saturating_sub(1);
@@ -154,9 +169,15 @@ impl Squeeze {
     /// The message in one smaller part, if it shrinks. Less than a tenth isn't worth the next try.
     pub fn compress(&self, parts: &[Bytes], trial: Trial) -> Option<Bytes> {
         let plain = parts.concat();
-        let packed = zstd::bulk::compress(&plain, trial.level).ok().filter(|it| it.len() < plain.len() / 100 * 99);
-        self.tries.lock()[trial.kind].on_tried(packed.as_ref().is_some_and(|it| it.len() < plain.len() / 10 * 9));
-        packed.map(|packed| packed.into_boxed_slice().into())
+        let levels = self.tries.lock()[trial.kind].levels(trial.level);
+        let at_level = |level| Some((zstd::bulk::compress(&plain, level).ok()?, level));
+        let (packed, level) = levels.iter().copied().filter_map(at_level).min_by_key(|(packed, _)| packed.len())?;
+        let tries = &mut self.tries.lock()[trial.kind];
+        tries.on_tried(packed.len() < plain.len() / 10 * 9);
+        if levels.len() > 1 {
+            tries.is_gentlest_best = level == GENTLEST_LEVEL;
+        }
+        (packed.len() < plain.len() / 100 * 99).then(|| packed.into_boxed_slice().into())
     }
 
     /// Comes just before a message is given to the link.
