@@ -37,7 +37,7 @@ pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use session::lead_own_session;
 pub use signals::{Stop, StopSignals};
-pub use socket::{PathReport, limit_unsent_bytes, listen, path_report, send_unpaced};
+pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{can_sync_disk_of, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
 pub use stdio::{Patient, file_behind, grow_stdin_pipe, reopen_stdout};
 pub use trees::{may_have_holes, name_count, next_data, set_modified};

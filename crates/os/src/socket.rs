@@ -37,6 +37,16 @@ pub fn send_unpaced(stream: &TcpStream) {
     let _ = stream;
 }
 
+/// The same, but only in place of BBR. Any other choice of the system's stays.
+pub fn leave_bbr(stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    if socket2::SockRef::from(stream).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        send_unpaced(stream);
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = stream;
+}
+
 /// What the kernel knows of a connection's path. Busy processors don't show in it.
 #[derive(Clone, Copy)]
 pub struct PathReport {
@@ -44,6 +54,7 @@ pub struct PathReport {
     pub resent_bytes: u64,
     /// Smoothed.
     pub round_trip: Duration,
+    pub least_round_trip: Duration,
 }
 
 /// `None` where the system doesn't say.
@@ -57,8 +68,8 @@ pub fn path_report(stream: &TcpStream) -> Option<PathReport> {
         let place = (&raw mut info).cast();
         (libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
     };
-    let round_trip = Duration::from_micros(info.tcpi_rtt.into());
-    (status == 0).then_some(PathReport { resent_bytes: info.tcpi_bytes_retrans, round_trip })
+    let [round_trip, least_round_trip] = [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.into()));
+    (status == 0).then_some(PathReport { resent_bytes: info.tcpi_bytes_retrans, round_trip, least_round_trip })
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use offshoot_os::PathReport;
@@ -14,6 +15,10 @@ use crate::protocol::{Decoder, Frame, Path, Piece, Violation};
 use crate::wire::handshake::Secured;
 use crate::wire::records::{self, Opener, RECORD_BYTES_MAX, Sealer};
 use crate::wire::socket;
+
+/// BBR keeps two of the least round trips in flight. On a shorter path that is a few packets, so it starves whenever its
+/// acknowledgements queue behind data that goes the other way.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -45,13 +50,23 @@ pub struct Connection<Stream = TcpStream> {
     unwritten: Bytes,
     /// The kernel's count, when it was last asked.
     resent_bytes: u64,
+    is_short: bool,
 }
 
 impl<Stream> Connection<Stream> {
     /// For moving between runtimes.
     pub fn map_stream<New>(self, map: impl FnOnce(Stream) -> io::Result<New>) -> io::Result<Connection<New>> {
-        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes } = self;
-        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes })
+        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes, is_short } = self;
+        Ok(Connection {
+            stream: map(stream)?,
+            sealer,
+            opener,
+            decoder,
+            unfinished_record,
+            unwritten,
+            resent_bytes,
+            is_short,
+        })
     }
 }
 
@@ -66,6 +81,7 @@ impl Connection {
             unfinished_record: Vec::new(),
             unwritten: Bytes::new(),
             resent_bytes: 0,
+            is_short: false,
         }
     }
 
@@ -97,7 +113,10 @@ impl Connection {
 
     /// What TCP has met since the last call, if the system says.
     pub fn take_path(&mut self) -> Option<Path> {
-        let PathReport { resent_bytes, round_trip } = offshoot_os::path_report(&self.stream)?;
+        let PathReport { resent_bytes, round_trip, least_round_trip } = offshoot_os::path_report(&self.stream)?;
+        if least_round_trip < SHORT_ROUND_TRIP && !std::mem::replace(&mut self.is_short, true) {
+            offshoot_os::leave_bbr(&self.stream);
+        }
         let before = std::mem::replace(&mut self.resent_bytes, resent_bytes);
         Some(Path { resent_bytes: resent_bytes.saturating_sub(before) as usize, round_trip })
     }
