@@ -59,12 +59,31 @@ fn the_root_carries_no_large_body() {
             run_through(&tap, &folder, program, &words("short", out));
             assert_copied(&format!("short/{out}"), inputs);
             // The last piece is too short to be staged.
-            let sent_along = if program == IN_PIECES { 2 * MIB } else { 70_000 };
+            let sent_along = if program == IN_PIECES { 2 * MIB } else { 5 };
             assert!(tap.root.total() < sent_along + MIB / 4, "{} bytes for {out}", tap.root.total());
             // An item that is queued on one engine and then given to another is fetched twice.
             assert!(tap.others.down.load(SeqCst) >= size && tap.others.up.load(SeqCst) >= size - sent_along - MIB);
             assert!(program == IN_PIECES || folder.text("count") == size.to_string());
         }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn many_files_of_one_hand_off_are_staged_in_their_order() {
+    with_bucket(|| {
+        let program = r#"treatment main(source: String, out: String) {
+            let copied = sh("true", files: read_files("{source}/*"), keep: ["*"]) on engine()
+            copied.files | write_files("{out}/new")
+        }"#;
+        let names: Vec<String> = (0..60).map(|number| format!("{number:02}")).collect();
+        let size = |number: usize| if number == 30 { 2 * MIB } else { [100_000, 0, 70_000, 9, 300_000][number % 5] };
+        let inputs = Vec::from_iter(names.iter().enumerate().map(|(at, name)| (&name[..], noise(size(at), at as u64))));
+        inputs.iter().for_each(|(name, content)| put(&format!("several/in/{name}"), content));
+        let tap = Tap::start(usize::MAX);
+        run_through(&tap, &Folder::new(), program, &words("several", "out"));
+        assert_copied("several/out", &inputs);
+        assert!(tap.root.total() < MIB, "{} bytes", tap.root.total());
     });
 }
 
