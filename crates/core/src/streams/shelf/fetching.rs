@@ -253,6 +253,12 @@ impl Shelf {
             for name in doubtful {
                 self.entries[&name].lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
             }
+            // What the holder said may have been about an earlier loan of the chunk, which it has since made again.
+            for name in self.fetches.lost.clone() {
+                if !self.fetches.shunned.contains_key(&self.entries[&name].holder.id) {
+                    self.ask(name, None, false);
+                }
+            }
         }
         if !self.fetches.suppliers.is_empty() || !self.fetches.lost.is_empty() {
             self.fetches.review_at = Some(now + REVIEW_INTERVAL);
