@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 /// Less than this is sent along. A part of an object can't be shorter, unless it is the last.
 const PART_BYTES_MIN: i64 = 5 << 20;
 /// Staging a file takes a request more, which a small one isn't worth.
-const FILE_BYTES_MIN: i64 = 64 << 10;
+const FILE_BYTES_MIN: i64 = 16 << 10;
 
 /// A graph, and a reader in it.
 type Reading = (usize, Reader);
