@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from harness import checks, inputs
-from harness.capped_job import OBJECTS_IN, Job, rough_row, row
+from harness.capped_job import OBJECTS_IN, Job, link_seconds, rough_row, row
 from harness.parallel import parallel
 from harness.run import Run, timed
 from harness.settings import MB
@@ -142,18 +142,21 @@ def build(trial: Trial) -> Job:
 
 
 def release(trial: Trial) -> Job:
-    """The checkout leaves the root. From when the quickest package is made, all of them come back."""
+    """The checkout leaves the root. From when any package is made, it and all that take longer have yet to come back."""
     source, expected = folders(trial)
     make_checkout(trial, source)
     work = shutil.copytree(source, trial.fast / "work")
-    quickest = min(best_seconds(trial, work, 'sh package.sh "$1"', name) for name in EDITIONS)
+    making = [best_seconds(trial, work, 'sh package.sh "$1"', name) for name in EDITIONS]
     packages = [shutil.move(work / f"{name}.tar.gz", expected) for name in EDITIONS]
     sums = (f"{checks.file_sha256(Path(path))}  {Path(path).name}\n" for path in packages)
     (expected / "SHA256SUMS").write_text("".join(sums))
     there, back = compressed_size(trial, source), size_of(expected)
+    made = [(seconds, size_of(Path(path))) for seconds, path in zip(making, packages, strict=True)]
+    paths = [(seconds, sum(size for later, size in made if later >= seconds)) for seconds in making]
+    wait, rest = max(paths, key=lambda path: path[0] + link_seconds(path[1], 100))
     given, check = {"source": source, "editions": ",".join(EDITIONS)}, partial(same_files, expected)
     return Job("job_release", given, check, 100, 2 * len(EDITIONS), payload=there + back, least=max(there, back),
-               path_bytes=there + back, path_seconds=quickest)  # fmt: skip
+               path_bytes=there + rest, path_seconds=wait)  # fmt: skip
 
 
 def assets(trial: Trial) -> Job:
