@@ -17,9 +17,6 @@ type Log = (EngineId, u64);
 struct Member {
     peer: Peer,
     follows: Option<Peer>,
-    /// In a binary tree, by the order of joining. It is cleared once the member has been given its parent.
-    place: Option<usize>,
-    number: usize,
     /// It has been told where to get the chunks that it asked for before this offset.
     reached: u64,
     /// What it has asked for and the one in front hasn't, and since when it has waited.
@@ -49,16 +46,7 @@ impl Shelf {
                 |log| self.entries.range(first(log)..).next().is_some_and(|(it, _)| (it.engine, it.log) == log);
             self.lines.lines.retain(|&log, _| is_kept(log));
         }
-        let number = self.lines.lines.get(&log).map_or(0, BTreeMap::len);
-        let fresh = || Member {
-            peer,
-            place: Some(number),
-            number,
-            follows: None,
-            reached: 0,
-            early: VecDeque::new(),
-            waits_since: self.now,
-        };
+        let fresh = || Member { peer, follows: None, reached: 0, early: VecDeque::new(), waits_since: self.now };
         let member = self.lines.lines.entry(log).or_default().entry(peer.id).or_insert_with(fresh);
         if member.early.is_empty() {
             member.waits_since = self.now;
@@ -69,31 +57,31 @@ impl Shelf {
 
     /// Answers what can be answered, from this member to the end of its line.
     fn advance_line(&mut self, log: Log, engine: EngineId) {
-        let mut next = vec![engine];
-        while let Some(engine) = next.pop() {
+        let mut next = Some(engine);
+        while let Some(engine) = next {
             let mut has_moved = false;
             while self.answer_next(log, engine) {
                 has_moved = true;
             }
-            let followers = self.lines.lines[&log].values().filter(|it| it.follows.is_some_and(|it| it.id == engine));
-            next.extend(followers.map(|follower| follower.peer.id).filter(|_| has_moved));
+            let follower = self.lines.lines[&log].values().find(|it| it.follows.is_some_and(|it| it.id == engine));
+            next = follower.map(|follower| follower.peer.id).filter(|_| has_moved);
         }
     }
 
     fn answer_next(&mut self, log: Log, engine: EngineId) -> bool {
         let line = self.lines.lines.get_mut(&log).expect("the line exists");
-        if let Some(place @ 1..) = line.get_mut(&engine).expect("it is a member").place.take() {
-            let parent =
-                line.values().find(|it| it.number == (place - 1) / 2 && it.peer.id != engine).map(|it| it.peer);
-            line.get_mut(&engine).expect("it is a member").follows = parent;
-        }
         let Member { peer, follows, .. } = line[&engine];
         let Some(&name) = line[&engine].early.front() else { return false };
         if follows.is_some_and(|front| line[&front.id].reached <= name.offset) {
             self.lines.review_at.get_or_insert(self.now + OVERTAKING_PATIENCE);
             return false;
         }
-        let front = follows;
+        let entry = self.entries.get_mut(&name);
+        let last = entry.and_then(|entry| entry.last_asker.replace(peer));
+        let front = follows.or(last.filter(|last| last.id != engine && line.contains_key(&last.id)));
+        if follows != front {
+            line.values_mut().for_each(|other| _ = other.follows.take_if(|it| Some(*it) == front));
+        }
         let member = line.get_mut(&engine).expect("it is a member");
         member.early.pop_front();
         (member.follows, member.reached, member.waits_since) = (front, member.reached.max(name.offset + 1), self.now);
@@ -127,12 +115,11 @@ impl Shelf {
         for log in self.lines.lines.keys().copied().collect::<Vec<_>>() {
             let line = self.lines.lines.get_mut(&log).expect("the line exists");
             let Some(Member { follows: front, .. }) = line.remove(&engine) else { continue };
-            let mut followers = Vec::new();
-            for follower in line.values_mut().filter(|it| it.follows.is_some_and(|it| it.id == engine)) {
+            if let Some(follower) = line.values_mut().find(|it| it.follows.is_some_and(|it| it.id == engine)) {
                 follower.follows = front.filter(|&front| front != follower.peer);
-                followers.push(follower.peer.id);
+                let follower = follower.peer.id;
+                self.advance_line(log, follower);
             }
-            followers.into_iter().for_each(|follower| self.advance_line(log, follower));
         }
     }
 }

@@ -87,8 +87,9 @@ struct Entry {
     wanted: Vec<StreamId>,
     /// Whether its lender has recalled it.
     recalled: bool,
-    /// Engines that wait for it.
+    /// Engines that wait for it, and the last that asked.
     askers: Vec<Peer>,
+    last_asker: Option<Peer>,
     /// How many times it, or a slice of it, is queued to be sent.
     queued: u32,
     /// Its place in the queues of what to spill and evict.
@@ -306,6 +307,7 @@ impl Shelf {
             wanted: Vec::new(),
             recalled: false,
             askers: Vec::new(),
+            last_asker: None,
             queued: 0,
             rank: storing::Rank::None,
         });
