@@ -147,7 +147,6 @@ impl Shelf {
     pub fn close(&mut self) {
         (self.is_closing, self.active_at) = (true, self.now);
         self.withdraw();
-        self.recall(false);
         self.entries.keys().for_each(|&name| self.touch(name));
     }
 
