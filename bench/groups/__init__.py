@@ -2,6 +2,7 @@
 
 from groups import (
     builtins,
+    crowds,
     data,
     examples,
     features,
@@ -23,7 +24,7 @@ GROUPS = {
     "waits": waits.ROWS,
     "stock": stock.ROWS,
     "data": data.ROWS + latency.ROWS,
-    "links": link_jobs.ROWS + links.ROWS + link_examples.ROWS,
+    "links": link_jobs.ROWS + links.ROWS + link_examples.ROWS + crowds.ROWS,
     "rough-links": link_jobs.ROUGH_ROWS + links.ROUGH_ROWS + link_examples.ROUGH_ROWS,
     "memory": storms.ROWS + memory.ROWS,
     "recovery": recovery.ROWS + moves.ROWS,

@@ -11,6 +11,6 @@ mod policy;
 
 pub use broker::Broker;
 pub use forecast::{Forecast, forecast};
-pub use messages::{Decision, EngineId, Milestone, Notice, Order, Priority, Want, is_among};
+pub use messages::{Backlog, Decision, EngineId, Milestone, Notice, Order, Priority, Want, is_among};
 pub use past::Past;
 pub use policy::Policy;

@@ -132,3 +132,16 @@ pub fn is_among(needs: &Needs, among: &Needs) -> bool {
         && (among.image.is_none() || among.image == needs.image)
         && (among.gpus.unwrap_or(0) == 0 || needs.gpus.unwrap_or(0) > 0)
 }
+
+/// Items that wait their turn on their parent's link, each of which will then want an engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub items: u32,
+    /// The most that get their turn in a minute, once that is known.
+    pub a_minute: Option<u32>,
+}
+
+impl Backlog {
+    /// As many engines as a run is built for.
+    pub const ITEMS_MAX: u32 = 1000;
+}

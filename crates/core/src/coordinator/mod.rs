@@ -189,6 +189,7 @@ impl Coordinator {
         match message {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(*want),
+            ToRoot::Backlog { needs, backlog } => self.broker.backlog(self.now, from.id, &needs, backlog),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
             ToRoot::Started { engine, subgraph, losses, is_duplicate, items, path } => {
                 self.broker.working_on(engine, items, path);

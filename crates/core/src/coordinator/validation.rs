@@ -4,6 +4,7 @@ use super::Coordinator;
 use crate::validation::{Validity, require};
 use crate::wire::ToRoot;
 use crate::{EngineId, Peer, Status};
+use offshoot_fleet::Backlog;
 use offshoot_graph::Op;
 
 impl Coordinator {
@@ -15,6 +16,9 @@ impl Coordinator {
                 let is_new = want.parent == from.id && !self.wants.contains_key(&(from.id, want.id));
                 let may_ask = self.members[&from.id].parent.is_some() && !want.needs.is_too_long();
                 require(is_new && may_ask && (want.optional || !want.moves), "an impossible request for an engine")
+            }
+            ToRoot::Backlog { needs, backlog } => {
+                require(!needs.is_too_long() && backlog.items <= Backlog::ITEMS_MAX, "an impossible backlog")
             }
             ToRoot::Started { engine, .. }
             | ToRoot::Advanced { engine, .. }

@@ -297,6 +297,12 @@ impl Execution {
         each.filling.as_ref()
     }
 
+    /// The stream that an item reads its file's body from.
+    pub(super) fn body_of(&self, id: NodeId, number: u64) -> Option<StreamId> {
+        let State::Each(each) = &self.nodes[id].state else { return None };
+        each.items.get(number.checked_sub(each.head)? as usize)?.body
+    }
+
     /// Whether no item before this one is unfinished.
     pub(super) fn is_first_item(&self, id: NodeId, number: u64) -> bool {
         matches!(&self.nodes[id].state, State::Each(each) if number <= each.front)

@@ -315,7 +315,7 @@ impl Execution {
                 && (matches!(step.op, Op::Scope { place: Place::Deferred, .. }) || self.deferring(id).is_none());
             // A pool's users stay with it.
             let placeable = placeable && (pool_name(step).is_some() || !node.step().contents.has(Contents::POOLED));
-            let running = matches!(node.state, State::Scope(_)) && !node.done;
+            let running = matches!(node.state, State::Scope(_)) && !node.done && !self.feeding.holds(id);
             placeable && running && !step.label.is_empty() && format!("/{}", self.node_name(id)).ends_with(&suffix)
         });
         let movable: Vec<NodeId> = movable.map(|(id, _)| id).collect();

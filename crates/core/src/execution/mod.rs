@@ -18,6 +18,7 @@ mod demand;
 mod each;
 mod evaluator;
 mod failing;
+mod feeding;
 mod flush;
 mod frame;
 mod groups;
@@ -151,6 +152,7 @@ pub(crate) struct Execution {
     alarms: VecDeque<(Time, NodeId)>,
     /// Gates whose sinks have staged everything, and when to say what holds them up.
     held_gates: VecDeque<(Time, NodeId)>,
+    feeding: feeding::Feeding,
     flush: Flush,
     askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
@@ -208,6 +210,7 @@ impl Execution {
             lingering_eaches: BTreeSet::new(),
             alarms: VecDeque::new(),
             held_gates: VecDeque::new(),
+            feeding: feeding::Feeding::default(),
             flush: Flush::default(),
             askers: demand::Askers::default(),
             has_worked: false,

@@ -18,6 +18,7 @@ impl Execution {
         self.streams.tick_shelf();
         self.watch_hand_offs();
         self.review_stalls();
+        self.review_feeding();
         self.wake_askers();
         self.review_waiters();
         self.flush_on_time();
@@ -38,7 +39,7 @@ impl Execution {
         alarms
             .into_iter()
             .chain(others)
-            .chain([self.askers.poll_timeout(), self.waiters.poll_timeout()])
+            .chain([self.feeding.poll_timeout(), self.askers.poll_timeout(), self.waiters.poll_timeout()])
             .flatten()
             .min()
     }

@@ -72,7 +72,7 @@ impl Execution {
         };
         self.nodes[id].charge_for_sending();
         self.nodes[id].state = State::Scope(Box::new(Scope::new(body, args)));
-        self.hand_off(id, home);
+        self.hand_off_in_turn(id, home);
         Ok(())
     }
 
@@ -107,6 +107,7 @@ impl Execution {
     }
 
     pub(super) fn halt_scope(&mut self, id: NodeId, scope: Scope) {
+        self.feeding.forget(id);
         if let Some(hand_off) = scope.hand_off {
             self.hand_offs.remove(hand_off);
             self.forget_pooled_inputs(id, hand_off);

@@ -8,6 +8,7 @@
 //! - A reader that wants data which is no longer held *rewinds* the producer to a checkpoint.
 //! - When nondeterministic data is made anew it is *rolled back*: readers that are past that point go back to a checkpoint.
 
+mod appetite;
 mod buffer;
 mod parcels;
 mod reading;

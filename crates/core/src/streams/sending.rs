@@ -161,9 +161,9 @@ impl Streams {
         self.readers[id].pin = credit.received.offset.min(pos.offset);
         batch.fresh = pos != from && self.take_news(id, from);
         batch.limited = pos.offset >= credit.limit;
-        let window = window.min(self.window(stream));
+        let unconfirmed_max = (window.min(self.window(stream)) / 4).min(self.limits.chunk_bytes_max - 1);
         let channel = self.channel(id)?;
-        batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > window / 4;
+        batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > unconfirmed_max;
         if batch.confirm {
             channel.confirming = pos.offset;
         }

@@ -384,6 +384,11 @@ pub(crate) enum ToRoot {
         pid: u32,
     },
     Want(Box<Want>),
+    /// Replaces what the sender last said of the items that will want engines of this kind.
+    Backlog {
+        needs: offshoot_graph::Needs,
+        backlog: offshoot_fleet::Backlog,
+    },
     Unwant {
         want: u64,
     },

@@ -5,6 +5,7 @@
 //! back in the order that [`claims`] defines, and [`jam`] makes the run go one step at a time. [`timing`] holds back
 //! what has nothing to do yet. Calls only record what happened: `poll` works out what follows.
 
+mod backlogs;
 mod claims;
 mod clock;
 mod deadline;
@@ -340,6 +341,7 @@ impl Broker {
         let ending: Vec<_> = waiting.chain(self.claims.of_engine(engine)).collect();
         self.stock.release(self.now, engine);
         self.schedule.later.values_mut().for_each(|later| later.held.retain(|_, want| want.parent != engine));
+        self.stock.kinds.values_mut().for_each(|kind| _ = kind.backlogs.remove(&engine));
         self.scarcity.evicted.remove(&engine);
         ending.into_iter().filter_map(|id| self.claims.remove(self.now, id)).collect()
     }

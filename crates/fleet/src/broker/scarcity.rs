@@ -122,7 +122,7 @@ impl Broker {
             if kind.is_short() {
                 kind.served_at = self.now;
                 // What has a place is kept, but only real wants queue for one.
-                kind.foreseen = kind.foreseen.min(kind.unused().saturating_sub(waiting));
+                kind.limit_foresight(kind.unused().saturating_sub(waiting));
             }
             kind.behind = ahead.iter().find(|(_, among)| is_among(&needs, among)).map(|(first, _)| first.clone());
             if unserved.is_err() || kind.behind.is_some() {
@@ -190,7 +190,7 @@ impl Broker {
         let Some((needs, kind)) = kinds.find(|(needs, kind)| kind.unused() > keep(self.claims.queue(needs))) else {
             return false;
         };
-        kind.foreseen = kind.foreseen.min((kind.unused() - 1).saturating_sub(self.claims.queue(needs).order.len()));
+        kind.limit_foresight((kind.unused() - 1).saturating_sub(self.claims.queue(needs).order.len()));
         let newest = kind.newest(&[Stage::Starting, Stage::Idle]);
         newest.into_iter().for_each(|engine| self.stock.release(self.now, engine));
         // Its kind may now have to wait behind another.

@@ -1,7 +1,7 @@
 //! The run's engines, from request to release, by kind.
 
 use super::pace::Pace;
-use crate::{Decision, EngineId, Order, Priority};
+use crate::{Backlog, Decision, EngineId, Order, Priority};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -54,6 +54,8 @@ pub(super) struct Kind {
     pub followers: usize,
     /// The same for hand-offs that wait for a command, as of the last plan.
     pub scheduled: usize,
+    /// By the parent that has them.
+    pub backlogs: BTreeMap<EngineId, Backlog>,
     /// When one was last foreseen or wanted.
     pub wanted_at: Duration,
     /// The most that were needed at once.
@@ -100,12 +102,18 @@ impl Kind {
         stages.iter().find_map(|&stage| self.at(stage).last().copied())
     }
 
+    /// Keeps no more than this for wants that have yet to come.
+    pub fn limit_foresight(&mut self, most: usize) {
+        let items = std::mem::take(&mut self.backlogs).values().map(|it| it.items as usize).sum();
+        self.foreseen = self.foreseen.max(items).min(most);
+    }
+
     pub fn is_short(&self) -> bool {
         self.shortage.is_some() || self.behind.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.foreseen + self.scheduled == 0 && self.engines.iter().all(BTreeSet::is_empty)
+        self.foreseen + self.scheduled + self.backlogs.len() == 0 && self.engines.iter().all(BTreeSet::is_empty)
     }
 }
 

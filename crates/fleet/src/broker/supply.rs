@@ -38,13 +38,14 @@ impl Broker {
         let largest_batch = self.stock.kinds.values().map(|kind| kind.missing_peak).max().unwrap_or(0);
         let peaks = self.stock.kinds.values().filter(|kind| !kind.is_empty()).map(|kind| kind.peak);
         let mean_peak = peaks.clone().sum::<usize>() / peaks.count().max(1);
+        let expected = self.expected(needs);
         let kind = self.stock.kind(needs);
 
-        let needed = kind.count(&[Stage::Working]) + waiting + kind.foreseen + kind.scheduled;
+        let needed = kind.count(&[Stage::Working]) + waiting + expected;
         kind.peak = kind.peak.max(needed);
         let earned = (kind.peak / ENGINES_PER_SPARE).max(usize::from(mean_peak >= ENGINES_PER_SPARE));
         let spares = (self.policy.spares as usize).min(earned).min(needed);
-        let goal = waiting + kind.foreseen + kind.scheduled + if hedging { spares } else { 0 };
+        let goal = waiting + expected + if hedging { spares } else { 0 };
         let missing = goal.saturating_sub(kind.count(&[Stage::Idle]));
         kind.missing_peak = if missing == 0 { 0 } else { kind.missing_peak.max(missing) };
         let extra = if hedging { extras(kind.missing_peak, largest_batch, self.policy.extra) } else { 0 };

@@ -51,7 +51,7 @@ impl Broker {
     }
 
     /// One unusual run isn't believed for ever, nor forgotten at once.
-    fn start_time(&self) -> Option<Duration> {
+    pub(super) fn start_time(&self) -> Option<Duration> {
         let (seen, past) = (self.stock.start_time_max, self.schedule.forecast.past.start_time);
         match self.stock.arrivals >= STARTS_TO_GO_BY {
             true => Some(seen.max(past.unwrap_or_default().mul_f64(0.9))),

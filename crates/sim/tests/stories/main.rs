@@ -6,6 +6,7 @@ mod changed_values;
 mod costs;
 mod endings;
 mod engines;
+mod feeding;
 mod linking;
 mod links;
 mod moving;
