@@ -23,6 +23,8 @@ const SPARE_COPY_PATIENCE: Time = Time::from_secs(1);
 const SPARE_COPY_SLACK: Time = Time::from_millis(100);
 /// A joined item that worked for less than this isn't worth a commit of its own.
 const ITEM_WORK_MIN: Time = Time::from_millis(20);
+/// Nor, below this, a file that has to be synced, which is what it takes unless its outputs fit in a checkpoint.
+const ITEM_FILE_WORK_MIN: Time = Time::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Copy {
@@ -150,7 +152,9 @@ impl Execution {
 
     /// Has the frame looked at for spare copies, once what has just finished in it has waited long enough.
     pub(super) fn consider_copies_later(&mut self, frame: FrameId) {
-        if self.frames[frame].copies_due.is_none_or(|due| due < self.now + SPARE_COPY_PATIENCE) {
+        if self.is_winding_up() {
+            self.copies_due.push_front((self.now, frame));
+        } else if self.frames[frame].copies_due.is_none_or(|due| due < self.now + SPARE_COPY_PATIENCE) {
             let due = self.now + SPARE_COPY_PATIENCE + SPARE_COPY_SLACK;
             self.frames[frame].copies_due = Some(due);
             self.copies_due.push_back((due, frame));
@@ -201,6 +205,7 @@ impl Execution {
         let unsettled = outputs.filter(|&stream| !self.streams.is_wholly_settled(stream));
         let is_held = |stream| self.streams.holds_all(stream) || self.streams.whole(stream).is_some();
         worked >= ITEM_WORK_MIN
+            && (worked >= ITEM_FILE_WORK_MIN || unsettled.clone().all(|stream| self.streams.whole(stream).is_some()))
             && unsettled.clone().next().is_some()
             && self.is_few_for(unsettled.clone().map(|stream| self.streams.head(stream).offset).sum(), worked)
             && unsettled.clone().all(is_held)
@@ -272,7 +277,7 @@ impl Execution {
     fn is_ripe(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         let has_finished = node.done && node.checkpoints.last().is_some_and(|last| !last.holds_unfinished());
-        let has_waited = self.is_winding_up || self.now >= node.done_at + SPARE_COPY_PATIENCE;
+        let has_waited = self.is_winding_up() || self.now >= node.done_at + SPARE_COPY_PATIENCE;
         has_finished && has_waited && !node.frozen && !self.is_group_closed(id)
     }
 
@@ -293,7 +298,7 @@ impl Execution {
         let worked = worked + self.work_held_up_by(frame, &set);
         let is_worth_it = members.iter().any(|&id| self.nodes[id].step().contents.has(Contents::COMMAND))
             && self.is_few_for(bytes, worked)
-            && (!self.is_winding_up || worked >= super::winding_up::WORK_MIN)
+            && (!self.is_winding_up() || worked >= super::winding_up::WORK_MIN)
             && bulky().all(|wire| self.streams.holds_all(stream(wire)) && !feeds_only_sinks(wire));
         if is_worth_it {
             for wire in wires {

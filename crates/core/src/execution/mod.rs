@@ -157,8 +157,8 @@ pub(crate) struct Execution {
     askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
     has_worked: bool,
-    /// Root only: whether `main` has failed, so that only copies go on.
-    is_winding_up: bool,
+    /// Root only: when `main` failed, after which only copies go on.
+    winding_up_since: Option<Time>,
     /// How much more it may tell the root for `--reuse`.
     allowance_bytes: u64,
 
@@ -214,7 +214,7 @@ impl Execution {
             flush: Flush::default(),
             askers: demand::Askers::default(),
             has_worked: false,
-            is_winding_up: false,
+            winding_up_since: None,
             allowance_bytes: remembering::FIRST_ALLOWANCE_BYTES,
             main: FrameId::default(),
             staged: BTreeMap::new(),
@@ -247,7 +247,7 @@ impl Execution {
 
     /// Root only: starts `main` or `finally`.
     pub fn start_main(&mut self, plan: PlanId, path: Path, arguments: Vec<Value>) {
-        self.is_winding_up = false;
+        self.winding_up_since = None;
         self.main = self.start_frame(plan, Parent::Run(path), arguments, &[], &[]);
     }
 

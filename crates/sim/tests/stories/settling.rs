@@ -54,6 +54,18 @@ fn a_fault_at_any_moment_of_the_copy_costs_at_most_the_build() {
 }
 
 #[test]
+fn nor_when_its_test_fails_at_once() {
+    let failing = BUILD_AND_TEST.replace(r#"["test","#, r#"["test", "failures=1","#);
+    for program in [failing.replace(" on engine()", ""), failing] {
+        story(&program).tell(|run| {
+            run.finish();
+
+            assert_eq!((run.outcomes().len(), run.starts("build"), run.starts("test")), (2, 1, 2));
+        });
+    }
+}
+
+#[test]
 fn a_builds_file_appears_while_its_test_still_runs() {
     story(&format!(r#"{BUILD_AND_TEST} build | write("artifact")"#)).tell(|run| {
         until_the_build_is_settled(run);
