@@ -47,4 +47,7 @@ at load 80 to 90 on 32 cores, with everything on tmpfs. The command is on a seco
 | One line, on a machine that is new | 1.1 s | 5.1 s | 94 MB | 26 MB |
 | The next line there | 0.9 s | 1.1 s | 76 kB | 12 MB |
 
+A venv and 60,000 small files, 150 MB in all, added under 3 s when unchanged, in 75 MB of memory. Their manifest of 5 MB was
+fetched each time, as the 61 kB above was, so a machine now keeps a copy of that too.
+
 The target was 2 s plus twice the shell's time. It wasn't measured over a real link.

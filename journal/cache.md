@@ -46,6 +46,9 @@ A dev build on a saturated machine (load 70 to 80 on 32 cores), once each unless
 The 2.5 s were stalls. The command's reader waits for the digest, and the engine took 40 ms for each item to see that.
 A digested input now runs ahead at once. The first run of the second row is faster than no cache only by the load's noise.
 
+Each lookup started two threads, one of them only to time the other. With threads that wait a moment for more work, a release
+build took 0.91 to 1.26 s for the 2,000 hits, in place of 1.37 to 3.19 s, and half the processor time (three runs each, at load 100).
+
 Not done: a hit that feeds another cached command is still read, to hash it. Its entry could hold the digest.
 
 ## `--reuse`

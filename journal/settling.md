@@ -65,11 +65,27 @@ The quick command's copy is paid for by its items' work. Its output is kept on t
 that a fast pipeline spools nothing for it. A command that printed before it worked used to lose the start of its output, and so
 its copy. It is now credited with 250 ms from the start.
 
+With no fault, 16 at a time into `cat`, three runs each in turn. Release builds without LTO, on a machine at load 75 to 100.
+
+| Items | Before | After |
+|---|---:|---:|
+| 64 of 1 s and 1 MB, state on tmpfs | 4.28 to 4.33 s | 4.29 to 4.32 s |
+| The same on a busy disk | 4.36 to 4.46 s | 4.85 to 4.93 s |
+| 64 of 1 s and 4 MB, near the most that is copied, on that disk | 4.68 to 4.91 s | 5.09 to 5.60 s |
+| 1,500 of 30 ms and 100 bytes | 4.30 to 4.92 s | 4.61 to 5.65 s |
+| 1,500 of 30 ms and 20 kB, each copied to a file | 4.09 to 4.90 s | 5.79 to 8.95 s |
+| The same, now that a file takes 250 ms of work | 5.20 to 5.58 s | 5.23 to 5.41 s |
+
+On capped links, once each, in times the floor before and after: `chain` 1.18 and 1.18, `scatter` 1.23 and 1.22, a small `shuffle`
+1.85 and 1.74, and a small `busy`, whose time is mostly the cores', 1.29 and 1.41. The root's share of the bytes didn't change in
+these, or in `fanout`. The later build has other changes too.
+
 ## Before a failure ends the run
 
 A test that failed within a second of the build's end took the build with it. Copying with no patience would race the test, and
 cost every run. So a failed run halts all but the copies, and makes those that are worth it, for at most 5 s. With nothing to
-copy it ends at once. Only the root does this.
+copy it ends at once. The failure can overtake the word that the build has finished, so a hand-off whose outputs have all
+arrived is waited for too. Only the root does this.
 
 ## What went wrong
 

@@ -8,7 +8,7 @@ use crate::scan::{about, on_disk};
 use crate::{Depot, Digest, Reply, Request, parallel};
 use bytes::Bytes;
 use std::collections::{BTreeMap, HashSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -55,12 +55,15 @@ impl<'a> Carrier<'a> {
         Ok(Pack { name, len: content.len() as u32 })
     }
 
-    pub fn get_manifest(&self, names: &[Digest]) -> io::Result<Manifest> {
-        postcard::from_bytes(&parallel::map(names, |name| self.get(name))?.concat()).map_err(|_| damaged())
+    /// Nothing is fetched if the file `copy` has the very same.
+    pub fn get_manifest(&self, names: &[Digest], copy: &Path) -> io::Result<Manifest> {
+        let is_same = |own: &Vec<u8>| own.chunks(PACK_BYTES).map(blake3::hash).eq(names.iter().copied());
+        let fetch = || parallel::map(names, |name| self.get(name)).map(|packs| packs.concat());
+        postcard::from_bytes(&fs::read(copy).ok().filter(is_same).map_or_else(fetch, Ok)?).map_err(|_| damaged())
     }
 
-    /// Makes `kept`, which is in `root`, the step's latest. Only what `earlier` lacks is sent.
-    pub fn save(&self, root: &Path, kept: Tree, inputs: Tree, earlier: Option<&Manifest>) -> io::Result<()> {
+    /// Makes `kept`, which is in `root`, the step's latest. Only what `earlier` lacks is sent. Gives the new manifest.
+    pub fn save(&self, root: &Path, kept: Tree, inputs: Tree, earlier: Option<&Manifest>) -> io::Result<Vec<u8>> {
         // With no manifest to go by, a pack that is there may be the damaged one, so all are sent.
         let present: HashSet<Digest> = match earlier.map(|_| (self.depot)(Request::List)).transpose()? {
             None => HashSet::new(),
@@ -75,7 +78,7 @@ impl<'a> Carrier<'a> {
         let encoded = postcard::to_stdvec(&manifest).map_err(io::Error::other)?;
         let own = parallel::map(&Vec::from_iter(encoded.chunks(PACK_BYTES)), |part| self.put(part, &present))?;
         let packs = own.iter().chain(&manifest.packs).map(|pack| pack.name).collect();
-        (self.depot)(Request::Replace { manifest: own.iter().map(|pack| pack.name).collect(), packs }).map(drop)
+        (self.depot)(Request::Replace { manifest: own.iter().map(|pack| pack.name).collect(), packs }).map(|_| encoded)
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `lock` | Nothing. It is locked while a command uses the slot |
 //! | `at` | That command's `work`, `home` and `tmp` |
 //! | `kept` | The folders, between commands |
+//! | `manifest` | A copy of the last that was saved from here |
 //! | `hashes` | What is known of the files in them |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
 
@@ -65,6 +66,10 @@ impl Slot {
 
     pub fn kept(&self) -> PathBuf {
         self.folder.join("kept")
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.folder.join("manifest")
     }
 
     /// By the file system's own clock, which dates what the command writes.

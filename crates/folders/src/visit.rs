@@ -145,7 +145,8 @@ impl Visit {
     fn restore(&mut self, inputs: &mut Tree, now: i64) -> io::Result<String> {
         let (carrier, kept) = (Carrier::new(&self.depot), self.slot.kept());
         let names = self.cache.as_ref().ok().map(|(_, names)| names).filter(|names| !names.is_empty());
-        let mut manifest = carrier.get_manifest(names.ok_or(io::Error::other("the cache has none of this step"))?)?;
+        let names = names.ok_or(io::Error::other("the cache has none of this step"))?;
+        let mut manifest = carrier.get_manifest(names, &self.slot.manifest())?;
         if !manifest.is_sound(&self.folders) {
             return Err(io::Error::other("the cache's list of them makes no sense"));
         }
@@ -188,7 +189,8 @@ impl Visit {
             return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
         }
         let carrier = Carrier::new(&self.depot);
-        carrier.save(&self.slot.kept(), kept, inputs, self.earlier.as_ref())?;
+        let manifest = carrier.save(&self.slot.kept(), kept, inputs, self.earlier.as_ref())?;
+        _ = fs::write(self.slot.manifest(), manifest);
         Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes()))
     }
 

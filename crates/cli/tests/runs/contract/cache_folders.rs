@@ -62,7 +62,7 @@ fn another_machine_gets_every_kind_of_entry_and_then_only_what_changed() {
     assert!(far == made && bytes(&log, "fetched") > 5_000_000 && bytes(&log, "sent") < 10_000, "{far}\n{made}\n{log}");
     let change = "head -c 50000 /dev/urandom >target/new; rm -r target/link target/empty; mkdir target/link";
     let (changed, log) = build(&folder, &format!("{change}\n{LIST}"), "--scratch far");
-    assert!(bytes(&log, "fetched") < 10_000 && bytes(&log, "sent") < 60_000, "{log}");
+    assert!(bytes(&log, "fetched") == 0 && bytes(&log, "sent") < 60_000, "{log}");
     let (near, log) = build(&folder, LIST, "");
     assert!(near == changed && bytes(&log, "fetched") < 60_000, "{near}\n{changed}\n{log}");
 }
