@@ -23,7 +23,7 @@ RECOVERY = [
     *(f"streams/{name}.rs" for name in ("repair", "reading", "receiving", "sending", "routing", "settled")),
     *(f"placement/{name}.rs" for name in ("hand_offs", "lease", "leasing", "moving")),
 ]
-SUITES = ("stories", "seeds")
+SUITES = ("offshoot_core", "stories", "seeds")
 LIST = "mutants.json"
 
 

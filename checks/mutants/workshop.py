@@ -25,7 +25,7 @@ _PROFILE = {
 class Workshop:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        # The simulator's test programs, by name.
+        # The test programs, by name.
         self.binaries: dict[str, str] = {}
         listed = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=PROJECT, text=True)
         shutil.rmtree(folder / "crates", ignore_errors=True)
@@ -53,7 +53,7 @@ class Workshop:
     def _compile(self) -> set[tuple[str, int]]:
         """Gives the lines that errors name."""
         environment = os.environ | {f"CARGO_PROFILE_RELEASE_{name}": value for name, value in _PROFILE.items()}
-        command = ["cargo", "test", "--release", "--no-run", "-p", "offshoot-sim", "--test=*", "--message-format=json"]
+        command = ["cargo", "test", "--release", "--no-run", "-p", "offshoot-sim", "-p", "offshoot-core", "--tests", "--message-format=json"]
         environment["CARGO_TARGET_DIR"] = str(self.folder / "target")
         done = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True, text=True, check=False)
         places = set()
@@ -61,7 +61,7 @@ class Workshop:
             if message["reason"] == "compiler-message" and message["message"]["level"] == "error":
                 for span in message["message"]["spans"]:
                     places |= {(span["file_name"], line) for line in range(span["line_start"], span["line_end"] + 1)}
-            elif message.get("executable") and message["target"]["kind"] == ["test"]:
+            elif message.get("executable") and message["profile"]["test"]:
                 self.binaries[message["target"]["name"]] = message["executable"]
         if done.returncode and not places:
             raise RuntimeError(done.stderr)

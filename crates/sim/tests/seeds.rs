@@ -34,6 +34,16 @@ fn every_promise_holds_while_faults_hit() {
     }
 }
 
+/// Faults fall closer together in a small program, and hit more of it.
+#[test]
+fn they_hold_in_small_programs() {
+    let mut options = Options::default();
+    options.recipe.steps_max = 6;
+    for seed in 0..SEEDS {
+        assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --size 6");
+    }
+}
+
 #[test]
 fn they_hold_with_a_cache_that_hits_and_loses_entries() {
     let (mut options, mut tally) = (Options::default(), Tally::new());

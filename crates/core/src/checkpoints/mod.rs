@@ -166,6 +166,39 @@ pub(crate) fn insert(checkpoints: &mut Vec<Arc<Checkpoint>>, checkpoint: Arc<Che
 mod tests {
     use super::*;
 
+    fn at(offset: u64, aligned: bool) -> Arc<Checkpoint> {
+        Arc::new(Checkpoint { outs: vec![Pos { offset, ..Pos::START }], aligned, ..Checkpoint::default() })
+    }
+
+    #[test]
+    fn a_checkpoint_replaces_those_that_are_not_before_it_and_the_last_is_after_all() {
+        let mut checkpoints = vec![at(1, false), at(2, false), at(3, false)];
+        push(&mut checkpoints, at(2, true));
+        assert_eq!(checkpoints.iter().map(|it| it.aligned).collect::<Vec<_>>(), [false, true]);
+        push(&mut checkpoints, Arc::new(Checkpoint { done: true, ..(*at(2, true)).clone() }));
+        assert_eq!(checkpoints.len(), 3);
+    }
+
+    #[test]
+    fn thinning_spares_the_start_of_the_present_item() {
+        let mut checkpoints = Vec::new();
+        for offset in 1..=1000 {
+            push(&mut checkpoints, at(offset, offset <= 7));
+            assert_eq!(checkpoints.len(), CHECKPOINTS_MAX.min(offset as usize));
+        }
+        assert!(checkpoints.iter().any(|it| it.outs[0].offset == 7));
+    }
+
+    #[test]
+    fn only_a_crowd_is_cut_down_and_never_by_an_aligned_checkpoint() {
+        for (steps, aligned_every, left) in [(CROWD_STEPS, 10, 30), (CROWD_STEPS + 1, 10, 8), (CROWD_STEPS + 1, 2, 15)]
+        {
+            let mut checkpoints = Vec::from_iter((1..=30).map(|offset| at(offset, offset % aligned_every == 0)));
+            thin_in_a_crowd(&mut checkpoints, steps);
+            assert_eq!(checkpoints.len(), left);
+        }
+    }
+
     #[test]
     fn going_back_any_distance_costs_little_more_than_that_distance() {
         const COUNT: u64 = 50_000;

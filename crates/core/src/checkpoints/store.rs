@@ -170,3 +170,63 @@ impl CheckpointStore {
         self.spared_below.extract_if(under(prefix), |_, _| true).for_each(drop);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(offset: u64) -> Arc<Checkpoint> {
+        Arc::new(Checkpoint { outs: vec![Pos { offset, ..Pos::START }], ..Checkpoint::default() })
+    }
+
+    fn store_with(paths: &[&[u64]]) -> CheckpointStore {
+        let mut store = CheckpointStore::new(&Limits::new(Limits::MEMORY_MIN, 0), Arc::new(Record::in_memory));
+        for path in paths {
+            store.apply(Update::Checkpoints { path: path.to_vec(), keep: 0, checkpoints: vec![at(1), at(2), at(3)] });
+        }
+        store
+    }
+
+    fn offsets(store: &CheckpointStore, path: &[u64]) -> Vec<u64> {
+        store.checkpoints(path).iter().map(|checkpoint| checkpoint.outs[0].offset).collect()
+    }
+
+    #[test]
+    fn a_step_that_went_back_keeps_only_what_is_committed_beyond_that() {
+        let mut store = store_with(&[&[0]]);
+        store.apply(Update::Committed { path: vec![0], checkpoint: at(5) });
+        store.apply(Update::Checkpoints { path: vec![0], keep: at(2).progress(), checkpoints: Vec::new() });
+        assert_eq!(offsets(&store, &[0]), [1, 2, 5]);
+        store.remove(&[], |_, committed| !committed);
+        assert_eq!(offsets(&store, &[0]), [5]);
+        store.remove(&[], |_, committed| committed);
+        assert!(store.is_empty());
+    }
+
+    #[test]
+    fn only_a_sinks_final_commit_replaces_its_other_checkpoints() {
+        for (done, sink) in [(true, true), (true, false), (false, true)] {
+            let mut store = store_with(&[&[0]]);
+            let checkpoint =
+                Checkpoint { done, sink: sink.then_some(super::super::Staging::OnRoot), ..(*at(4)).clone() };
+            store.apply(Update::Committed { path: vec![0], checkpoint: checkpoint.into() });
+            assert_eq!(offsets(&store, &[0]).len(), if done && sink { 1 } else { 4 });
+        }
+    }
+
+    #[test]
+    fn joined_items_are_forgotten_unless_they_have_settled_something() {
+        let mut store = store_with(&[&[7, 0, 0], &[7, 1, 0], &[7, 2, 0], &[7, 3, 0], &[8, 0, 0]]);
+        let kept = |store: &CheckpointStore| [0, 1, 2, 3].map(|item| store.has_any_under(&[7, item]));
+        store.apply(Update::Settled { path: vec![7, 1, 5], end: Some(Pos::START) });
+        store.apply(Update::ForgetItems { each: vec![7], below: 3 });
+        assert_eq!(kept(&store), [false, true, false, true]);
+
+        // The `each` goes back, and this time the item settles nothing.
+        store.apply(Update::Settled { path: vec![7, 1, 5], end: None });
+        store.apply(Update::ForgetItems { each: vec![7], below: 2 });
+        assert_eq!(kept(&store), [false, false, false, true]);
+        store.clear(&[7]);
+        assert_eq!((kept(&store), offsets(&store, &[8, 0, 0])), ([false; 4], vec![1, 2, 3]));
+    }
+}

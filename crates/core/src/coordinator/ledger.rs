@@ -9,8 +9,6 @@ use crate::wire::{Commit, FromRoot};
 use crate::{Action, JournalOrder, Outcome, Peer, Record, Status};
 use std::collections::BTreeMap;
 
-/// The journal is rewritten when it has grown by this much, and to twice its size.
-const COMPACT_BYTES_MIN: usize = 4 << 20;
 /// Starting again from what is acknowledged settles a rare race. If it keeps being needed, something else is wrong.
 const RESTARTS_MAX: u32 = 3;
 
@@ -92,7 +90,9 @@ impl Coordinator {
             self.append(updates);
             self.trim(execution);
         }
-        if self.ledger.added_bytes > self.ledger.compacted_bytes.max(COMPACT_BYTES_MIN) {
+        // It must have grown to twice its size, and by as much as a stream does between checkpoints.
+        let growth_min = self.ledger.compacted_bytes.max(self.settings.limits.checkpoint_every_bytes as usize);
+        if self.ledger.added_bytes > growth_min {
             let head = [Entry::Layout(self.layout())].into_iter();
             let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();

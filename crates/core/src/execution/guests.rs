@@ -146,6 +146,7 @@ impl Execution {
         if !self.outbox.is_root() && !self.checkpoints.is_empty() {
             self.checkpoints.clear(&path);
         }
+        self.assert_no_leftovers();
     }
 
     /// Drops what the root runs for an engine that is gone.

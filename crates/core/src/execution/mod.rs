@@ -255,6 +255,18 @@ impl Execution {
     pub fn stop_main(&mut self) {
         self.events.clear();
         self.drop_frame(self.main, Producer::Node(NodeId::default()));
+        self.assert_no_leftovers();
+    }
+
+    /// An engine that runs no frame holds nothing of any.
+    fn assert_no_leftovers(&self) {
+        if cfg!(debug_assertions) && self.frames.is_empty() {
+            let maps = [self.nodes.len(), self.producers.len(), self.consumers.len(), self.hand_offs.len()];
+            let work = [self.guests.len(), self.lanes.len(), self.commands.len(), self.commits.len()];
+            assert_eq!((maps, work, self.budget.frames.bytes()), ([0; 4], [0; 4], 0));
+            assert!(self.outbox.is_root() || self.checkpoints.is_empty());
+            self.streams.assert_no_leftovers();
+        }
     }
 
     /// Root only: forgets all that could be contradicted.

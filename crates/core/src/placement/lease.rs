@@ -80,6 +80,16 @@ mod tests {
     }
 
     #[test]
+    fn neither_end_repeats_itself() {
+        let lease = Time::from_secs(10);
+        let (mut held, mut granted) = (Held::new(Time::ZERO, lease), Granted::new(Time::ZERO));
+        granted.on_ask(lease / 2, lease / 2);
+        let (sent, length) = granted.answer(lease, Time::MAX).unwrap();
+        assert_eq!(granted.answer(lease, Time::MAX), None);
+        assert!(held.extend(sent, length) && !held.extend(sent, length));
+    }
+
+    #[test]
     fn a_grant_follows_the_parents_own_lease() {
         let mut parent = Granted::new(at(0));
         parent.on_ask(at(5), at(5));

@@ -22,6 +22,12 @@ fn start_of(batch: &Batch) -> Option<u64> {
 }
 
 impl Streams {
+    /// For an engine that runs nothing.
+    pub fn assert_no_leftovers(&self) {
+        let counts = [self.streams.len(), self.readers.len(), self.senders.len(), self.channels.len()];
+        assert_eq!((counts, self.usage.unread, self.usage.paged), ([0; 4], 0, 0));
+    }
+
     pub fn validate_upstream(&self, from: Peer, message: &Upstream) -> Validity {
         let (Upstream::Seek { sender, channel, credit, .. } | Upstream::Credit { sender, channel, credit }) = message;
         self.outbox.validate_id(*sender)?;

@@ -8,10 +8,12 @@
 //! | 4. No engine means `no_engine` | By [`ending`], and by the world's patience |
 //! | 5. Orphans stop within a lease | By [`Leases`], on every action |
 
+mod events;
 mod leases;
 mod mangled;
 mod thrift;
 
+pub use events::events;
 pub use leases::Leases;
 pub use mangled::Lie;
 pub use thrift::Effort;

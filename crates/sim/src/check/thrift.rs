@@ -91,17 +91,7 @@ impl Effort {
     }
 
     fn check_engines(&self) -> Result<(), Failure> {
-        let mut working = BTreeSet::new();
-        for event in &self.events {
-            match event {
-                Event::EngineStarted { engine, .. } => drop(working.insert(engine)),
-                Event::EngineFinished { engine } => drop(working.remove(engine)),
-                Event::EngineLost { .. } => {
-                    return Err(Failure::new(Check::Waste, "an engine was lost without a fault", format!("{event:?}")));
-                }
-                _ => {}
-            }
-        }
-        Failure::unless(working.is_empty(), Check::Events, "an engine has no engine_finished", working)
+        let loss = self.events.iter().find(|event| matches!(event, Event::EngineLost { .. }));
+        Failure::unless(loss.is_none(), Check::Waste, "an engine was lost without a fault", loss)
     }
 }

@@ -158,6 +158,9 @@ impl World<'_> {
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
         self.effort.check(outcome, &reference)?;
         self.check_cleaned_up(outcome)?;
+        if self.record.lie.is_none() {
+            check::events(&self.effort.events)?;
+        }
         self.progress();
         if !succeeded && !is_foretold && !check::blames_once_command(outcome, self.scenario) {
             let is_hopeless = self.record.lie.is_some() && self.incarnation > INCARNATIONS_AFTER_A_LIE_MAX;
