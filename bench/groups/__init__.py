@@ -7,6 +7,7 @@ from groups import (
     examples,
     features,
     frames,
+    graphs,
     latency,
     link_examples,
     link_jobs,
@@ -23,6 +24,7 @@ from groups import (
 GROUPS = {
     "waits": waits.ROWS,
     "stock": stock.ROWS,
+    "graphs": graphs.ROWS,
     "data": data.ROWS + latency.ROWS,
     "links": link_jobs.ROWS + links.ROWS + link_examples.ROWS + crowds.ROWS,
     "rough-links": link_jobs.ROUGH_ROWS + links.ROUGH_ROWS + link_examples.ROUGH_ROWS,
