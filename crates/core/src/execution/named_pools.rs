@@ -51,14 +51,17 @@ impl Execution {
         }
     }
 
-    /// The node's inputs that may come from a named pool, if it is in one itself.
+    /// The node's inputs that may have to wait for a slot, if it is in a pool whose users come in any order.
     fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
         let node = &self.nodes[id];
         let is_deferred = matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. });
         let placed_like = if is_deferred { self.deferring(id) } else { Some(id) };
-        let is_named = placed_like.is_some_and(|it| pool_name(&self.nodes[it].step().node).is_some());
+        let is_unordered = placed_like.is_some_and(|it| match &self.nodes[it].step().node.op {
+            Op::Scope { place: Place::Pool { named, .. }, .. } => named.is_some() || self.linked_item_of(id).is_some(),
+            _ => false,
+        });
         let wires = node.step().node.inputs.iter().map(|&wire| &node.plan.wires[wire as usize]);
-        let pooled = wires.zip(node.inputs()).filter(|(wire, _)| is_named && wire.risks.has(Contents::POOLED));
+        let pooled = wires.zip(node.inputs()).filter(|(wire, _)| is_unordered && wire.risks.has(Contents::POOLED));
         pooled.map(|(_, &reader)| self.streams.stream_of(reader)).collect()
     }
 

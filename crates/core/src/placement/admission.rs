@@ -1,4 +1,4 @@
-//! Keeps the users of a named pool from holding its slots while they wait for one another.
+//! Keeps the users of a named pool, and of any pool in a linked item, from holding slots while they wait for one another.
 //!
 //! One whose input from such a pool hasn't ended is *early*. It waits apart from the others, and is let in only to read
 //! what is already flowing, in a slot that nobody else wants and that isn't the last. If inputs have to be made again and
@@ -22,8 +22,8 @@ impl Pool {
         self.members.values().flat_map(|member| member.lanes.values().map(|lane| lane[0]))
     }
 
-    fn is_named(&self) -> bool {
-        matches!(self.usage.tenure, Tenure::Named { .. })
+    fn is_unordered(&self) -> bool {
+        self.has_had_early_users || matches!(self.usage.tenure, Tenure::Named { .. })
     }
 }
 
@@ -66,7 +66,7 @@ impl Placement {
 
     pub(super) fn serve_early_users(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        if !pool.is_named() {
+        if !pool.is_unordered() {
             return;
         }
         let (early, others): (Vec<_>, Vec<_>) = pool.turn_holders().partition(|&it| self.is_early(it));
@@ -89,12 +89,12 @@ impl Placement {
         self.hand_offs[id].has_lost_input && !self.hand_offs[id].has_given_way && self.may_restart(id)
     }
 
-    /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no named pool
+    /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no such pool
     /// does anything, the steps in them are taken to wait for others, and to have freed their slots for one of those.
     pub(super) fn relieve_still_pools(&mut self) {
-        let named = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.is_named()).map(|(id, _)| id));
-        if named.iter().all(|&id| self.stands_still(&self.pools[id])) {
-            named.into_iter().for_each(|id| self.relieve(id));
+        let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.is_unordered()).map(|(id, _)| id));
+        if pools.iter().all(|&id| self.stands_still(&self.pools[id])) {
+            pools.into_iter().for_each(|id| self.relieve(id));
         }
     }
 
@@ -108,12 +108,15 @@ impl Placement {
         };
         let queued = pool.queued().find(|&it| could_help(it));
         if let Some(queued) = queued {
+            // Otherwise it would only be queued again.
+            self.hand_offs[queued].goes_alone = true;
             return self.recall(queued);
         }
         let Some(entry) = pool.waiting.iter().chain(&pool.early).find(|(_, it)| could_help(*it)).cloned() else {
             return;
         };
-        let least_busy = pool.staying().min_by_key(|(_, member)| member.lanes.len()).map(|(&engine, _)| engine);
+        let members = pool.members_for(&self.hand_offs[entry.1].pool_needs);
+        let least_busy = members.min_by_key(|(_, member)| member.lanes.len()).map(|(&engine, _)| engine);
         self.pools[id].early.remove(&entry);
         self.pools[id].waiting.insert(entry.clone());
         if let Some(engine) = least_busy {

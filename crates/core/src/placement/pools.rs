@@ -94,6 +94,7 @@ pub(super) struct Pool {
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
+    pub has_had_early_users: bool,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,
@@ -139,7 +140,7 @@ impl Pool {
         !self.is_mixed || member.needs == *needs
     }
 
-    fn members_for<'a>(&'a self, needs: &'a Needs) -> impl Iterator<Item = (&'a EngineId, &'a Member)> {
+    pub(super) fn members_for<'a>(&'a self, needs: &'a Needs) -> impl Iterator<Item = (&'a EngineId, &'a Member)> {
         self.staying().filter(move |(_, member)| self.fits(member, needs))
     }
 
@@ -173,6 +174,7 @@ impl Placement {
             members,
             waiting,
             early: BTreeSet::new(),
+            has_had_early_users: false,
             wants,
             is_mixed,
             items: 1,
@@ -279,6 +281,7 @@ impl Placement {
     pub(super) fn wait_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
         let items = self.hand_offs[hand_off].subgraph.items.clone();
         let (is_early, pool) = (self.is_early(hand_off), &mut self.pools[id]);
+        pool.has_had_early_users |= is_early;
         if is_early { &mut pool.early } else { &mut pool.waiting }.insert((items, hand_off));
         self.review_pool(id);
     }
@@ -468,11 +471,12 @@ impl Placement {
         let pool = &self.pools[id];
         let users = (pool.running().filter(|&it| self.first_of(it) == it).count() + pool.waiting.len()) as u64;
         let no_more_items = match pool.usage.tenure {
+            _ if !pool.early.is_empty() => false,
             Tenure::Each { innermost: true, .. } => pool.usage.last_items.is_some_and(|running| running <= users),
             Tenure::Item => true,
             Tenure::Each { .. } | Tenure::Engine | Tenure::Named { .. } => false,
         };
-        if pool.usage.tenure == Tenure::Item && users == 0 {
+        if pool.usage.tenure == Tenure::Item && users == 0 && pool.early.is_empty() {
             return self.remove_pool(id);
         }
         let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && self.stranded(id).is_empty();

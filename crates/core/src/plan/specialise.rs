@@ -26,6 +26,8 @@ struct Context {
     /// `None` for an output that nobody reads.
     outputs: Vec<Option<Use>>,
     is_copier: bool,
+    /// Whether it is inside a linked item. Those come to their pools in any order, as the users of a named one do.
+    is_linked: bool,
     /// Whether the nearest hand-off around it waits for a miss.
     is_deferred: bool,
     heritage: Heritage,
@@ -326,7 +328,8 @@ impl Planner<'_> {
         lineages: &Lineages,
     ) -> Step {
         let (contents, blanket) = (self.inventory.of(&node.op), outer.blanket);
-        let risks = risks::of_outputs(&node, contents.with(self.inventory.risks(&node), true), wires);
+        let own = contents.with(Contents::POOLED, outer.is_linked && contents.has(Contents::HAND_OFF));
+        let risks = risks::of_outputs(&node, own.with(self.inventory.risks(&node), true), wires);
         let defers = match node.op {
             Op::Scope { body, place: Place::Engine(_) | Place::Pool { .. } } => {
                 Some(contents.has(Contents::CACHED) && offshoot_graph::waits_for_miss(&self.graphs, body))
@@ -382,6 +385,7 @@ impl Planner<'_> {
                     || matches!(node.op, Op::Each { stop_early, is_linked: false, .. } if stops(stop_early) && !node.outputs.is_empty()),
                 outputs: uses,
                 is_copier: false,
+                is_linked: outer.is_linked || node.output_for_items().is_some(),
                 is_deferred: defers.unwrap_or(outer.is_deferred),
                 heritage: match contents.has(Contents::CACHED) {
                     true => {

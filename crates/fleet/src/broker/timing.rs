@@ -174,8 +174,9 @@ impl Broker {
     /// Whether the command is at work, or its engine is on its way. A resumed run may never start it.
     fn is_under_way(&self, id: CommandId) -> bool {
         let is_coming = || {
-            let first = self.schedule.forecast.commands[id].site.and_then(|site| self.claims.at_site(site).first());
-            let first = first.map(|&claim| &self.claims[claim]);
+            // It is the first item's command, and a later item's engine may be waiting for that item to end.
+            let claims = self.schedule.forecast.commands[id].site.into_iter().flat_map(|it| self.claims.at_site(it));
+            let first = claims.map(|&claim| &self.claims[claim]).find(|it| it.want.items.iter().all(|&item| item == 0));
             first.is_some_and(|claim| claim.engine.is_none() || self.now < claim.activity.bound_at + self.quiet_time)
         };
         match self.schedule.progress(id) {

@@ -403,14 +403,19 @@ impl Execution {
         }
     }
 
+    /// The innermost linked item on this engine that a node is in, after its `each`.
+    pub(in crate::execution) fn linked_item_of(&self, id: NodeId) -> Option<(NodeId, u64)> {
+        self.ancestry(self.nodes[id].frame).find_map(|frame| match self.frames[frame].parent {
+            Parent::Item { node, number, .. } if self.is_linked(node) => Some((node, number)),
+            _ => None,
+        })
+    }
+
     /// For a hand-off in a linked item: how many other items will want an engine like it, up to `most` and the width.
     /// Those are all that have yet to start or, if it is for a miss in the cache, those that rest on this one.
     pub(in crate::execution) fn items_foreseen(&self, id: NodeId, most: usize) -> Option<usize> {
-        let (each, links, number) =
-            self.ancestry(self.nodes[id].frame).find_map(|frame| match self.frames[frame].parent {
-                Parent::Item { node, number, .. } => Some((node, self.links_of(node)?, number)),
-                _ => None,
-            })?;
+        let (each, number) = self.linked_item_of(id)?;
+        let links = self.links_of(each)?;
         let most = most.min(self.width_of(each) as usize);
         if self.deferring(id).is_none() {
             return Some(most.min(links.unstarted as usize));
