@@ -361,8 +361,19 @@ impl Execution {
         let item =
             self.item_with_all_commands_in(id).filter(|_| matches!(tenure, Tenure::Each { innermost: true, .. }));
         item.into_iter().for_each(|(each, number)| self.note_item_in_pool(each, number));
-        let keeps_width = item.is_some();
-        self.placement.pool_for(PoolUse { step, tenure, needs, size, slots, width, foreseen, keeps_width, last_items })
+        let (keeps_width, is_unordered) = (item.is_some(), self.is_in_unordered_pool(id));
+        self.placement.pool_for(PoolUse {
+            step,
+            tenure,
+            needs,
+            size,
+            slots,
+            width,
+            is_unordered,
+            foreseen,
+            keeps_width,
+            last_items,
+        })
     }
 
     /// Tells the pools of an `each` whether more items may come.

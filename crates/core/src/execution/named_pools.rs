@@ -51,15 +51,19 @@ impl Execution {
         }
     }
 
-    /// The node's inputs that may have to wait for a slot, if it is in a pool whose users come in any order.
-    fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
-        let node = &self.nodes[id];
-        let is_deferred = matches!(node.step().node.op, Op::Scope { place: Place::Deferred, .. });
+    /// Whether the hand-off is to a pool whose users come in any order.
+    pub(super) fn is_in_unordered_pool(&self, id: NodeId) -> bool {
+        let is_deferred = matches!(self.nodes[id].step().node.op, Op::Scope { place: Place::Deferred, .. });
         let placed_like = if is_deferred { self.deferring(id) } else { Some(id) };
-        let is_unordered = placed_like.is_some_and(|it| match &self.nodes[it].step().node.op {
+        placed_like.is_some_and(|it| match &self.nodes[it].step().node.op {
             Op::Scope { place: Place::Pool { named, .. }, .. } => named.is_some() || self.linked_item_of(id).is_some(),
             _ => false,
-        });
+        })
+    }
+
+    /// The inputs of such a hand-off whose producers may have to wait for a slot.
+    fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
+        let (node, is_unordered) = (&self.nodes[id], self.is_in_unordered_pool(id));
         let wires = node.step().node.inputs.iter().map(|&wire| &node.plan.wires[wire as usize]);
         let pooled = wires.zip(node.inputs()).filter(|(wire, _)| is_unordered && wire.risks.has(Contents::POOLED));
         pooled.map(|(_, &reader)| self.streams.stream_of(reader)).collect()

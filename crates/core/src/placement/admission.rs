@@ -21,10 +21,6 @@ impl Pool {
     fn turn_holders(&self) -> impl Iterator<Item = HandOffId> {
         self.members.values().flat_map(|member| member.lanes.values().map(|lane| lane[0]))
     }
-
-    fn is_unordered(&self) -> bool {
-        self.has_had_early_users || matches!(self.usage.tenure, Tenure::Named { .. })
-    }
 }
 
 impl Placement {
@@ -66,7 +62,7 @@ impl Placement {
 
     pub(super) fn serve_early_users(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        if !pool.is_unordered() {
+        if !pool.usage.is_unordered {
             return;
         }
         let (early, others): (Vec<_>, Vec<_>) = pool.turn_holders().partition(|&it| self.is_early(it));
@@ -92,7 +88,7 @@ impl Placement {
     /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no such pool
     /// does anything, the steps in them are taken to wait for others, and to have freed their slots for one of those.
     pub(super) fn relieve_still_pools(&mut self) {
-        let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.is_unordered()).map(|(id, _)| id));
+        let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.usage.is_unordered).map(|(id, _)| id));
         if pools.iter().all(|&id| self.stands_still(&self.pools[id])) {
             pools.into_iter().for_each(|id| self.relieve(id));
         }

@@ -78,6 +78,8 @@ pub(crate) struct PoolUse {
     pub slots: usize,
     /// The most items that run at once.
     pub width: usize,
+    /// Whether its users come in any order, and may wait for one another. See [`super::admission`].
+    pub is_unordered: bool,
     /// How many more items are expected.
     pub foreseen: usize,
     /// Whether all the commands of its `each` are here, so that the pool can keep them to `width` in its place.
@@ -94,7 +96,6 @@ pub(super) struct Pool {
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
-    pub has_had_early_users: bool,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,
@@ -174,7 +175,6 @@ impl Placement {
             members,
             waiting,
             early: BTreeSet::new(),
-            has_had_early_users: false,
             wants,
             is_mixed,
             items: 1,
@@ -281,7 +281,6 @@ impl Placement {
     pub(super) fn wait_in_pool(&mut self, id: PoolId, hand_off: HandOffId) {
         let items = self.hand_offs[hand_off].subgraph.items.clone();
         let (is_early, pool) = (self.is_early(hand_off), &mut self.pools[id]);
-        pool.has_had_early_users |= is_early;
         if is_early { &mut pool.early } else { &mut pool.waiting }.insert((items, hand_off));
         self.review_pool(id);
     }

@@ -428,7 +428,7 @@ impl Planner<'_> {
                 context.blanket |= context.nondeterministic_inputs[0] || results.nondeterministic;
                 (context.nondeterministic_inputs[0], context.itemised_inputs[0]) = (results.nondeterministic, false);
                 context.input_setbacks[0] = Setback::default();
-                context.input_risks[0] = results.risks.only(Contents::POOLED);
+                context.input_risks[0] = Contents::POOLED;
                 *body = self.id(*body, context);
             }
             Op::Each { body, .. } => {
