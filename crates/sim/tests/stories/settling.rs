@@ -54,13 +54,18 @@ fn a_fault_at_any_moment_of_the_copy_costs_at_most_the_build() {
 }
 
 #[test]
-fn nor_when_its_test_fails_at_once() {
-    let failing = BUILD_AND_TEST.replace(r#"["test","#, r#"["test", "failures=1","#);
+fn a_build_is_settled_before_its_tests_quick_failure_ends_the_run() {
+    // As with `files`, all of the build has come before the test starts.
+    let failing =
+        BUILD_AND_TEST.replace(r#""test", "differs_from=0"]"#, r#""test", "failures=1"], after: [build | count()]"#);
     for program in [failing.replace(" on engine()", ""), failing] {
         story(&program).tell(|run| {
-            run.finish();
+            run.until(|run| run.successes("build") == 1);
+            let built = run.now();
+            run.until(|run| run.copied_bytes() >= 300);
 
-            assert_eq!((run.outcomes().len(), run.starts("build"), run.starts("test")), (2, 1, 2));
+            assert!((run.now() - built).as_millis() < 500, "it waited as a run that goes on does");
+            assert_eq!(run.await_ending(offshoot_core::Status::Failed).exit_code, Some(1));
         });
     }
 }
