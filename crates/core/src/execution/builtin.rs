@@ -37,6 +37,8 @@ pub(crate) struct BuiltinRun {
     moved: u64,
     checkpointed: u64,
     checkpointed_at: Time,
+    /// When it checkpoints even if nothing more has come.
+    idle_checkpoint_at: Option<Time>,
     /// Whether it couldn't checkpoint where the last item ended, so that later checkpoints don't replace the one before
     /// that.
     missed_barrier: bool,
@@ -110,6 +112,7 @@ impl Execution {
             moved: 0,
             checkpointed: 0,
             checkpointed_at,
+            idle_checkpoint_at: None,
             missed_barrier: false,
             held: self.budget.held.charge(0),
             sheddable: self.budget.sheddable.charge(0),
@@ -124,6 +127,7 @@ impl Execution {
     }
 
     pub(super) fn run_builtin(&mut self, id: NodeId) -> Result<(), Fault> {
+        self.checkpoint_if_idle(id);
         for _ in 0..STEPS_IN_A_ROW {
             if !matches!(self.nodes[id].state, State::Builtin(_)) || !self.step_builtin(id)? {
                 return Ok(());
@@ -428,6 +432,20 @@ impl Execution {
         run.moved += moved;
         let due = run.moved - run.checkpointed >= every || now >= run.checkpointed_at + interval;
         if due || run.role == (Role::Sink { live: true }) {
+            self.checkpoint_builtin(id, false);
+        } else if run.idle_checkpoint_at.is_none() && self.holds_source_back(id) {
+            self.builtin(id).idle_checkpoint_at = Some(now + interval);
+            self.set_alarm(now + interval, id);
+        }
+    }
+
+    fn checkpoint_if_idle(&mut self, id: NodeId) {
+        let now = self.now;
+        let State::Builtin(run) = &mut self.nodes[id].state else { return };
+        if run.job.is_none()
+            && run.idle_checkpoint_at.take_if(|due| *due <= now).is_some()
+            && run.moved > run.checkpointed
+        {
             self.checkpoint_builtin(id, false);
         }
     }

@@ -356,6 +356,7 @@ impl Execution {
             .saturating_sub(self.nodes[id].checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()));
         let each = self.each(id);
         each.checkpointed = each.head;
+        self.commit_for_source(id, checkpoint.ins[items]);
         self.add_checkpoint(id, checkpoint);
         self.note_progress(progress / 2);
     }

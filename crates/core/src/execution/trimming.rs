@@ -2,9 +2,8 @@
 
 use super::{Execution, NodeId, Parent, State};
 use crate::Trim;
-use crate::checkpoints::{Frontier, Update};
-use offshoot_graph::Op;
-use offshoot_treatment::Hidden;
+use crate::checkpoints::{Frontier, Pos, Update};
+use crate::plan::Contents;
 
 /// The share of the spool that such sources keep although it isn't needed. Other engines don't know their steps' floors,
 /// and may go back a little further.
@@ -13,9 +12,23 @@ const SPARE_SHARE: u64 = 4;
 impl Execution {
     /// A built-in is about to start.
     pub(super) fn note_if_stored_source(&mut self, id: NodeId) {
-        let op = &self.nodes[id].step().node.op;
-        if Hidden::of(op) == Some(Hidden::Follow) || matches!(op, Op::Builtin { name, .. } if name == "stdin") {
+        if self.nodes[id].step().contents.has(Contents::ENDLESS) {
             self.stored_sources.insert(id);
+        }
+    }
+
+    /// Whether such a source is upstream, and keeps all that follows the node's last checkpoint.
+    pub(super) fn holds_source_back(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        node.step().node.inputs.iter().any(|&wire| node.plan.wires[wire as usize].risks.has(Contents::ENDLESS))
+    }
+
+    /// An `each` is about to checkpoint at `read`. Now and then that is committed, even if its items have given nothing.
+    pub(super) fn commit_for_source(&mut self, id: NodeId, read: Pos) {
+        let (node, every) = (&self.nodes[id], self.limits.checkpoint_every_bytes);
+        let before = node.checkpoints.last().map_or(0, |last| last.ins[node.blocks_ended].offset);
+        if read.offset / every > before / every && self.holds_source_back(id) {
+            self.commit_soon(id);
         }
     }
 

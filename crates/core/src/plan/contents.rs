@@ -57,6 +57,9 @@ impl Contents {
     /// A command with `shared`.
     pub const SHARED: Self = Self(1 << 12);
 
+    /// `stdin()`, or what follows a `live` command. Its old data is dropped, as far as its readers' checkpoints allow.
+    pub const ENDLESS: Self = Self(1 << 11);
+
     /// Whether it holds any of `kinds`.
     pub fn has(self, kinds: Self) -> bool {
         self.0 & kinds.0 != 0
@@ -182,6 +185,9 @@ impl<'a> Inventory<'a> {
                 Role::Pure | Role::Source => inside,
             },
         };
-        contents.with(Contents::SHARED, shares)
+        let is_stdin = matches!(op, Op::Builtin { name, .. } if name == "stdin");
+        contents
+            .with(Contents::ENDLESS, is_stdin || Hidden::of(op) == Some(Hidden::Follow))
+            .with(Contents::SHARED, shares)
     }
 }

@@ -12,6 +12,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let caught = C::BREAKS_OFF.with(C::STILLBORN, true);
     let (blocks, inputs) = (all(&node.blocks), all(&node.inputs));
     let is_pooled = [own, blocks, inputs].iter().any(|it| it.has(C::POOLED));
+    let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
     // A command sees to its own inputs.
     let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true);
     let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
@@ -21,6 +22,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     own.only(passed)
         .with(inputs, true)
         .with(C::POOLED, is_pooled)
+        .with(C::ENDLESS, is_endless)
         .with(C::BREAKS_OFF, guards)
         .with(C::STILLBORN, blocks.has(caught))
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))

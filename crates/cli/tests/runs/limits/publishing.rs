@@ -72,3 +72,19 @@ fn nothing_is_dropped_that_a_command_would_need_again() {
     run.succeeds();
     assert_same(&folder.read("copy"), &input);
 }
+
+#[test]
+fn a_long_silence_of_the_later_steps_keeps_nothing() {
+    let input = ["alarm\nalarm\n", &format!("{}\n", "-".repeat(1023)).repeat(BYTES / 2 / 1024), "alarm\n"].concat();
+    let sifting = [
+        r#"lines() | filter(line => line == "alarm") | unlines()"#,
+        r#"chunks(2MiB) | each(piece => piece.data | sh('''grep -x alarm || true'''), width: 2)"#,
+    ];
+    for sift in sifting {
+        let folder = Folder::new();
+        let mut run = folder.start_body(&format!(r#"stdin() | {sift} | xor(0) | append("out")"#), SPOOL);
+        feed(&mut run, input.as_bytes(), true);
+        run.succeeds();
+        assert_eq!(folder.text("out"), "alarm\n".repeat(3));
+    }
+}
