@@ -125,7 +125,11 @@ impl Engine {
     fn dispatch(&mut self, input: Input) {
         let is_shutting_down = matches!(self.life, Life::ShuttingDown(_));
         match input {
-            Input::Message { from, message } => self.on_message(from, message.0),
+            Input::Digests(digests) => self.execution.streams_mut().set_digests(digests),
+            Input::Message { from, message } => {
+                self.on_message(from, message.0);
+                self.execution.streams_mut().set_digests(Default::default());
+            }
             Input::Command { id, event } => {
                 if let Some(event) = self.execution.on_stopped_command_event(id, event).filter(|_| !is_shutting_down) {
                     self.execution.on_command_event(id, event);

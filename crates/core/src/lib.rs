@@ -28,6 +28,7 @@ mod streams;
 mod validation;
 mod wire;
 
+pub use checkpoints::Digests;
 pub use engine::{Engine, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;

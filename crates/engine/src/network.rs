@@ -131,9 +131,10 @@ impl Receiver for Driver {
             let taken = match addressee {
                 Some(FOR_CORE | FOR_CORE_COMPRESSED) => {
                     let plain = if addressee == Some(FOR_CORE) { Some(bytes) } else { squeeze::expand(&bytes) };
-                    plain
-                        .and_then(Message::decode)
-                        .map(|message| inputs.push(Input::Message { from: core_peer(from), message }))
+                    plain.and_then(Message::decode).map(|message| {
+                        inputs.extend(Some(message.digests()).filter(|it| !it.is_empty()).map(Input::Digests));
+                        inputs.push(Input::Message { from: core_peer(from), message });
+                    })
                 }
                 Some(FOR_FOLDERS) => crate::folders::receive(self, core_peer(from), &bytes),
                 Some(FOR_STORE) => {

@@ -78,10 +78,18 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reads {
     All,
+    /// All of it, but only to choose where to cut it. It passes pieces on as they are, and so with their digests.
+    Cuts,
     /// Of files, only the headers. It passes on some bodies, or none.
     Headers,
     /// It passes all data on as it comes.
     Nothing,
+}
+
+impl Reads {
+    pub fn needs_bytes(self) -> bool {
+        matches!(self, Self::All | Self::Cuts)
+    }
 }
 
 /// Decides which thread runs a step.

@@ -15,7 +15,7 @@ pub const CHUNKS: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
-    reads: Reads::All,
+    reads: Reads::Cuts,
     start: |start| {
         let size = size(start)?;
         chunks(start, move |(), filled| filled < size, move |(), filled, data| within(size - filled, data))
@@ -29,7 +29,7 @@ pub const CHUNKS_AT: Entry = Entry {
     cost: Cost::Light,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
-    reads: Reads::All,
+    reads: Reads::Cuts,
     start: |start| {
         const DELIMITER_BYTES_MAX: usize = 1024;
         let (size, delimiter) = (size(start)?, start.args[1].as_bytes().clone());
@@ -56,7 +56,7 @@ pub const CONTENT_CHUNKS: Entry = Entry {
     cost: Cost::Heavy,
     fails: Fails::OnArguments,
     takes: Takes::Declared,
-    reads: Reads::All,
+    reads: Reads::Cuts,
     start: |start| {
         let size = size(start)?;
         let (least, most) = (size / 4, size.saturating_mul(4));

@@ -4,6 +4,7 @@
 //! It names the data by digest, so an out-of-date checkpoint can cost time but can't give a wrong answer.
 
 pub(crate) mod cuts;
+mod digests;
 mod frontier;
 mod leaves;
 mod position;
@@ -12,6 +13,8 @@ mod store;
 mod uncaught;
 mod validation;
 
+pub use digests::Digests;
+pub(crate) use digests::SPAN_BYTES_MIN;
 pub(crate) use frontier::Frontier;
 pub(crate) use position::{End, OFFSET_MAX, Pos, digest_of};
 pub(crate) use span::Span;

@@ -9,7 +9,7 @@ use crate::execution::Execution;
 use crate::io::{Reserved, Stepped, Unstarted, Work};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Waiting};
-use crate::{Action, Job, JobDone, Outcome, Status, Time, Wait};
+use crate::{Action, Digests, Job, JobDone, Outcome, Status, Time, Wait};
 use offshoot_graph::{Failure, Op, Piece, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Memory, Output, Reads, Role, Skim, Treatment, Want};
 use std::sync::Arc;
@@ -68,6 +68,17 @@ impl BuiltinRun {
             Role::Sink { .. } => Wait::Disk,
         })
     }
+}
+
+fn digests_of(inputs: &[Input], mut from: Pos, ends: &[Pos]) -> Digests {
+    let mut digests = Digests::default();
+    for (input, &end) in inputs.iter().zip(ends) {
+        if let Input::Piece(piece) = input {
+            digests.note(piece, from, end);
+        }
+        from = end;
+    }
+    digests
 }
 
 impl Execution {
@@ -165,6 +176,7 @@ impl Execution {
         let mut small = moved < INLINE_BYTES_MAX;
         let reserved = if reserved.is_some() { reserved } else { self.reserve_step(id, wants, room)? };
         let Some(reserved) = reserved else { return Ok(false) };
+        let mut digests = Digests::default();
         let inputs = match wants {
             Want::Input(port) => {
                 let reader = self.nodes[id].inputs()[port];
@@ -193,6 +205,9 @@ impl Execution {
                 // A rollback of anything that the step is given must reach it.
                 self.streams.advance_pinned(reader, to);
                 self.pass_news(id, reader, from);
+                if self.builtin(id).reads != Reads::All {
+                    digests = digests_of(&inputs, from, &ends);
+                }
                 self.builtin(id).feeding = Some((reader, from, ends));
                 if cost == Cost::Light && inputs.len() == 1 {
                     // It will be taken at once, so the treatment may as well own it, and work in place.
@@ -208,7 +223,7 @@ impl Execution {
             room = room.min(INLINE_BYTES_MAX);
         }
         let treatment = self.take_treatment(id);
-        self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize }, inline, reserved)?;
+        self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize, digests }, inline, reserved)?;
         Ok(inline)
     }
 
@@ -393,7 +408,7 @@ impl Execution {
     }
 
     fn take_result(&mut self, id: NodeId, result: Result<Stepped, Fault>) -> Result<(), Fault> {
-        let Stepped { treatment, taken, pieces, unforeseen_bytes } = match result {
+        let Stepped { treatment, taken, pieces, digests, unforeseen_bytes } = match result {
             Err(Fault::StaleState) if self.nodes[id].is_sink() && self.builtin(id).started => {
                 self.go_back(id, Going::ToReplay, |_| true);
                 return Ok(());
@@ -417,7 +432,9 @@ impl Execution {
             moved = moved.max(pos.offset - from.offset);
             self.streams.advance(reader, pos);
         }
+        self.streams.set_digests(digests);
         self.streams.produce(self.nodes[id].outs[0], pieces);
+        self.streams.set_digests(Digests::default());
         self.note_moved(id, moved);
         Ok(())
     }
@@ -454,7 +471,7 @@ impl Execution {
     fn skim(&mut self, id: NodeId, reader: ReaderId, room: u64) -> bool {
         let (out, from) = (self.nodes[id].outs[0], self.streams.pos(reader));
         let reading = self.streams.passing(reader, out);
-        if self.builtin(id).reads == Reads::All || !self.streams.may_skim(reader, reading) {
+        if self.builtin(id).reads.needs_bytes() || !self.streams.may_skim(reader, reading) {
             return false;
         }
         let Next::Pieces(parts) = self.streams.look(reader, self.batch_bytes(id, room), reading) else { return false };
@@ -478,7 +495,7 @@ impl Execution {
 
     fn peek_input(&mut self, id: NodeId, reader: ReaderId, room: u64) -> Next {
         let bytes_max = self.batch_bytes(id, room);
-        if self.builtin(id).reads == Reads::All || self.streams.is_opened(self.streams.stream_of(reader)) {
+        if self.builtin(id).reads.needs_bytes() || self.streams.is_opened(self.streams.stream_of(reader)) {
             self.streams.peek(reader, bytes_max)
         } else {
             self.streams.peek_headers(reader, bytes_max)

@@ -1,5 +1,6 @@
 //! A few steps of one built-in treatment, packed so that any thread can take them.
 
+use crate::Digests;
 use crate::budget::Charge;
 use crate::execution::NodeId;
 use crate::plan::Plan;
@@ -34,6 +35,8 @@ pub(crate) enum Work {
         treatment: Box<dyn Treatment>,
         inputs: Vec<Input>,
         room: usize,
+        /// Of inputs that it may pass on as they are.
+        digests: Digests,
     },
     Shed {
         treatment: Box<dyn Treatment>,
@@ -60,24 +63,27 @@ pub(crate) struct Stepped {
     /// How many of the inputs it took.
     pub taken: usize,
     pub pieces: Vec<Piece>,
+    pub digests: Digests,
     /// What it took that it couldn't announce: for its lambdas, and for output beyond its room.
     pub unforeseen_bytes: usize,
 }
 
 impl Job {
     pub fn run(self) -> JobDone {
-        JobDone { node: self.node, id: self.id, result: self.work.run(), _reserved: self.reserved }
+        let mut result = self.work.run();
+        result.iter_mut().for_each(|stepped| stepped.digests.learn(&stepped.pieces));
+        JobDone { node: self.node, id: self.id, result, _reserved: self.reserved }
     }
 }
 
 impl Work {
     pub fn run(self) -> Result<Stepped, Fault> {
-        let (mut treatment, inputs, room) = match self {
-            Self::Start(unstarted) => (unstarted.start()?, Vec::new(), 1),
-            Self::Step { treatment, inputs, room } => (treatment, inputs, room),
+        let (mut treatment, inputs, room, digests) = match self {
+            Self::Start(unstarted) => (unstarted.start()?, Vec::new(), 1, Digests::default()),
+            Self::Step { treatment, inputs, room, digests } => (treatment, inputs, room, digests),
             Self::Shed { mut treatment, scratch } => {
                 treatment.shed(&scratch)?;
-                (treatment, Vec::new(), 1)
+                (treatment, Vec::new(), 1, Digests::default())
             }
         };
         let (wanted, mut out): (Want, _) = (treatment.wants(), Output::new(room));
@@ -92,7 +98,7 @@ impl Work {
             }
         }
         let unforeseen_bytes = out.evaluated_bytes + emitted.saturating_sub(2 * room);
-        Ok(Stepped { treatment, taken, pieces: out.pieces, unforeseen_bytes })
+        Ok(Stepped { treatment, taken, pieces: out.pieces, digests, unforeseen_bytes })
     }
 }
 

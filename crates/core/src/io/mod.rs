@@ -39,6 +39,8 @@ pub enum Input {
         from: Peer,
         message: Message,
     },
+    /// May come just before a message, to save time.
+    Digests(crate::Digests),
     JobDone(JobDone),
     Command {
         id: u64,

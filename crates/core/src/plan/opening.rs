@@ -56,7 +56,7 @@ fn sifts<'a>(plan: &Plan, step: &'a Step, registry: &Registry) -> &'a [WireId] {
     match reading(step, registry) {
         (Reads::Headers, inputs) => inputs,
         (Reads::Nothing, inputs) if plan.wires[step.node.outputs[0] as usize].sifted => inputs,
-        (Reads::All | Reads::Nothing, _) => &[],
+        (Reads::All | Reads::Cuts | Reads::Nothing, _) => &[],
     }
 }
 
@@ -64,7 +64,7 @@ fn sifts<'a>(plan: &Plan, step: &'a Step, registry: &Registry) -> &'a [WireId] {
 fn opens<'a>(plan: &'a Plan, step: &'a Step, registry: &Registry) -> impl Iterator<Item = WireId> + use<'a> {
     let (reads, inputs) = reading(step, registry);
     inputs.iter().copied().filter(move |&wire| match reads {
-        Reads::All => true,
+        Reads::All | Reads::Cuts => true,
         Reads::Headers => *plan.wires[wire as usize].shape != Shape::Stream(Type::File),
         Reads::Nothing => plan.wires[step.node.outputs[0] as usize].opened,
     })

@@ -32,7 +32,7 @@ pub(crate) use references::Reading;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 
-use crate::checkpoints::{End, Ending, Pos, Span};
+use crate::checkpoints::{Digests, End, Ending, Pos, SPAN_BYTES_MIN, Span};
 use crate::outbox::Outbox;
 use crate::plan::Wire;
 use crate::{Action, Limits, Peer, Settings, Time};
@@ -44,9 +44,6 @@ use spool::Spool;
 use std::collections::{BTreeMap, VecDeque};
 use stream::{Check, Mode, Reader, Stream};
 use windows::Usage;
-
-/// Below this, going over the bytes again is faster than working their digest out.
-const SPAN_BYTES_MIN: u64 = 64 << 10;
 
 slotmap::new_key_type! {
     pub(crate) struct StreamId;
@@ -123,6 +120,8 @@ pub(crate) struct Streams {
     /// What the shelf adds to `usage`, and had in the spool when that was worked out.
     shelf_usage: Usage,
     shelf_spooled: u64,
+    /// Of the data that is about to come.
+    digests: Digests,
     produced_bytes: u64,
     /// The most that one of its streams has carried again.
     redone_bytes: u64,
@@ -151,6 +150,7 @@ impl Streams {
             backlog: Backlog::default(),
             usage: Usage::default(),
             spool: Spool::default(),
+            digests: Digests::default(),
             produced_bytes: 0,
             redone_bytes: 0,
         }
@@ -163,6 +163,10 @@ impl Streams {
 
     pub fn set_backlog(&mut self, backlog: Backlog) {
         self.backlog = backlog;
+    }
+
+    pub fn set_digests(&mut self, digests: Digests) {
+        self.digests = digests;
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -304,7 +308,9 @@ impl Streams {
         assert!(!stream.head.ended(), "data follows the end of a connection");
         let before = stream.head.offset;
         for piece in pieces {
-            stream.head = stream.buffer.push(stream.head, stream.file_form, piece);
+            let end = self.digests.after(stream.head, stream.file_form, &piece);
+            let start = std::mem::replace(&mut stream.head, end);
+            stream.buffer.push_cell(buffer::Cell { start, end, part: Part::Here(piece) });
         }
         self.note_produced(id, before);
     }

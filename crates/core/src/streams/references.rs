@@ -141,7 +141,7 @@ impl Streams {
     }
 
     pub fn on_chunks(&mut self, from: Peer, portions: Vec<Portion>, pieces: Vec<Piece>) {
-        let taken = self.shelf.on_chunks(from, portions, pieces);
+        let taken = self.shelf.on_chunks(from, portions, pieces, &mut self.digests);
         self.events.extend(taken.err().map(|why| Event::Refused(from, why)));
         self.follow_shelf();
     }

@@ -1,6 +1,7 @@
 //! A message's bytes: its body in postcard, then for a batch the kind and length of each piece, then the pieces.
 
 use super::{Batch, Body, Downstream, Message, ToOwner};
+use crate::Digests;
 use bytes::{Buf, Bytes};
 use offshoot_graph::Piece;
 
@@ -68,6 +69,13 @@ impl Message {
     /// Whether it carries stream data, or references to some.
     pub fn moves_data(&self) -> bool {
         matches!(&self.0, Body::Downstream { news: Downstream::Batch(batch), .. } if batch.after.is_some())
+    }
+
+    /// Goes over its stream data, so that the core needn't.
+    pub fn digests(&self) -> Digests {
+        let mut digests = Digests::default();
+        digests.learn(self.pieces());
+        digests
     }
 
     /// Whether it is large stream data, which may overtake or fall behind other messages.

@@ -1,7 +1,7 @@
 //! Gets the bytes of borrowed chunks: from their holder, or from an engine that it points to.
 
 use super::{News, Shelf};
-use crate::checkpoints::Span;
+use crate::checkpoints::{Digests, Span};
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
 use crate::wire::{ChunkName, Note, Portion};
@@ -269,22 +269,28 @@ impl Shelf {
         std::mem::take(&mut self.fetches.referrers).into_iter().for_each(|holder| self.tell(holder, Note::Withdrawn));
     }
 
-    pub fn on_chunks(&mut self, from: Peer, portions: Vec<Portion>, pieces: Vec<Piece>) -> Validity {
+    pub fn on_chunks(
+        &mut self,
+        from: Peer,
+        portions: Vec<Portion>,
+        pieces: Vec<Piece>,
+        digests: &mut Digests,
+    ) -> Validity {
         require(portions.len() == pieces.len(), "chunks without their data")?;
         self.tell(from, Note::Received(pieces.iter().map(|piece| piece.size() as u64).sum()));
         if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
             (supplier.heard_at, supplier.served_at) = (self.now, self.now);
         }
         portions.into_iter().zip(pieces).try_for_each(|(Portion { name, slice }, piece)| match (piece, slice) {
-            (Piece::Data(bytes), None) => self.on_chunk(name, bytes),
+            (Piece::Data(bytes), None) => self.on_chunk(name, digests.span_of(&bytes), bytes),
             (Piece::Data(bytes), Some(slice)) => self.on_slice(from, name, slice, bytes),
             _ => Err("a chunk that isn't data"),
         })
     }
 
-    fn on_chunk(&mut self, name: ChunkName, bytes: Bytes) -> Validity {
+    fn on_chunk(&mut self, name: ChunkName, span: Span, bytes: Bytes) -> Validity {
         let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch != Fetch::No) else { return Ok(()) };
-        require(Span::of(&bytes) == entry.span, "data that doesn't match its digest")?;
+        require(span == entry.span, "data that doesn't match its digest")?;
         self.store(name, bytes);
         self.deliver(name);
         Ok(())
