@@ -17,9 +17,11 @@ const PERIOD: Duration = Duration::from_millis(100);
 const HOT_BYTES: usize = 4 << 20;
 /// One that moves less than this in a period gives it up.
 const CALM_BYTES: usize = 1 << 20;
-/// A thread costs about 1 MiB, so together they take a sixteenth of the engine's memory at most.
-const MEMORY_BYTES_PER_THREAD: u64 = 16 << 20;
-const THREADS_MAX: u64 = 12;
+/// A thread costs under 1 MiB, and gets this much of the engine's memory beyond what any engine needs.
+const MEMORY_BYTES_PER_THREAD: u64 = 7 << 20;
+const MEMORY_BYTES_MIN: u64 = 32 << 20;
+/// An engine that gathers results hears from a few peers at a time, but each keeps its thread for a period afterwards.
+const THREADS_MAX: u64 = 32;
 /// Small enough that sealed data is still in the core's cache when the kernel copies it.
 const OWN_SLICE_BYTES: usize = 256 << 10;
 /// Any number of connections may each hold one shared slice that their socket wouldn't take.
@@ -28,7 +30,7 @@ const SHARED_SLICE_BYTES_MIN: u64 = 16 << 10;
 const SHARED_SLICE_BYTES_MAX: u64 = 64 << 10;
 
 pub fn threads_max(memory_bytes: u64) -> usize {
-    (memory_bytes / MEMORY_BYTES_PER_THREAD).min(THREADS_MAX) as usize
+    (memory_bytes.saturating_sub(MEMORY_BYTES_MIN) / MEMORY_BYTES_PER_THREAD).min(THREADS_MAX) as usize
 }
 
 /// Where a connection is being served.
