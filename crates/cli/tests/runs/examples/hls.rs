@@ -4,6 +4,7 @@ use crate::support::Folder;
 const SECONDS: usize = 8;
 const FRAMES_PER_SECOND: usize = 25;
 const HEIGHTS: [usize; 3] = [360, 240, 144];
+const FIRST_ENCODER: &str = "segments[0]/ladder/each[0]/encode";
 
 #[test]
 #[ignore = "needs ffmpeg"]
@@ -22,22 +23,25 @@ fn check_with(codec: &str) {
     let sources =
         format!("-f lavfi -i testsrc2=s=640x360:r={FRAMES_PER_SECOND}:d={SECONDS} -f lavfi -i sine=d={SECONDS}");
     shell(&folder, &format!("ffmpeg -v error {sources} -c:v {codec} -g {FRAMES_PER_SECOND} film.mov"));
-    // The real ffmpeg, held before it exits, when its output is already on its way.
+    // The real ffmpeg. The cutter is held before it starts, and an encoder when its output is already on its way.
     let real = shell(&folder, "command -v ffmpeg");
-    let held = r#"case "$*" in *segment_time*) hold cut ;; *) hold encode ;; esac"#;
-    folder.write("bin/ffmpeg", format!("#!/bin/sh -e\n{} \"$@\"\n{held}\n", real.trim()));
+    let real = format!(r#"{} "$@""#, real.trim());
+    let held = format!(r#"case "$*" in *segment_time*) hold cut; {real} ;; *) {real}; hold encode ;; esac"#);
+    folder.write("bin/ffmpeg", format!("#!/bin/sh -e\n{held}\n"));
     shell(&folder, "chmod +x bin/ffmpeg");
 
     let renditions = HEIGHTS.map(|height| format!(r#"{{"height":{height},"kbps":{}}}"#, 2 * height)).join(",");
     let words = format!("source=film.mov out=out seconds=2 engines=2 renditions=[{renditions}]");
     let mut run = folder.start(&example("hls"), &words);
-    for (step, commands, subgraph) in [("cut", 1, "pieces/cut"), ("encode", 6, "segments[0]/ladder")] {
+    for (step, commands, subgraph) in [("cut", 1, "pieces/cut"), ("encode", 6, FIRST_ENCODER)] {
         run.until_held(step, commands);
         let engine = run.engine(subgraph, 1);
         run.lose(&engine);
         folder.release(step);
     }
-    assert_eq!(run.succeeds().events.restarted(), ["pieces/cut", "segments[0]/ladder"]);
+    // Three encoders share an engine.
+    let restarted = run.succeeds().events.restarted();
+    assert!(restarted.len() == 4 && restarted[..2] == ["pieces/cut", FIRST_ENCODER], "{restarted:?}");
 
     assert_eq!(folder.files("out").len(), 1 + HEIGHTS.len() * (1 + SECONDS / 2));
     shell(&folder, "ffmpeg -v warning -xerror -i out/master.m3u8 -map 0 -f null -");
