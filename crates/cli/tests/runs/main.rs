@@ -65,6 +65,7 @@ mod faults {
     mod orphans;
     mod overload;
     mod resume;
+    mod stragglers;
     mod system_calls;
 }
 

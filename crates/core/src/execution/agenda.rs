@@ -23,6 +23,7 @@ pub(super) enum Errand {
     Announce(StreamId),
     Ship(HandOffId),
     Pool(PoolId),
+    PassTurn(FrameId),
 }
 
 #[derive(Debug, Default)]

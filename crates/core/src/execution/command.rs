@@ -511,7 +511,7 @@ impl Execution {
             CommandEvent::Ready => self.command(id).stage = Stage::AwaitingInput,
             CommandEvent::Exited => {
                 self.command(id).stage = Stage::Exited;
-                self.pass_turn_if_done(id);
+                self.pass_turn_if_done(self.top_of(id));
                 self.note_contest_step(id);
             }
             CommandEvent::Fed { input } => {

@@ -5,13 +5,17 @@
 
 use super::agenda::Errand;
 use super::{Consumer, Execution, FrameId, NodeId, Parent};
-use crate::plan::Contents;
+use crate::plan::{Contents, PlanId};
 use crate::streams::StreamId;
-use crate::wire::{Role, ToOwner};
+use crate::wire::{Role, Start, ToOwner};
+use offshoot_graph::{CommandOption, Op, Place};
 
 #[derive(Debug)]
 pub(super) struct Contest {
     role: Role,
+    /// A worker prints nothing before its end. If that is kept back too, it goes to the owner with word of the end, and is
+    /// safe before the worker has its next item.
+    answers_whole: bool,
     /// Whether its outputs run ahead into the spool, and its owner isn't told where they are.
     withholds: bool,
     has_succeeded: bool,
@@ -33,19 +37,31 @@ impl Execution {
     }
 
     /// Comes before the guest's frame starts.
-    pub(super) fn new_contest(role: Role) -> Option<Box<Contest>> {
-        let contest = Contest { role, withholds: false, has_succeeded: false, needs_readers: false, news: Vec::new() };
-        (role != Role::Sole).then(|| Box::new(contest))
+    pub(super) fn new_contest(&self, start: &Start) -> Option<Box<Contest>> {
+        let (role, answers_whole) = (start.role, start.lane.is_some() && self.has_only_workers(start.plan));
+        let (withholds, has_succeeded, needs_readers, news) = Default::default();
+        let contest = Contest { role, answers_whole, withholds, has_succeeded, needs_readers, news };
+        (role != Role::Sole || answers_whole).then(|| Box::new(contest))
+    }
+
+    fn has_only_workers(&self, plan: PlanId) -> bool {
+        let mut commands = self.plans[&plan].own_steps().filter(|step| step.contents.has(Contents::COMMAND));
+        commands.all(|step| match &step.node.op {
+            Op::Command(command) => command.has(CommandOption::Worker),
+            &Op::Scope { body, place: Place::Here } => self.has_only_workers(body),
+            _ => false,
+        })
     }
 
     /// Sets the guest's connections as its role has them.
     pub(super) fn follow_role(&mut self, top: FrameId) {
-        let Some(&Contest { role, has_succeeded, .. }) = self.contest(top) else { return };
+        let Some(&Contest { role, has_succeeded, answers_whole, .. }) = self.contest(top) else { return };
         let plan = &self.frames[top].plan;
         // What may only end when its readers stop can't wait for its end.
         let is_unending = plan.outputs.iter().any(|&wire| plan.wires[wire as usize].risks.has(Contents::UNCHECKED));
         let varies = plan.own_steps().any(|step| step.contents.has(Contents::UNREPEATABLE));
         let withholds = match role {
+            Role::Sole | Role::Contender if answers_whole => !has_succeeded,
             Role::Sole => false,
             Role::Contender => varies && !is_unending && !has_succeeded,
             Role::Understudy { is_racing } => is_racing,
@@ -136,6 +152,7 @@ impl Execution {
         let top = self.top_of(id);
         if self.is_contested(top) {
             self.review(top);
+            self.agenda.defer(Errand::PassTurn(top));
         }
     }
 

@@ -44,6 +44,7 @@ impl Execution {
     }
 
     fn delegate(&mut self, owner: Peer, attempt: u64, mut start: Start) {
+        let contest = self.new_contest(&start);
         let (args, kept_bytes) = self.receive_arguments(owner.id, &mut start);
         let guest_id = self.placement.admit_guest(owner, attempt);
         // The root's own committed checkpoints are the true ones.
@@ -64,7 +65,7 @@ impl Execution {
             place: start.place,
             pooled: start.pooled,
             turn: None,
-            contest: Self::new_contest(start.role),
+            contest,
             failures: start.failures,
             premises: start.premises,
             suspects: start.suspects,
@@ -113,6 +114,9 @@ impl Execution {
             // those that this attempt found void, which would mislead every later attempt in the same way.
             self.flush_checkpoints();
             self.pass_updates(id, false);
+        }
+        if done {
+            self.pass_turn_if_done(id);
         }
         let may_hold = self.streams.is_needed() || self.placement.has_holders();
         self.tell_owner(

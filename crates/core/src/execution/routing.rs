@@ -64,6 +64,8 @@ impl Execution {
             match errand {
                 Errand::Announce(stream) => self.announce(stream),
                 Errand::Ship(hand_off) => self.ship(hand_off),
+                Errand::PassTurn(guest) if self.frames.contains_key(guest) => self.pass_turn_if_done(guest),
+                Errand::PassTurn(_) => {}
                 Errand::Pool(pool) => self.placement.serve_pool(pool),
             }
         } else if self.streams.has_shelf_work() {

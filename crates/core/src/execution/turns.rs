@@ -192,9 +192,8 @@ impl Execution {
         matches!(self.nodes[id].step().node.op, Op::Command(_)) && !has_exited && !self.has_turn(id)
     }
 
-    /// The command has exited, and may have been its guest's last.
-    pub(super) fn pass_turn_if_done(&mut self, id: NodeId) {
-        let top = self.top_of(id);
+    /// A command has exited, and may have been the guest's last.
+    pub(super) fn pass_turn_if_done(&mut self, top: FrameId) {
         if let Some(&mut Turn { lane: Lane { is_left_early: true, .. }, stage: Stage::Running { since }, .. }) =
             self.turn(top)
             && self.have_commands_exited(top)

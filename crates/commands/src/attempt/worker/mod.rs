@@ -22,6 +22,8 @@ use tokio::sync::SetOnce;
 
 /// For an item, a line that a worker prints, and what is kept of its `stderr` for a reader.
 const TEXT_BYTES_MAX: usize = 16 << 20;
+/// A result up to this size is handed in before the next item starts, so that losing the engine redoes only that one.
+const PROMPT_RESULT_BYTES_MAX: usize = 4 << 10;
 const LOG_BYTES_MAX: usize = 64 << 10;
 /// With a `timeout`, how long a new worker may take to read its first item, unless that is longer.
 const START_PATIENCE: Duration = Duration::from_secs(600);
@@ -81,7 +83,7 @@ impl Attempt {
                 break result;
             }
         };
-        if self.spec.reports_exit && result.is_ok() {
+        if self.spec.reports_exit && result.as_ref().is_ok_and(|result| result.len() > PROMPT_RESULT_BYTES_MAX) {
             self.emit(CommandEvent::Exited);
         }
         let (stdout, status) = (result.clone().unwrap_or_default(), result.map(|_| 0));
