@@ -5,7 +5,6 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use offshoot_os::PathReport;
@@ -15,10 +14,6 @@ use crate::protocol::{Decoder, Frame, Path, Piece, Violation};
 use crate::wire::handshake::Secured;
 use crate::wire::records::{self, Opener, RECORD_BYTES_MAX, Sealer};
 use crate::wire::socket;
-
-/// BBR keeps two of the least round trips in flight. On a shorter path that is a few packets, so it starves whenever its
-/// acknowledgements queue behind data that goes the other way.
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -50,6 +45,7 @@ pub struct Connection<Stream = TcpStream> {
     unwritten: Bytes,
     /// The kernel's count, when it was last asked.
     resent_bytes: u64,
+    /// Whether its path has proved short. A queue may have hidden that at first.
     is_short: bool,
 }
 
@@ -114,9 +110,7 @@ impl Connection {
     /// What TCP has met since the last call, if the system says.
     pub fn take_path(&mut self) -> Option<Path> {
         let PathReport { resent_bytes, round_trip, least_round_trip } = offshoot_os::path_report(&self.stream)?;
-        if least_round_trip < SHORT_ROUND_TRIP && !std::mem::replace(&mut self.is_short, true) {
-            offshoot_os::leave_bbr(&self.stream);
-        }
+        self.is_short = self.is_short || socket::tune_if_short(&self.stream, least_round_trip);
         let before = std::mem::replace(&mut self.resent_bytes, resent_bytes);
         Some(Path { resent_bytes: resent_bytes.saturating_sub(before) as usize, round_trip })
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 use std::net::IpAddr;
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -10,6 +11,9 @@ use tokio::net::TcpStream;
 /// Data that waits in the kernel can't move to another pipe, and goes cold in the cache.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 const LOCAL_UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// BBR keeps two of the least round trips in flight. On a shorter path that is a few packets, so it starves whenever its
+/// acknowledgements queue behind data that goes the other way.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 pub fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
@@ -17,8 +21,15 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
     if is_local {
         // Within one machine, pacing only costs timers.
         offshoot_os::send_unpaced(stream);
+    } else if let Some(path) = offshoot_os::path_report(stream) {
+        tune_if_short(stream, path.least_round_trip);
     }
     offshoot_os::limit_unsent_bytes(stream, if is_local { LOCAL_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX })
+}
+
+/// Says whether the path is short.
+pub fn tune_if_short(stream: &TcpStream, least_round_trip: Duration) -> bool {
+    (least_round_trip < SHORT_ROUND_TRIP).then(|| offshoot_os::leave_bbr(stream)).is_some()
 }
 
 /// An engine that only dials out has the unspecified address, and may be anywhere.
