@@ -59,6 +59,9 @@ impl Execution {
         let inputs: Vec<StreamId> = (0..plan.inputs).map(&mut stream).collect();
         let outputs: Vec<StreamId> = plan.outputs.iter().copied().map(stream).collect();
         self.receive_names(&inputs, start.shared);
+        if start.pooled {
+            self.streams.expect_items();
+        }
         let senders: Vec<_> = outputs.iter().map(|&output| self.streams.add_reader(output)).collect();
         let guest = Guest {
             id: guest_id,

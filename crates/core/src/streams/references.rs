@@ -121,6 +121,11 @@ impl Streams {
         self.shelf.is_needed()
     }
 
+    /// This engine is in a pool, so shared chunks are kept for its later items.
+    pub fn expect_items(&mut self) {
+        self.shelf.expect_items();
+    }
+
     pub fn close(&mut self) {
         self.shelf.close();
     }

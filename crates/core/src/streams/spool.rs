@@ -164,6 +164,7 @@ impl Streams {
             let pressed = memory.saturating_sub(self.spool.writing_bytes) >= buffer / 8 * 7;
             let progress = self.unload_some(LOADED_PATIENCE)
                 || self.shelf.unload_one(LOADED_PATIENCE)
+                || self.shelf.drop_spent()
                 || self.write_shelf_page(false)
                 || self.write_page(pressed)
                 || self.write_shelf_page(true)

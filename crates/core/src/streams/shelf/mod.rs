@@ -90,6 +90,8 @@ struct Entry {
     /// Engines that wait for it, and the last that asked.
     askers: Vec<Peer>,
     last_asker: Option<Peer>,
+    /// Whether another engine has been sent it, to which later ones will be pointed.
+    is_passed_on: bool,
     /// How many times it, or a slice of it, is queued to be sent.
     queued: u32,
     /// Its place in the queues of what to spill and evict.
@@ -308,6 +310,7 @@ impl Shelf {
             recalled: false,
             askers: Vec::new(),
             last_asker: None,
+            is_passed_on: false,
             queued: 0,
             rank: storing::Rank::None,
         });

@@ -182,7 +182,7 @@ impl Shelf {
             }
             // If it is being fetched anew, the customer gets it all again.
             let is_asker = entry.as_ref().is_some_and(|entry| entry.askers.contains(&to));
-            match entry.map(|entry| entry.queued -= 1).and(bytes) {
+            match entry.map(|entry| (entry.queued, entry.is_passed_on) = (entry.queued - 1, true)).and(bytes) {
                 Some(bytes) => {
                     size += bytes.len() as u64;
                     portions.push(portion);

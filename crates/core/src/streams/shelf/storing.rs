@@ -1,6 +1,6 @@
 //! Keeps chunks' bytes in memory and in the spool. What has been read is spilled and evicted first.
 
-use super::Shelf;
+use super::{Entry, Shelf};
 use crate::checkpoints::Span;
 use crate::outbox::Outbox;
 use crate::wire::ChunkName;
@@ -56,6 +56,8 @@ pub(super) struct Storage {
     load_queue: VecDeque<u64>,
     loading: usize,
     dropped: Vec<u64>,
+    /// Whether this engine is in a pool, whose next items may want what earlier ones have read.
+    expects_items: bool,
 }
 
 impl Rank {
@@ -159,14 +161,29 @@ impl Shelf {
     pub fn evict(&mut self, even_retained: bool) -> bool {
         let retained = self.storage.read.values().next().filter(|_| even_retained);
         let oldest = self.storage.cached.values().next().or(retained).copied();
-        let Some(name) = oldest else { return false };
-        // It may have been wanted again since it was last ranked.
+        oldest.map(|name| self.lose_unless_wanted(name)).is_some()
+    }
+
+    pub fn expect_items(&mut self) {
+        self.storage.expects_items = true;
+    }
+
+    /// Drops the chunk that would be spilled next, if nobody will come here for it. In a line only the last engine keeps it.
+    pub fn drop_spent(&mut self) -> bool {
+        let is_spent =
+            |name: &ChunkName| matches!(self.entries[name], Entry { rank: Rank::Cached(_), is_passed_on: true, .. });
+        let next =
+            self.storage.unsaved.values().next().copied().filter(|name| !self.storage.expects_items && is_spent(name));
+        next.map(|name| self.lose_unless_wanted(name)).is_some()
+    }
+
+    /// It may have been wanted again since it was last ranked.
+    fn lose_unless_wanted(&mut self, name: ChunkName) {
         let rank = self.entries[&name].rank;
         self.rank(name);
         if self.entries[&name].rank == rank {
             self.lose(name);
         }
-        true
     }
 
     /// Whether it has so many chunks that nothing refers to that their entries alone are too much.
