@@ -45,24 +45,13 @@ pub struct Connection<Stream = TcpStream> {
     unwritten: Bytes,
     /// The kernel's count, when it was last asked.
     resent_bytes: u64,
-    /// Whether its path has proved short. A queue may have hidden that at first.
-    is_short: bool,
 }
 
 impl<Stream> Connection<Stream> {
     /// For moving between runtimes.
     pub fn map_stream<New>(self, map: impl FnOnce(Stream) -> io::Result<New>) -> io::Result<Connection<New>> {
-        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes, is_short } = self;
-        Ok(Connection {
-            stream: map(stream)?,
-            sealer,
-            opener,
-            decoder,
-            unfinished_record,
-            unwritten,
-            resent_bytes,
-            is_short,
-        })
+        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes } = self;
+        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, resent_bytes })
     }
 }
 
@@ -77,7 +66,6 @@ impl Connection {
             unfinished_record: Vec::new(),
             unwritten: Bytes::new(),
             resent_bytes: 0,
-            is_short: false,
         }
     }
 
@@ -109,8 +97,7 @@ impl Connection {
 
     /// What TCP has met since the last call, if the system says.
     pub fn take_path(&mut self) -> Option<Path> {
-        let PathReport { resent_bytes, round_trip, least_round_trip } = offshoot_os::path_report(&self.stream)?;
-        self.is_short = self.is_short || socket::tune_if_short(&self.stream, least_round_trip);
+        let PathReport { resent_bytes, round_trip, .. } = offshoot_os::path_report(&self.stream)?;
         let before = std::mem::replace(&mut self.resent_bytes, resent_bytes);
         Some(Path { resent_bytes: resent_bytes.saturating_sub(before) as usize, round_trip })
     }

@@ -21,6 +21,8 @@ pub struct Contact {
     /// Tells waiters that a pipe's task has moved on.
     pub(super) progress: Notify,
     started: [AtomicBool; PIPES_MAX],
+    /// Whether some connection has had a short round trip. Later ones may only ever meet a full queue.
+    pub(super) is_near: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -56,6 +58,7 @@ impl Contact {
             work: Default::default(),
             progress: Notify::new(),
             started: Default::default(),
+            is_near: false.into(),
             state: Mutex::new(state),
         }
     }

@@ -13,6 +13,7 @@ use super::hot::{self, Courtesy, Meter, Place};
 use super::hub::Hub;
 use super::{dial, relay};
 use crate::protocol::{Action, Arrivals, CONTROL, Ending, PIPES_MAX, Signal, Transmitted, Violation};
+use crate::wire::socket;
 
 #[derive(Clone)]
 pub struct PipeTask {
@@ -37,6 +38,7 @@ enum Turn {
 impl PipeTask {
     pub async fn run(self) {
         while let Some(connection) = self.await_connection().await {
+            socket::tune_if_near(&connection.stream, &self.contact.is_near);
             let ending = self.carry(connection).await.unwrap_or(Ending::Broken);
             let (now, mut released) = (Instant::now(), Vec::new());
             let mut state = self.contact.lock();

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -21,15 +22,16 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
     if is_local {
         // Within one machine, pacing only costs timers.
         offshoot_os::send_unpaced(stream);
-    } else if let Some(path) = offshoot_os::path_report(stream) {
-        tune_if_short(stream, path.least_round_trip);
     }
     offshoot_os::limit_unsent_bytes(stream, if is_local { LOCAL_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX })
 }
 
-/// Says whether the path is short.
-pub fn tune_if_short(stream: &TcpStream, least_round_trip: Duration) -> bool {
-    (least_round_trip < SHORT_ROUND_TRIP).then(|| offshoot_os::leave_bbr(stream)).is_some()
+/// `is_near` is shared by all connections to the peer, and is set by the first that finds a short path.
+pub fn tune_if_near(stream: &TcpStream, is_near: &AtomicBool) {
+    let is_short = offshoot_os::path_report(stream).is_some_and(|path| path.least_round_trip < SHORT_ROUND_TRIP);
+    if is_near.fetch_or(is_short, Relaxed) || is_short {
+        offshoot_os::leave_bbr(stream);
+    }
 }
 
 /// An engine that only dials out has the unspecified address, and may be anywhere.
