@@ -120,10 +120,8 @@ impl Shelf {
         if !entry.is_here() {
             return self.remove(name);
         }
-        if entry.is_referred_to() {
-            self.set_holder(name, self.me);
-            self.news.push(News::Taken);
-        }
+        self.news.extend(entry.is_referred_to().then_some(News::Taken));
+        self.set_holder(name, self.me);
         self.touch(name);
     }
 
@@ -185,5 +183,28 @@ impl Shelf {
             self.fetch_later(name);
             self.touch(name);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Limits;
+
+    /// Otherwise it would name the old holder, and take the next engine that lent the chunk back for its lender.
+    #[test]
+    fn a_chunk_that_came_back_and_was_only_cached_is_lent_as_this_engines_own() {
+        let [me, first, second] = [0, 1, 2].map(|id| Peer { id, address: ([127, 0, 0, 1], 1).into() });
+        let mut shelf = Shelf::new(me, Limits::new(256 << 20, 1 << 30), Time::from_secs(15), Time::ZERO);
+        let (name, bytes) = (ChunkName { engine: me.id, log: 1, offset: 0 }, Bytes::from("chunk"));
+        let span = Span::of(&bytes);
+        drop(shelf.borrow(first, Loan { name, span, parcel: None, holder: first, shared: true }));
+        shelf.store(name, bytes.clone());
+        shelf.review(name);
+
+        let own = shelf.shelve(name, span, &bytes, true);
+        let loan = shelf.lend(&own, second);
+        let _back = shelf.borrow(second, loan);
+        assert!(loan.holder == me && shelf.entries[&name].lender.is_none());
     }
 }
