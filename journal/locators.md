@@ -14,7 +14,7 @@ so every byte crossed its link four times: from the store, to a worker, back, an
 | The catch | The root has no CRC for an object that it never read, so offsets, digests and marks would all need a second kind of position | The listing, `filter`, `chunks` and the order of items belong to the `each`, and a key may be chosen after the hand-off | The graph has to be rewritten, and the store copies each result once |
 | New rules of recovery | Many | None | None |
 
-Only the third was built, so the other two columns are reasoning. It is the second one done by halves: the source still
+The first column is reasoning. The second was built by hand, for whole objects (df216fc), and is measured below. The third is the second one done by halves: the source still
 lists, checks and registers on the root, and only the bodies move. A locator is plain data to the core, so digests,
 rewinds, marks and `resume` work as they did. The pass is in the compiler's `fit_to_arguments`, since only the arguments
 tell a bucket from a folder, and local programs should pay nothing. Runs of the first release don't go through it.
@@ -41,6 +41,20 @@ The first idea was a relay through the root's registrar. That needs flow control
 the leases'. Sending bytes inline instead makes the output depend on which engine ran the step. What was built is one
 fault, `OnlyOnRoot`: the step's scope is handed to the root like any local source, and carries on from its checkpoint.
 
+## Moved against located
+
+With 4 workers and 500 MB at 200 Mbit/s, three runs each, the read and the write inside the hand-off took 1.44 times the floor
+and locators 1.41. But the moved form needs no copy, so the whole rig used 16 CPU-seconds against 26. With 16 workers and
+2,000 MB on 8 cores, that is the limit: 2.0 against 3.1, with SeaweedFS taking 45 and 79 CPU-seconds (one run each).
+
+Locators stay, because they work for any program: the move can't cut one object, nor follow a key that is chosen afterwards,
+and it changes the order in which outputs appear. A real store's copy doesn't use the engines' cores.
+
+## Small objects
+
+Results under 512 KiB went to the sink, and 200 kB objects took 7.8 times their floor. A body under 1 MiB is now staged by one
+request, and many at once, which is one request more than sending it along. That gave 1.42, so the limit is now 16 KiB.
+
 ## Measured
 
 All on a machine whose cores were saturated by other work, with the development build, so times are upper bounds.
@@ -60,8 +74,10 @@ met. A killed worker added 6.4 s and a frozen one 7.1 s, with right answers.
 A worker's link is full both ways, so a run takes its download's time plus however far the upload lags. A trace of one
 worker showed what that lag is made of:
 
-- A queued item's fetch took half of the link from the running one. A later fetch now asks for one range at a time
-  while an earlier one waits, and gets about a fifth. By itself that gave 1.38 and 1.41, which is within the noise.
+- A queued item's fetch took half of the link from the running one. Having it ask for one range at a time left it over a
+  quarter. A lane now counts a fetched body among an item's inputs, so the next item waits for it. Neither gained beyond the noise.
+- Two ranges at once, and one part at a time, started the upload at 0.3 s and not 0.5 s, but gave 1.40 against 1.41. The
+  store pauses for longer than that, and a far store needs the parallel requests.
 - Four ranges of 1.6 MB that share a link end together. Ranges now start at 128 KiB, and the root is asked about staging
   while the first part fills. The first part then left after 0.76 s at 100 Mbit/s, where its own bytes take 0.45 s. The
   whole run's time showed no gain beyond the noise (1.37 with one worker, 1.53 and 1.58 beside a compile).

@@ -32,7 +32,7 @@ round the owner can't be retained there, so such an item isn't queued. It still 
 The first row is twelve seeds each. Its "before" is the same code with a second command in the body, which turns the rule
 off. So nearly all of that gain needs both the queue and the extra items. Wall times here are from a machine with a load of
 80 or more on 32 cores. Of the 10.6 s that the second takes, 1.3 pass before the second items start, and the rest follow about
-0.75 s apart, against 0.64 at the link's rate. Why they fall behind wasn't found.
+0.75 s apart, against 0.64 at the link's rate. That was mostly [BBR](transport.md#bbr-on-a-short-path).
 
 ## Workers
 

@@ -95,6 +95,23 @@ five-hop ring with 64 MiB in flight got 0.05 with one bulk pipe, 0.08 with two a
 carried all five hops, and may have been the limit. Loss was not measured. A delay put on the loopback device itself
 would meet Reno, since the choice goes by address.
 
+### BBR on a short path
+
+On capped links that were full both ways, one direction kept falling to a third for half a second. BBR allows two of the
+least round trips in flight, which there is a few packets, and its acknowledgements wait behind the other direction's data.
+Times of the `busy` row, over its floor:
+
+| Congestion control | Median | Range |
+|---|---:|---:|
+| BBR, the machine's default | 1.38 | 1.37 to 1.50 |
+| Cubic, set on the route | 1.35 and 1.43, in two series | 1.32 to 1.43 |
+| Reno, set on the route | 1.26 | 1.25 to 1.35 |
+| Reno, once a connection's own least round trip is under 2 ms | 1.37 | 1.32 to 1.46 |
+| **Reno on all of a peer's connections, once any has shown that** | 1.32 | 1.27 to 1.40 |
+
+The fourth row probably failed because later pipes open behind a full queue. Reno fills queues and loses packets, so it varies
+more. Only BBR is replaced, and a long path keeps it. A second item queued in each lane, the first guess, gained nothing.
+
 ### Memory
 
 `cargo run --release -p offshoot-link --example crowd`, with the root's limit at 64 MiB and glibc's defaults:
