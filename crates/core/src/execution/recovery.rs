@@ -49,8 +49,13 @@ impl Execution {
         if self.nodes[id].is_scope() {
             return;
         }
+        let has_history = !self.nodes[id].checkpoints.is_empty();
+        let committed = has_history.then(|| self.checkpoints.committed(&self.node_path(id))).flatten();
         for port in 0..self.nodes[id].outs.len() {
             let out = self.nodes[id].outs[port];
+            if let Some(committed) = committed.as_ref().filter(|it| !it.done) {
+                self.streams.set_floor(out, committed.outs[port]);
+            }
             let start = self.nodes[id].checkpoints.last().map_or(Pos::START, |checkpoint| checkpoint.outs[port]);
             self.streams.make_local(out);
             // A node with checkpoints waits for its readers, who must first be told where it is.

@@ -70,6 +70,8 @@ pub(crate) struct Wire {
     pub is_dealt_out: bool,
     /// Whether to keep what has been read, because it is costly and its reader may be lost.
     pub retained: bool,
+    /// Whether a retry may have it read again.
+    pub is_reread: bool,
     /// Whether it may go round this engine when both of its ends are elsewhere.
     pub direct: bool,
     /// The kinds of step upstream that bear on how it may fail.

@@ -5,7 +5,7 @@
 
 use super::contents::Inventory;
 use super::{Contents, reads};
-use offshoot_graph::{Graph, Op, Shape};
+use offshoot_graph::{Graph, Op, Shape, Type};
 
 /// What is known of one wire.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,10 @@ impl Setback {
     /// Whether it must be retained by the engine that runs the plan.
     pub fn is_kept(self) -> bool {
         self.reread && self.from_command
+    }
+
+    pub fn is_reread(self) -> bool {
+        self.reread
     }
 
     /// The same wire as an input of a body. The graph around that keeps it.
@@ -60,8 +64,11 @@ pub(super) fn find(graph: &Graph, inventory: &Inventory<'_>, inputs: &[Setback])
             from_command: own.has(Contents::COMMAND.with(Contents::POOLED, true)) || read().any(|it| it.from_command),
             reread: false,
         };
-        // A built-in with one input goes back only as far as that does. A command goes back to its start.
-        let goes_back = retried && (read().count() > 1 || own.has(Contents::COMMAND));
+        // A built-in with one input goes back only as far as that does. A command goes back to its start, and an `each`
+        // to that of a file.
+        let splits_files =
+            matches!(node.op, Op::Each { .. }) && graph.wires[node.inputs[0] as usize] == Shape::Stream(Type::File);
+        let goes_back = retried && (read().count() > 1 || own.has(Contents::COMMAND) || splits_files);
         // `each` keeps what its items may need again.
         let rereads = own.has(Contents::RETRIES.with(Contents::REREADS, true)) && !matches!(node.op, Op::Each { .. });
         for &wire in &node.inputs {

@@ -141,6 +141,7 @@ impl Planner<'_> {
                 costly: false,
                 is_dealt_out: demand.is_dealt_out,
                 retained: false,
+                is_reread: demand.setback.is_reread(),
                 opened: false,
                 sifted: false,
                 copying: None,

@@ -64,12 +64,17 @@ impl Streams {
         {
             return;
         }
+        let is_guess = is_for_absent_reader && stream.missed_at.is_none() && !self.will_be_needed_whole(id);
         let (producer, sender, mut token) = (*engine, *sender, token.clone());
         // With no data to keep, start wherever the hindmost reader is. The producer checks its digest.
         let needs_check =
             |reader: &Reader| stream.nondeterministic && reader.mode == Mode::Stopped && reader.check != Check::Good;
-        let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
-        let start = claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank()).filter(|_| !is_for_absent_reader);
+        let start = if is_for_absent_reader {
+            stream.missed_at.filter(|_| stream.nondeterministic && stream.head == Pos::START)
+        } else {
+            let claims = self.counted_readers(id).filter(|reader| reader.mode == Mode::Active || needs_check(reader));
+            claims.map(|reader| reader.pos).min_by_key(|pos| pos.rank())
+        };
         let start = start.map(|pos| if !pos.ended() && self.will_be_needed_whole(id) { Pos::START } else { pos });
         if let Some(start) =
             start.filter(|&start| start != stream.head && stream.buffer.base().is_none() && !stream.is_block())
@@ -95,7 +100,7 @@ impl Streams {
             round_trip: Time::MAX,
         });
         let pos = stream.head;
-        self.outbox.send(producer, Body::Upstream(Upstream::Seek { sender, token, channel, pos, credit }));
+        self.outbox.send(producer, Body::Upstream(Upstream::Seek { sender, token, channel, pos, credit, is_guess }));
     }
 
     fn wants_only_the_end(&self, id: StreamId) -> bool {
@@ -154,6 +159,10 @@ impl Streams {
         let borrowed: Vec<Reference> = loans.iter().map(|&(_, loan)| self.shelf.borrow(from, loan)).collect();
         let Some(&id) = self.channels.get(&channel) else { return };
         match news {
+            Downstream::StartAt(pos) => {
+                self.close_channel(id);
+                self.restart_at(id, pos);
+            }
             Downstream::RollBack(offset) => self.take_rollback(id, offset),
             Downstream::Ask { insists } => self.events.push_back(Event::Asked(id, insists)),
             Downstream::Batch(batch) => {

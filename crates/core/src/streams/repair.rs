@@ -178,6 +178,7 @@ impl Streams {
         if self.streams[id].deposit == Deposit::Spoiled {
             self.streams[id].deposit = Deposit::Missed;
         }
+        self.streams[id].missed_at = Some(self.readers[reader].pos);
         if self.is_inbound(id) { self.refetch(id) } else { self.events.push_back(Event::Missing(id, offset)) }
     }
 

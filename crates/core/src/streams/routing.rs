@@ -50,6 +50,13 @@ impl Streams {
         self.touch(id);
     }
 
+    /// Says how far the stream's producer is committed.
+    pub fn set_floor(&mut self, id: StreamId, pos: Pos) {
+        if self.streams[id].nondeterministic {
+            self.streams[id].floor = pos;
+        }
+    }
+
     /// From now on nothing is let go for having been read.
     pub fn keep_whole(&mut self, id: StreamId) {
         self.streams[id].retained = true;

@@ -51,8 +51,12 @@ impl Streams {
     pub fn on_upstream(&mut self, from: Peer, message: Upstream) {
         let (Upstream::Seek { sender, .. } | Upstream::Credit { sender, .. }) = message;
         let Some(&id) = self.senders.get(&sender) else { return };
+        let floor = self.streams[self.readers[id].stream].floor;
         let sender = self.readers[id].sender.as_mut().expect("it is a sender");
         let credit = match message {
+            Upstream::Seek { channel, pos, is_guess: true, .. } if pos.offset < floor.offset => {
+                return self.outbox.send(from, Body::Downstream { channel, news: Downstream::StartAt(floor) });
+            }
             Upstream::Seek { token, channel, pos, credit, .. } if token >= sender.token => {
                 sender.token = token;
                 sender.channel = Some(Channel {

@@ -83,6 +83,10 @@ pub(super) struct Stream {
     pub taken_in: bool,
     /// The same, so that a reader can start. Its bytes may stay where they are.
     pub is_wanted_whole: bool,
+    /// Its readers are acknowledged up to here, so nothing before is made again on a guess.
+    pub floor: Pos,
+    /// Where a reader last missed its data.
+    pub missed_at: Option<Pos>,
     /// The window that it would like.
     pub window: u64,
     /// Where the latest rollback was: only this stream's own readers can have seen what came after.
@@ -211,6 +215,8 @@ impl Stream {
             eager: false,
             hoarded: false,
             taken_in: false,
+            floor: Pos::START,
+            missed_at: None,
             is_wanted_whole: false,
             window,
             fresh_from: None,

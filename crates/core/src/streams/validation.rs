@@ -62,6 +62,7 @@ impl Streams {
         match news {
             Downstream::Batch(batch) => self.validate_batch(id, channel, batch),
             Downstream::Ask { .. } => Ok(()),
+            Downstream::StartAt(pos) => require(pos.is_possible() && !pos.ended(), "an impossible position"),
             &Downstream::RollBack(offset) => require(offset <= OFFSET_MAX, "an impossible position"),
         }
     }

@@ -76,6 +76,8 @@ pub(crate) enum Upstream {
         channel: u64,
         pos: Pos,
         credit: Credit,
+        /// Whether its reader has yet to say where it starts.
+        is_guess: bool,
     },
     Credit {
         sender: u64,
@@ -116,6 +118,8 @@ pub(crate) enum Downstream {
     Batch(Batch),
     /// What came from this offset on is no longer so. It closes the channel.
     RollBack(u64),
+    /// A seek that was a guess fell in what is acknowledged, which ends here. It closes the channel.
+    StartAt(Pos),
     /// The producer goes no further unless that is needed. It asks until it is told so, or is stopped.
     Ask {
         /// Nothing more will come without an answer.

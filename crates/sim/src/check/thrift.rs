@@ -52,7 +52,10 @@ impl Guesses {
 
 impl Effort {
     pub fn check(&self, outcome: &Outcome, reference: &Reference) -> Result<(), Failure> {
-        if self.disturbed || self.is_resumed {
+        // A pool takes an engine on which items keep failing for a faulty one.
+        let is_drain = |event: &Event| matches!(event, Event::SubgraphMoved { reason: MoveReason::Drain, .. });
+        let has_struck_out = self.rejections.len() >= 3 && self.events.iter().any(is_drain);
+        if self.disturbed || self.is_resumed || has_struck_out {
             return Ok(());
         }
         self.check_commands(reference)?;

@@ -245,6 +245,11 @@ impl<'a> Scene<'a> {
         must(self.world.inflict(hazard, engine));
     }
 
+    /// Engines that are running stay.
+    pub fn set_capacity(&mut self, places: u64) {
+        self.world.weather.capacity = Some(places);
+    }
+
     /// As when its guard is killed.
     #[track_caller]
     pub fn lose(&mut self, command: &str) {

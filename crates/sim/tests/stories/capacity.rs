@@ -151,3 +151,23 @@ fn an_item_that_waits_for_a_slow_start_keeps_its_slot() {
         assert!(!run.events().iter().any(|event| matches!(event, Event::SubgraphMoved { .. })));
     });
 }
+
+#[test]
+fn output_that_is_taken_in_for_an_absent_reader_begins_after_what_is_acknowledged() {
+    story(
+        r#"
+        let items = range(3) | each(n => exec(["item{n}", "prelude=200", "differs_from=0"])) on engine()
+        items | xor(1) on engine() | append("data")
+        "#,
+    )
+    .with(|it| (it.weather.capacity, it.settings.limits.copy_bytes_a_worked_second) = (Some(2), 1))
+    .tell(|run| {
+        run.keep_running("item2");
+        run.until(|run| run.acknowledged("data") >= 400);
+        run.kill(run.root());
+        run.set_capacity(1);
+        run.finish();
+
+        assert_eq!(["item0", "item1"].map(|item| run.starts(item)), [1, 1]);
+    });
+}

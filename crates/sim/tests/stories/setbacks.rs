@@ -139,3 +139,34 @@ fn a_retry_does_not_start_a_command_again_for_output_that_is_never_read() {
         });
     }
 }
+
+#[test]
+fn a_retry_in_the_middle_of_a_file_costs_no_earlier_item() {
+    story(
+        r#"
+        range(2) | each(n => exec(["item{n}", "prelude=150", "differs_from=0", "failures={n}"], retries: 1), width: 1)
+            on engine() | chunks(1000) | each(part => part.data | gzip() | gunzip()) | write("data")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("item1");
+        run.wait_ms(100);
+    });
+}
+
+#[test]
+fn an_item_keeps_its_file_for_a_retry_outside_it() {
+    story(
+        r#"
+        let flaky = exec(["flaky", "prelude=100", "differs_from=0", "failures=1"], retries: 1)
+        random_bytes(300) | chunks(300) | each(part => {
+            concat(exec(["own", "prelude=9"]), concat(part.data, flaky))
+        }) | write("data")
+        "#,
+    )
+    .with(|it| it.settings.limits.checkpoint_every_bytes = 1 << 20)
+    .tell(|run| {
+        run.keep_running("flaky");
+        run.wait_ms(100);
+    });
+}

@@ -154,7 +154,7 @@ impl Execution {
         let parcel = header.as_ref().and_then(|header| Some((0, header.layout.parcel.as_ref()?.files)));
         let body = header.map(|_| {
             let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
-            self.streams.set_retained(body, restarts);
+            self.streams.set_retained(body, restarts || plan.wires[0].is_reread);
             self.streams.set_remaking(body, Remaking::Restarting);
             if parcel.is_none() {
                 self.produce_file_edge(body, piece.clone());
