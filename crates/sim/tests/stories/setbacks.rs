@@ -160,7 +160,7 @@ fn an_item_keeps_its_file_for_a_retry_outside_it() {
         r#"
         let flaky = exec(["flaky", "prelude=100", "differs_from=0", "failures=1"], retries: 1)
         random_bytes(300) | chunks(300) | each(part => {
-            concat(exec(["own", "prelude=9"]), concat(part.data, flaky))
+            concat(exec(["own", "prelude=100"]), concat(part.data, flaky))
         }) | write("data")
         "#,
     )
