@@ -132,13 +132,14 @@ impl Tape {
             let (path, mut before) = (self.path(part), part.input_bytes);
             // It may have been trimmed meanwhile.
             let Some(file) = crate::error::found(File::open(&path)).cant("read", &path)? else { continue };
-            let end = frames::scan(&file, &path, u64::MAX, |frame| {
+            // A root that died while it trimmed may have left part of a log in a mirror. Any other damage is found by `read`.
+            let mut visited = Ok(());
+            _ = frames::scan(&file, &path, u64::MAX, |frame| {
                 let next = before + frame.len() as u64 - 1;
-                visit(std::mem::replace(&mut before, next), frame)
-            })?;
-            if end < file.metadata().cant("read", &path)?.len() {
-                return frames::damaged(&path, end);
-            }
+                visited = visit(std::mem::replace(&mut before, next), frame);
+                visited.clone()
+            });
+            visited?;
         }
         Ok(())
     }

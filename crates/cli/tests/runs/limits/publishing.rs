@@ -18,8 +18,19 @@ fn until_acknowledged(run: &mut Run<'_>, bytes: usize) {
 
 #[test]
 fn stdin_outlasts_the_spool_an_engine_and_the_root() {
+    outlast_everything("state");
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn so_it_does_with_its_state_in_a_bucket() {
+    crate::seaweed::with_bucket(|| outlast_everything("s3://test/publishing-state"));
+}
+
+fn outlast_everything(state: &str) {
     let (folder, input) = (Folder::new(), noise(BYTES, 1));
-    let mut run = folder.start_body(r#"stdin() | xor(1) on engine() | xor(2) | append("out")"#, SPOOL);
+    let program = r#"treatment main() { stdin() | xor(1) on engine() | xor(2) | append("out") }"#;
+    let mut run = folder.start_in(state, program, SPOOL);
     let feeder = feed(&mut run, &input[..BYTES / 2], false);
     until_acknowledged(&mut run, BYTES / 2);
     let engine = run.engine_at(1);
@@ -41,16 +52,24 @@ fn stdin_outlasts_the_spool_an_engine_and_the_root() {
 #[test]
 fn a_live_command_outlasts_the_spool_through_commands_on_a_pool() {
     let (folder, input) = (Folder::new(), noise(BYTES, 2));
-    folder.write("first", &input[..BYTES / 4 * 3 + 1]);
+    // What comes while an engine is being replaced has to fit in the spool.
+    let before_loss = BYTES / 4 * 3 - 6 * MIB;
+    folder.write("first", &input[..before_loss]);
+    folder.write("more", &input[before_loss..BYTES / 4 * 3 + 1]);
     folder.write("second", &input[BYTES / 4 * 3 + 1..]);
     let body = r#"
-        let camera = sh('''cd "$LC_TEST_FOLDER"; if [ $(tally camera) = 1 ]; then cat first; hold never; else cat second; fi''', live: true)
+        let camera = sh('''
+            cd "$LC_TEST_FOLDER"
+            if [ $(tally camera) = 1 ]; then cat first; hold more; cat more; hold never; else cat second; fi
+        ''', live: true)
         camera | append("all")
         camera | chunks(2MiB) | each(piece => piece.data | exec(["cat"]) on pool(size: 2), width: 2) | append("out")"#;
     let mut run = folder.start_body(body, SPOOL);
-    until_acknowledged(&mut run, BYTES / 2);
+    until_acknowledged(&mut run, before_loss - 2 * MIB);
     let engine = run.engine_at(1);
-    run.lose(&engine);
+    folder.kill(engine.pid);
+    folder.release("more");
+    run.until_lost(&engine);
     run.until("all was acknowledged", |events| events.acknowledged("all") > BYTES / 4 * 3);
     let (state, _) = run.crash();
     folder.resume(&state, &format!("{SPOOL} --again camera/sh")).succeeds();
