@@ -18,6 +18,8 @@ started below its floor. In 3,000 seeds there were 2,196 trims and no such start
 
 - A `live` command that printed 150 MB at once filled a spool of 64 MiB before its readers got anywhere, and then their
   sinks had no room to stage. Above half of the spool it now waits for a reader that is behind and still moving.
+- With its state in a bucket, commits were slow enough for `stdin()` to fill the spool in the same way. `append` and `stdout`
+  may now pass the limit by a quarter beside such a source.
 - After a `filter` that passed little, the later steps made no checkpoints, since they only did so when data came. They now
   make one when they have been idle for a moment. Likewise an `each` whose items gave nothing was never committed.
 

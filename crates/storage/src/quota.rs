@@ -28,6 +28,8 @@ struct State {
     excused_bytes: u64,
     /// For each stored stream that is read while it grows, how far that has got, and when.
     followers: HashMap<u64, (u64, Instant)>,
+    /// Whether `stdin` is being saved.
+    has_stdin: bool,
     /// Commits and prints under way.
     freeing: usize,
 }
@@ -42,6 +44,19 @@ impl Quota {
 
     pub fn set_limit(&self, bytes: u64) {
         self.state.lock().bytes_max = bytes;
+    }
+
+    pub fn note_stdin(&self) {
+        self.state.lock().has_stdin = true;
+    }
+
+    /// Whether a sink that publishes may write without waiting. A source that fills the quota is trimmed only once its
+    /// sinks get on, so they may pass the limit by a quarter.
+    pub fn has_room_beside_sources(&self) -> bool {
+        let state = self.state.lock();
+        (state.has_stdin || !state.followers.is_empty())
+            && state.stored_bytes.saturating_sub(state.excused_bytes)
+                <= state.bytes_max.saturating_add(state.bytes_max / 4)
     }
 
     /// Waits until the data is within the limit. `purpose` names what is to be written.

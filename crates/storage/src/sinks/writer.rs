@@ -139,7 +139,9 @@ impl Writer {
         };
         if self.was_saved.get() || self.state.received.len - self.asked_at >= UNASKED_BYTES_MAX {
             root.folder.quota.wait_for_follower(self.state.id, self.state.log.len, still_wanted)?;
-            root.folder.quota.wait_for_room(|| format!("{kept} `{}`", self.state.name()), still_wanted)?;
+            if self.state.kind == Kind::Stored || !root.folder.quota.has_room_beside_sources() {
+                root.folder.quota.wait_for_room(|| format!("{kept} `{}`", self.state.name()), still_wanted)?;
+            }
             self.asked_at = self.state.received.len;
         }
         Ok(())

@@ -81,6 +81,7 @@ impl Intake {
             return Ok(log.clone());
         }
         create_private_dir(&root.folder.path.join(DATA)).cant("write in", &root.folder.path)?;
+        root.folder.quota.note_stdin();
         let (log, last_tag) = Tape::open(&root.folder)?;
         let (has_begun, log) = (last_tag.is_some() || log.input_bytes() > 0, Arc::new(log));
         if last_tag != Some(END) {
