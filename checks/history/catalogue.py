@@ -6,12 +6,15 @@ from random import Random
 
 import workloads_control
 import workloads_holding
+import workloads_keeping
 import workloads_order
+import workloads_sharing
 from workloads import WORKLOADS, Workload
 
 _OF_COMMANDS = workloads_holding.WORKLOADS | workloads_order.WORKLOADS | workloads_control.WORKLOADS
+_OF_COMMANDS |= workloads_sharing.WORKLOADS | workloads_keeping.WORKLOADS
 # The claims about these go by their subgraphs' names.
-_NAMED = {"queued", "camera"}
+_NAMED = {"queued", "camera", "logged"}
 
 
 def lowered(random: Random) -> Workload:

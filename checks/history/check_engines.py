@@ -35,7 +35,7 @@ def memory_bounded(history: History) -> Iterator[str]:
 def orphans_stop(history: History) -> Iterator[str]:
     """Below an engine that is killed, frozen or cut off, commands stop writing within the lease, and engines exit."""
     for fault in history.faults_of(_CUTS):
-        doomed = _pids_below(history, fault)
+        doomed = pids_below(history, fault)
         expiry = fault.time + history.settings.lease
         for trace in history.traces:
             writer = history.processes.get(trace.pid)
@@ -162,12 +162,12 @@ def _is_on_fresh_orphan(history: History, trace: Trace) -> bool:
     """Such an engine can't know that its work was redone elsewhere. `orphans_stop` holds it to its lease."""
     writer = history.processes.get(trace.pid)
     return writer is not None and any(
-        fault.time < trace.time <= fault.time + history.settings.lease and writer.engine in _pids_below(history, fault)
+        fault.time < trace.time <= fault.time + history.settings.lease and writer.engine in pids_below(history, fault)
         for fault in history.faults_of(_CUTS)
     )
 
 
-def _pids_below(history: History, fault: Fault) -> set[int]:
+def pids_below(history: History, fault: Fault) -> set[int]:
     """The victims and their descendants at the time of the fault. A frozen root itself carries on."""
     events = history.roots[0 if history.served else fault.root].events
     starts: dict[int, Json] = {event["engine"]: event for event in events if event.get("event") == "engine_started"}

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from check_endings import STATUSES
 from check_outputs import first_rewind
 from kinds import CANCELS, HARMFUL, MOVES
-from record import History, Json, Root
+from record import History, Json, Root, Trace
 
 # The output of the shard that fails in onward.flow.
 FAILING_SINK = "out/1.log"
@@ -57,7 +57,8 @@ def last_lines_are_logged(history: History) -> Iterator[str]:
             own &= {word for line in remains.log for word in line.split()}
         # A command that was stopped earlier was one that the run went on without.
         own -= {trace.stamp for trace in history.traces if trace.what == "stopped" and trace.time < min(cancels)}
-        traces = (trace for trace in history.traces if trace.stamp in own and trace.time <= root.ended)
+        traces = [trace for trace in history.traces if trace.stamp in own and trace.time <= root.ended]
+        traces = [trace for trace in traces if trace.what != "stopped" or not _was_needless(history, root, trace)]
         printed = Counter(f"{trace.name} {trace.stamp} {trace.what}" for trace in traces)
         for line, count in printed.items():
             if (logged := sum(line in kept for kept in remains.log)) < count:
@@ -68,6 +69,15 @@ def secrets_stay_hidden(history: History) -> Iterator[str]:
     """No line of a secret is in the state folder, the events, a log or a command line."""
     for place in sorted(history.leaks):
         yield f"the secret is in {place}"
+
+
+def _was_needless(history: History, root: Root, stop: Trace) -> bool:
+    """Whether the run had another reason than the cancel to stop this command, just as that came."""
+    cause, outcome = history.rules.needless_after.get(stop.name, ("", ""))
+    finishes = [
+        event for event in root.events if event.get("event") == "command_finished" and event["name"].endswith(cause)
+    ]
+    return [event["outcome"] for event in finishes if event["time"] < stop.time][-1:] == [outcome]
 
 
 def _is_loss(event: Json) -> bool:

@@ -23,7 +23,7 @@ def right_outputs(history: History) -> Iterator[str]:
 
 def finished_attempts(history: History) -> Iterator[str]:
     """Saved output comes from attempts that ran to their end, and a silent test saw the saved attempt."""
-    ended = {(trace.name, trace.stamp) for trace in history.traces if trace.what == "end"}
+    ended = {(trace.name, trace.stamp) for trace in history.earlier_traces + history.traces if trace.what == "end"}
     if "liar" in history.traits and not history.succeeded:
         return
     for name, stamp in history.expected.stamps.items():

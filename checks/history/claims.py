@@ -7,9 +7,11 @@ import check_commands
 import check_endings
 import check_engines
 import check_failures
+import check_keeping
 import check_losses
 import check_outputs
 import check_service
+import check_sharing
 import check_standbys
 from record import History
 
@@ -37,10 +39,20 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_commands.inputs_end_truly,
     check_commands.unread_work_runs,
     check_commands.retries_are_exact,
+    check_commands.retries_pause,
     check_commands.width_is_kept,
     check_commands.endings_are_reported,
     check_commands.finally_waits,
     check_commands.cache_is_kept,
+    check_keeping.settled_work_stays_done,
+    check_keeping.unchanged_work_is_reused,
+    check_keeping.folders_come_from_successes,
+    check_sharing.replacements_wait,
+    check_sharing.pools_keep_their_size,
+    check_sharing.engines_are_fresh,
+    check_sharing.workers_start_once,
+    check_sharing.shared_files_come_once,
+    check_sharing.services_come_first,
     check_engines.memory_bounded,
     check_engines.orphans_stop,
     check_engines.redone_through_parent,

@@ -32,6 +32,11 @@ class Network:
         require_own_namespace()
         tool("ip", "link", "set", "lo", "up")
 
+    def cap(self, mbit: int) -> None:
+        """Makes all the run's processes share one slow link, where the system can."""
+        with contextlib.suppress(OSError, subprocess.CalledProcessError):
+            tool("tc", *f"qdisc add dev lo root tbf rate {mbit}mbit burst 256kb latency 50ms".split())
+
     def reset(self, pid: int | None) -> bool:
         """Resets one process's connections, or all of them. Says whether there were any."""
         pairs = _connections(pid) if pid else []

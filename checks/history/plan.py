@@ -61,7 +61,7 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
         lease=2.0 if set(kinds) <= GENTLE | ENGINE_MOVES else random.choice([1.0, 1.0, 1.5]),
         memory=random.choice([64, 64, 256]) * MIB,
         attempts=3 if name == "poison" else 50,
-        small_spool=random.random() < 0.25,
+        small_spool=random.random() < 0.25 or workload.needs_small_spool,
         capacity=workload.engines + random.randrange(3) if random.random() < 0.25 else None,
     )
     count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0
@@ -72,7 +72,7 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
     if "damaged_cache" in kinds and random.random() < 0.5:
         steps.insert(0, Step("damaged_cache", random.uniform(0, workload.seconds / 4), None))
     refuse = random.choice([0, 0, 0, 0, 0.2])
-    starts_starved = theme == "root" and name != "poison" and random.random() < 0.1
+    starts_starved = theme == "root" and _applies("starve", workload, has_network) and random.random() < 0.1
     options = draw_options(random, workload, settings) + _local_options(random, settings)
     return Plan(name, workload, settings, options, refuse, starts_starved, steps)
 
@@ -84,7 +84,10 @@ def _applies(kind: str, workload: Workload, has_network: bool) -> bool:
         # A folder that has forgotten an outside effect can't know that it happened.
         return "once" not in workload.traits
     if kind == "damaged_cache":
-        return "cached" in workload.traits
+        return "cached" in workload.traits or "folders" in workload.traits
+    if kind == "starve":
+        # Only the built-in orchestrator can be told to refuse one root.
+        return "warm" not in workload.traits
     if kind == "changed_source":
         return "source" in workload.inputs
     return has_network or kind not in NETWORK

@@ -41,6 +41,15 @@ class Rules:
     # The most of the commands named `work[...]` that may run at once: in all, and on one engine.
     width: int | None = None
     slots: int | None = None
+    # The size of the pool on which those commands run, with any others that `pooled` names.
+    pool: int | None = None
+    pooled: list[str] = field(default_factory=list)
+    # Items whose commands work for long enough to be settled.
+    settled: list[str] = field(default_factory=list)
+    # Each command that the run goes on without, once a command with this name in events has this outcome.
+    needless_after: dict[str, tuple[str, str]] = field(default_factory=dict)
+    # Commands that an earlier run has finished, and that `--reuse` must take.
+    reused: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -154,7 +163,7 @@ class Remains:
 
 @dataclass
 class Repeat:
-    """A new run without faults, on the cache that a run which succeeded has left."""
+    """A new run without faults, on the cache, state folder or orchestrator of a run that succeeded."""
 
     exit_code: int | None
     started: list[str]
@@ -220,6 +229,8 @@ class History:
     sinks: dict[str, str]
     # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
     # Also live (beside once), cached, duplicated, and holds, for outputs large enough to wait on their engines.
+    # With reuses or folders, it builds on an earlier run through `--reuse` or `cache_folders`.
+    # With warm, it has an orchestrator of its own that keeps warm engines.
     # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)
     command: list[str] = field(default_factory=list)
@@ -233,6 +244,10 @@ class History:
     statuses: list[Status] = field(default_factory=list)
     processes: dict[int, Process] = field(default_factory=dict)
     traces: list[Trace] = field(default_factory=list)
+    # Those of the run that came first, to fill the cache or to be reused.
+    earlier_traces: list[Trace] = field(default_factory=list)
+    # Those of the `repeat`.
+    later_traces: list[Trace] = field(default_factory=list)
     remains: list[Remains] = field(default_factory=list)
     # Where a line of the run's secret was found.
     leaks: list[str] = field(default_factory=list)

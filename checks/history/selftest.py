@@ -223,6 +223,63 @@ def _overlap(history: History) -> None:
         _note(history, name, "end", end)
 
 
+def _replace_silent(history: History, time: float) -> None:
+    """The build's engine freezes at 0.5 s, its command runs on until 1 s, and another attempt starts at `time`."""
+    _strike(history, "freeze", 2)
+    history.roots[0].events.insert(4, _started(3, 1, 2, "work[0]/sh") | {"time": 0.55})
+    history.traces.append(Trace(201, time, "build", OTHER, "start", 103))
+
+
+def _spread(history: History, size: int, start: float) -> None:
+    """Two items of a pool run for a second each, on two engines."""
+    history.rules.pool = size
+    for name, engine, began in (("work[0]", 101, 2.0), ("work[1]", 102, start)):
+        history.traces += [Trace(0, began + at, name, OTHER, what, engine) for at, what in enumerate(("start", "end"))]
+
+
+def _lose_settled(history: History, time: float) -> None:
+    """An item succeeded at 1 s, an engine was killed at `time`, and the item started again."""
+    history.rules.settled = ["work[0]"]
+    fields = {"attempt": 1, "engine": 2, "outcome": "succeeded", "exit_code": 0, "seconds": 1}
+    history.roots[0].events.insert(4, _event("command_finished", 1, **fields) | {"name": "work[0]/sh"})
+    history.faults.append(Fault("kill", time, 0, time, [7]))
+    _note(history, "work[0]", "start", 6)
+
+
+def _retry(history: History, *pauses: float) -> None:
+    history.rules.failures["flaky"], time = len(pauses), 0.2
+    _note(history, "flaky", "start", time)
+    for pause in pauses:
+        _note(history, "flaky", "failed", time)
+        time += pause
+        _note(history, "flaky", "start", time)
+
+
+def _restore(history: History, stamp: str) -> None:
+    history.traits.append("folders")
+    history.earlier_traces = [Trace(0, -1, name, OTHER, "end") for name in ("build", "test")]
+    for name in ("build", "test"):
+        _note(history, name, f"folder:{stamp}")
+
+
+def _miss_cache(history: History) -> None:
+    history.traits.append("cached")
+    history.repeat = Repeat(0, ["build"], True)
+
+
+def _serve_later(history: History, what: str) -> None:
+    history.later_traces.append(Trace(0, 10, "work[0]", SAVED, what, ENGINE_PID))
+
+
+def _fail_input(history: History, outcome: str) -> None:
+    """The log lacks the last line of a cancelled command, whose input's command had ended with `outcome`."""
+    _cancel_late(history)
+    (history.remains[0].log or []).pop()
+    history.rules.needless_after["build"] = ("made/sh", "failed")
+    fields = {"attempt": 1, "engine": 2, "outcome": outcome, "exit_code": 0, "seconds": 1}
+    history.roots[0].events.insert(4, _event("command_finished", 7.8, **fields) | {"name": "made/sh"})
+
+
 # Histories that come close to breaking a claim, and don't.
 _NEAR_MISSES: list[Edits] = [
     [],
@@ -232,8 +289,16 @@ _NEAR_MISSES: list[Edits] = [
     [_overlap, lambda h: vars(h.rules).update(width=2, slots=2)],
     [lambda h: _note(h, "finally", "start", 1.1)],
     [lambda h: h.rules.after.update({MASKED: [ARTIFACT]})],
-    [lambda h: setattr(h, "repeat", Repeat(0, ["build"], True)), lambda h: _strike(h, "damaged_cache")],
+    [_miss_cache, lambda h: _strike(h, "damaged_cache")],
+    [lambda h: _note(h, "work[0]", "born:7"), lambda h: _serve_later(h, "born:8")],
     [_report],
+    [lambda h: _replace_silent(h, 1.1)],
+    [lambda h: _spread(h, 2, 2.5)],
+    [lambda h: _spread(h, 1, 3.5), lambda h: _strike(h, "kill", 7)],
+    [lambda h: _lose_settled(h, 2)],
+    [lambda h: _retry(h, 0.6, 1.1)],
+    [lambda h: _restore(h, OTHER)],
+    [lambda h: _fail_input(h, "failed")],
     [_take_over],
     [_take_over, lambda h: _restart(h, "build", 15.5)],
     [_take_over, lambda h: setattr(h.holders[0], "closed", 13)],
@@ -347,8 +412,28 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("endings_are_reported", [lambda h: _report(h, "stopped")]),
     ("endings_are_reported", [_report, lambda h: (h.remains[0].log or []).pop()]),
     ("finally_waits", [lambda h: _note(h, "finally", "start", 0.5)]),
-    ("cache_is_kept", [lambda h: setattr(h, "repeat", Repeat(0, ["build"], True))]),
+    ("cache_is_kept", [_miss_cache]),
+    ("engines_are_fresh", [lambda h: _note(h, "work[0]", "born:7"), lambda h: _serve_later(h, "born:7")]),
     ("cache_is_kept", [lambda h: setattr(h, "repeat", Repeat(0, [], False)), lambda h: _strike(h, "damaged_cache")]),
+    ("last_lines_are_logged", [lambda h: _fail_input(h, "succeeded")]),
+    ("last_lines_are_logged", [lambda h: _fail_input(h, "failed"), lambda h: (h.remains[0].log or []).pop(0)]),
+    ("retries_pause", [lambda h: _retry(h, 0.3)]),
+    ("retries_pause", [lambda h: _retry(h, 0.6, 0.6)]),
+    ("settled_work_stays_done", [lambda h: _lose_settled(h, 4)]),
+    ("unchanged_work_is_reused", [lambda h: h.rules.reused.append("build")]),
+    (
+        "unchanged_work_is_reused",
+        [lambda h: h.traits.append("reuses"), lambda h: setattr(h, "repeat", Repeat(0, ["build"], True))],
+    ),
+    ("folders_come_from_successes", [lambda h: _restore(h, f"{SAVED}+{OTHER}")]),
+    ("folders_come_from_successes", [lambda h: _restore(h, OTHER), lambda h: h.earlier_traces.pop()]),
+    ("folders_come_from_successes", [lambda h: h.traits.append("folders")]),
+    ("replacements_wait", [lambda h: _replace_silent(h, 0.6)]),
+    ("pools_keep_their_size", [lambda h: _spread(h, 1, 2.5), lambda h: _strike(h, "kill", 7)]),
+    ("pools_keep_their_size", [lambda h: _spread(h, 1, 3.5)]),
+    ("workers_start_once", [lambda h: _note(h, "worker.1", "start"), lambda h: _note(h, "worker.2", "start")]),
+    ("shared_files_come_once", [lambda h: _note(h, "work[0]", "copy:1"), lambda h: _note(h, "work[1]", "copy:2")]),
+    ("services_come_first", [lambda h: _note(h, "work[0]", "unserved")]),
     ("one_run_for_a_key", [lambda h: _serve(h, ids=["a", "b"])]),
     ("accepted_runs_stay", [lambda h: _serve(h, "queued", "missing")]),
     ("endings_stand", [lambda h: _serve(h, "cancelled", "running")]),

@@ -24,6 +24,7 @@ EXIT_SLACK_SECONDS = 3
 STARVED_DEADLINE_SECONDS = 0.6
 # Once this exists, the step that fails in onward.flow passes.
 MENDED = Path("mended")
+EARLIER_STATE = "earlier.state"
 
 
 class Session:
@@ -48,8 +49,8 @@ class Session:
         program = self.plan.workload.lay_out(f"here={shlex.quote(os.getcwd())}; . {shlex.quote(str(KIT))}")
         self.history.command = ["run", *program, f"--state={self.history.state}", *self.plan.options]
         self._program = program
-        if self.plan.workload.earlier and self._run_aside("earlier", self.plan.workload.earlier):
-            raise RuntimeError("the run that fills the cache failed")
+        if self.plan.workload.earlier:
+            self._run_earlier()
         self._launch([*self.history.command, f"--events={EVENTS}"], self.plan.starts_starved)
         self._watchers.every(0.003, self.observer.read_events)
         if self.history.rules.after:
@@ -125,7 +126,7 @@ class Session:
 
     def record_remains(self, log_before: str = "") -> None:
         until = time.monotonic() + self.plan.settings.lease + EXIT_SLACK_SECONDS
-        while (live := self.observer.sample_processes()) and time.monotonic() < until:
+        while (live := self._leftovers()) and time.monotonic() < until:
             time.sleep(0.02)
         scratch = [str(path) for path in Path(STATE, "scratch").rglob("*") if path.is_file()]
         log = self.observer.client("logs", self.history.state)[1].splitlines()
@@ -139,31 +140,54 @@ class Session:
                 processes.send(process.pid, signal.SIGKILL)
             time.sleep(0.005)
 
+    def repeat(self) -> None:
+        """Follows a success with a run that may build on it."""
+        if {"cached", "reuses", "warm"} & {*self.history.traits} and self.history.succeeded:
+            self._watchers.stop()
+            self.history.repeat = self._repeat()
+
     def conclude(self) -> History:
         self._watchers.stop()
-        self.history.traces = read_traces(Path("trace"))
+        traces = read_traces(Path("trace"))
+        self.history.traces = traces[len(self.history.earlier_traces) : len(traces) - len(self.history.later_traces)]
         self.observer.conclude(self.plan.workload.oracle, [root.stdout for root in self.history.roots])
-        if "cached" in self.history.traits and self.history.succeeded:
-            self.history.repeat = self._repeat()
         return self.history
 
+    def _leftovers(self) -> list[processes.Live]:
+        return self.observer.sample_processes()
+
+    def _supply(self, refuse: float) -> list[str]:
+        """The options that say where a root gets its engines."""
+        return [f"--refuse={refuse}"]
+
+    def _run_earlier(self) -> None:
+        reuses = "reuses" in self.history.traits
+        exit_code = self._run_aside("earlier", [*self.plan.workload.earlier, f"--state={EARLIER_STATE}"])
+        # A run that is to be reused fails.
+        if exit_code != int(reuses):
+            raise RuntimeError(f"the earlier run exited with {exit_code}")
+        self.history.earlier_traces = read_traces(Path("trace"))
+        self.history.command += [f"--reuse={EARLIER_STATE}"] * reuses
+
     def _repeat(self) -> Repeat:
-        exit_code = self._run_aside("repeat", [])
+        known = len(read_traces(Path("trace")))
+        exit_code = self._run_aside("repeat", [f"--reuse={self.history.state}"] * ("reuses" in self.history.traits))
         traces = read_traces(Path("trace"))
         found = {path.replace("repeat", "out", 1): Path(path).read_bytes() for path in output_files("repeat")}
         expected = self.plan.workload.oracle(list(found.values()))
         ended = {(trace.name, trace.stamp) for trace in traces if trace.what == "end"}
-        started = [trace.name for trace in traces[len(self.history.traces) :] if trace.what == "start"]
+        self.history.later_traces = traces[known:]
+        started = [trace.name for trace in traces[known:] if trace.what == "start"]
         return Repeat(exit_code, started, found == expected.files and ended.issuperset(expected.stamps.items()))
 
     def _run_aside(self, out: str, parameters: list[str]) -> int | None:
         """Runs the program without faults, with other outputs and the same cache."""
         program = [f"out={out}" if word == "out=out" else word for word in self._program]
-        return self.observer.client("run", *program, *parameters, f"--events={out}.events")[0]
+        return self.observer.client("run", *program, *parameters, *self._supply(0), f"--events={out}.events")[0]
 
     def _launch(self, arguments: list[str], starved: bool) -> None:
         deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX
-        supply = [f"--refuse={1 if starved else self.plan.refuse}", f"--deadline={deadline * 1000:.0f}ms"]
+        supply = [*self._supply(1 if starved else self.plan.refuse), f"--deadline={deadline * 1000:.0f}ms"]
         index = len(self.history.roots)
         root = Root(0, time.time(), deadline if starved else None)
         root.has_failing_step = "keep_going" in self.history.traits and not MENDED.exists()

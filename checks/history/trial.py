@@ -15,6 +15,7 @@ from faults import Injector
 from network import Network
 from plan import make_plan
 from session import Session
+from warm import WarmSession
 
 
 def main() -> None:
@@ -40,10 +41,14 @@ def main() -> None:
     if arguments.released:
         session = upgrade.UpgradeSession(arguments.released, binary, seed, only, arguments.store_port)
     else:
-        session = Session(binary, make_plan(seed, only, arguments.faults, arguments.network))
+        plan = make_plan(seed, only, arguments.faults, arguments.network)
+        session = (WarmSession if "warm" in plan.workload.traits else Session)(binary, plan)
+    if network and session.plan.workload.link_mbit:
+        network.cap(session.plan.workload.link_mbit)
     try:
         session.start()
         Injector(session, Random(arguments.seed), network).run()
+        session.repeat()
     finally:
         session.kill_everything()
     history = session.conclude()

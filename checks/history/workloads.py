@@ -38,6 +38,10 @@ class Workload:
     rules: Rules = field(default_factory=Rules)
     # The parameters of a run without faults that comes first, to fill the cache.
     earlier: list[str] = field(default_factory=list)
+    # Set if the spool must always be the small one.
+    needs_small_spool: bool = False
+    # The speed of the loopback link, where a run has its own.
+    link_mbit: int | None = None
 
     @property
     def secret(self) -> bytes:
@@ -79,7 +83,7 @@ def with_stamps(names: Iterable[str], files: Callable[[dict[str, str]], dict[str
     return oracle
 
 
-def _noise(random: Random, least: int, most: int) -> bytes:
+def noise(random: Random, least: int, most: int) -> bytes:
     # The period is odd, so that no chunk of a round size looks like another.
     period = random.randbytes(MIB + 7)
     size = random.randrange(least, most)
@@ -106,12 +110,12 @@ def with_kit(name: str, sinks: dict[str, str], oracle: Oracle, seconds: float, e
 
 
 def relay(random: Random) -> Workload:
-    source = _noise(random, 24 * MIB, 72 * MIB)
+    source = noise(random, 24 * MIB, 72 * MIB)
     return _file_to_file("relay", source, xor(source, 15), 4)
 
 
 def nested(random: Random) -> Workload:
-    source = _noise(random, 24 * MIB, 48 * MIB)
+    source = noise(random, 24 * MIB, 48 * MIB)
     depth, mask = random.choice([(4, 4), (6, 7), (8, 8)])
     workload = _file_to_file("nested", source, xor(source, mask), depth)
     workload.arguments.append(f"depth={depth}")
@@ -119,21 +123,21 @@ def nested(random: Random) -> Workload:
 
 
 def diamond(random: Random) -> Workload:
-    source = _noise(random, 16 * MIB, 40 * MIB)
+    source = noise(random, 16 * MIB, 40 * MIB)
     workload = _file_to_file("diamond", source, sha256([source]) + b"\n" + source, 3)
     workload.small_spool = 64 * MIB
     return workload
 
 
 def paced(random: Random) -> Workload:
-    source = _noise(random, 6 * MIB, 9 * MIB)
+    source = noise(random, 6 * MIB, 9 * MIB)
     workload = _file_to_file("paced", source, xor(source, 3), 3)
     workload.program, workload.seconds = FLOWS / "paced.flow", 0.7
     return workload
 
 
 def live_cut(random: Random) -> Workload:
-    source = _noise(random, 64 * MIB, 96 * MIB)
+    source = noise(random, 64 * MIB, 96 * MIB)
     return _file_to_file("live_cut", source, sha256([xor(source, 15)]) + b"\n", 2)
 
 
@@ -144,7 +148,7 @@ def records(random: Random) -> Workload:
 
 
 def tree(random: Random) -> Workload:
-    inputs = {f"in/{n}.bin": _noise(random, MIB, 14 * MIB) for n in range(4)}
+    inputs = {f"in/{n}.bin": noise(random, MIB, 14 * MIB) for n in range(4)}
     files = {path.replace("in/", "out/"): xor(data, 15) for path, data in inputs.items()}
     sinks = dict.fromkeys(files, "write")
     return Workload(PROGRAMS / "tree.flow", sinks, _fixed(files), 0.25, 16, ["source=in", "out=out"], inputs)
@@ -174,7 +178,7 @@ def unrepeatable(_: Random) -> Workload:
 
 
 def streamed(random: Random) -> Workload:
-    data = _noise(random, MIB, 3 * MIB)
+    data = noise(random, MIB, 3 * MIB)
     deep = xor(data, 7)
     files = {"out/grown": xor(data, 1), STDOUT: deep, "out/whole": deep, "out/sum": sha256([deep]) + b"\n"}
     sinks = {"out/grown": "append", STDOUT: STDOUT, "out/whole": "write", "out/sum": "write"}
@@ -182,13 +186,13 @@ def streamed(random: Random) -> Workload:
 
 
 def piped(random: Random) -> Workload:
-    data = _noise(random, MIB, 3 * MIB)
+    data = noise(random, MIB, 3 * MIB)
     files = {"out/early": xor(data, 1), "out/late": xor(data, 3)}
     return Workload(FLOWS / "piped.flow", dict.fromkeys(files, "append"), _fixed(files), 0.8, 3, stdin=data)
 
 
 def pieces(random: Random) -> Workload:
-    data = _noise(random, MIB, 2 * MIB)
+    data = noise(random, MIB, 2 * MIB)
     masked, size = xor(data, 9), 100_000
     files = {f"out/pieces/{at // size:08}": masked[at : at + size] for at in range(0, len(data), size)}
     sinks = {"out/pieces": "write_files", "out/joined": "append"}
@@ -207,7 +211,7 @@ def tally(random: Random) -> Workload:
 
 
 def flood(random: Random) -> Workload:
-    source = _noise(random, 8 * MIB, 9 * MIB)
+    source = noise(random, 8 * MIB, 9 * MIB)
     oracle = _fixed({"out/sum": sha256(xor(source, n ^ 32) for n in range(24))})
     arguments = ["source=source", "out=out"]
     return Workload(FLOWS / "flood.flow", {"out/sum": "write"}, oracle, 0.9, 4, arguments, {"source": source})
@@ -323,7 +327,7 @@ def onward(_: Random) -> Workload:
 
 
 def archives(random: Random) -> Workload:
-    tree = {f"{n % 3}/{n}.bin": _noise(random, 1, 3 * MIB // 2) for n in range(12)}
+    tree = {f"{n % 3}/{n}.bin": noise(random, 1, 3 * MIB // 2) for n in range(12)}
     log = _unlines(_lines(random, 20_000)) * 12
     members = [(f"{path}.gz", tree[path]) for path in sorted(tree)]
 
@@ -360,7 +364,7 @@ def library(_: Random) -> Workload:
 
 
 def long(random: Random) -> Workload:
-    source = _noise(random, 8 * MIB, 9 * MIB)
+    source = noise(random, 8 * MIB, 9 * MIB)
     oracle = _fixed({"out/sum": sha256(xor(source, n ^ 192) for n in range(72))})
     arguments = ["source=source", "out=out"]
     workload = Workload(FLOWS / "long.flow", {"out/sum": "write"}, oracle, 1.2, 3, arguments, {"source": source})
@@ -369,7 +373,7 @@ def long(random: Random) -> Workload:
 
 
 def generated(random: Random) -> Workload:
-    data, from_stdin = _noise(random, MIB // 2, 2 * MIB), random.random() < 0.7
+    data, from_stdin = noise(random, MIB // 2, 2 * MIB), random.random() < 0.7
     graph = Graph(random, data, from_stdin)
     workload = with_kit("generated", graph.sinks, with_stamps(graph.commands, graph.files), 0.8, 64)
     workload.program = Path("generated.flow")

@@ -19,7 +19,9 @@ def retried(_: Random) -> Workload:
 
     sinks = {"out/artifact": "append", "out/tested": "write", "out/verdict": "write"}
     workload = holding("retried", sinks, with_stamps(["build", "check", "hopeless"], files), 1.0, 3)
-    workload.rules = Rules(failures={"build": 2, "hopeless": 3, "check": 0})
+    workload.rules = Rules(
+        failures={"build": 2, "hopeless": 3, "check": 0}, needless_after={"check": ("build/sh", "failed")}
+    )
     return workload
 
 
@@ -35,7 +37,9 @@ def tried(_: Random) -> Workload:
 
         return {"out/report": b"".join(map(item, names))}
 
-    return holding("tried", {"out/report": "append"}, with_stamps(names, files), 1.0, 3)
+    workload = holding("tried", {"out/report": "append"}, with_stamps(names, files), 1.0, 3)
+    workload.rules.needless_after = {f"reader[{n}]": (f"work[{n}]/attempt/made/sh", "failed") for n in range(4)}
+    return workload
 
 
 def early(_: Random) -> Workload:
@@ -50,6 +54,7 @@ def early(_: Random) -> Workload:
     sinks = dict.fromkeys(["out/head", "out/few", "out/found", "out/endless"], "write")
     workload = holding("early", sinks, with_stamps(["build", "work[0]", "search[2]"], files), 0.9, 5)
     workload.rules = Rules(unread=["build", *(f"work[{n}]" for n in range(4))], width=2)
+    workload.rules.needless_after = {f"search[{n}]": ("search[2]/sh", "succeeded") for n in range(3, 12)}
     return workload
 
 

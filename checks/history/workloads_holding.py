@@ -106,7 +106,7 @@ def queued(random: Random) -> Workload:
     workload = holding("queued_once" if once else "queued", sinks, with_stamps(names, files), 1.0, 1)
     slots = random.choice([1, 1, 2])
     workload.arguments.append(f"slots={slots}")
-    workload.rules = Rules(width=3, slots=slots, once={f"{name}/sh": name for name in names if once})
+    workload.rules = Rules(width=3, slots=slots, pool=2, once={f"{name}/sh": name for name in names if once})
     workload.traits = ["once"] if once else ["isolated_items"]
     return workload
 

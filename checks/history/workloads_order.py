@@ -1,6 +1,7 @@
 """Programs about when outputs appear: sinks whose results are used, settled commands, `live` and `emit`."""
 
 import re
+from collections.abc import Callable
 from random import Random
 
 from oracle import UNSEEN_STAMP, emitted, numbered, stamp_of, taken_in, xor
@@ -47,13 +48,16 @@ def stepwise(_: Random) -> Workload:
     return workload
 
 
+def live_feed(outputs: list[bytes], attempt: Callable[[str], bytes]) -> bytes:
+    """After `--again`, a whole attempt at `camera` follows what was saved of the lost one."""
+    feed = max((data for data in outputs if data.startswith(b"c")), key=len, default=b"")
+    stamps = [stamp.decode() for stamp in re.findall(rb"camera ([0-9a-f]{16}) ", feed)] or [UNSEEN_STAMP]
+    return attempt(stamps[0])[: max(feed.find(f"camera {stamps[-1]}".encode()), 0)] + attempt(stamps[-1])
+
+
 def camera(_: Random) -> Workload:
     def oracle(outputs: list[bytes]) -> Expected:
-        # After `--again`, a whole attempt follows what was saved of the lost one.
-        feed = max((data for data in outputs if data.startswith(b"c")), key=len, default=b"")
-        stamps = [stamp.decode() for stamp in re.findall(rb"camera ([0-9a-f]{16}) ", feed)] or [UNSEEN_STAMP]
-        saved = emitted("camera", stamps[0], 16, 4000)[: max(feed.find(f"camera {stamps[-1]}".encode()), 0)]
-        whole = saved + emitted("camera", stamps[-1], 16, 4000)
+        whole = live_feed(outputs, lambda stamp: emitted("camera", stamp, 16, 4000))
         return Expected({"out/feed": whole, "out/masked": xor(whole, 1)})
 
     workload = holding("camera", {"out/feed": "append", "out/masked": "append"}, oracle, 1.4, 3)

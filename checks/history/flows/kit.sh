@@ -1,5 +1,4 @@
 # Sourced by every command of these programs. Each attempt draws a stamp, and records what it does in `$here/trace`.
-stamp=$(od -An -N8 -tx8 /dev/urandom | tr -d ' ')
 # A command's parent is the guard, whose parent is the engine.
 read -r _ _ _ engine _ < /proc/$PPID/stat || engine=-
 
@@ -39,5 +38,12 @@ rely_on() {
     done
 }
 
-trap 'note stopped; exit 143' TERM
-note start
+# Starts an attempt called $1. A worker does so for each item.
+begin() {
+    NAME=$1
+    stamp=$(od -An -N8 -tx8 /dev/urandom | tr -d ' ')
+    trap 'note stopped; exit 143' TERM
+    note start
+}
+
+begin "$NAME"

@@ -1,0 +1,80 @@
+"""Programs about what is kept and what is dropped: settled items, old input, `--reuse` and `cache_folders`."""
+
+from random import Random
+
+from oracle import emitted, numbered, sha256, taken_in
+from record import Expected, Rules
+from workloads import MIB, Workload, noise, with_kit, with_stamps
+from workloads_holding import holding
+from workloads_order import live_feed
+from workloads_sharing import items_named
+
+
+def packed(random: Random) -> Workload:
+    names, lines = items_named(6), random.choice([10, 40_000])
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        whole = b"".join(numbered(name, stamps[name], lines) for name in names)
+        return {"out/package": taken_in(whole) + whole}
+
+    workload = holding("packed", {"out/package": "write"}, with_stamps(names, files), 5.0, 4)
+    pooled, slow = random.choice(["true", "false"]), random.choice([-1, 0, 5])
+    workload.arguments += [f"pooled={pooled}", f"slow={slow}", f"lines={lines}"]
+    workload.rules = Rules(width=3, slots=1, settled=names)
+    return workload
+
+
+def _outgrowing(workload: Workload) -> Workload:
+    """Its input is over twice the quarter of the spool that is kept."""
+    workload.small_spool, workload.needs_small_spool = 128 * MIB, True
+    return workload
+
+
+def trimmed(random: Random) -> Workload:
+    data, size = noise(random, 80 * MIB, 96 * MIB), 4 * MIB
+    sums = b"".join(sha256([data[at : at + size]]) + b"  -\n" for at in range(0, len(data), size))
+    workload = with_kit("trimmed", {"out/sums": "append"}, lambda _: Expected({"out/sums": sums}), 1.2, 1)
+    workload.stdin = data
+    return _outgrowing(workload)
+
+
+def logged(_: Random) -> Workload:
+    def attempt(stamp: str) -> bytes:
+        return "".join(f"camera {stamp} {n + 1}000\n" for n in range(2400)).encode()
+
+    sinks = {"out/feed": "append"}
+    workload = with_kit("logged", sinks, lambda outputs: Expected({"out/feed": live_feed(outputs, attempt)}), 1.2, 2)
+    workload.traits, workload.rules = ["once", "live"], Rules(once={"work/sh": "camera"})
+    return _outgrowing(workload)
+
+
+def mended(_: Random) -> Workload:
+    names = items_named(6)
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        seen = taken_in(numbered("build", stamps["build"], 100))
+        whole = b"".join(seen + emitted(name, stamps[name], 4, 1) for name in names)
+        return {"out/report": taken_in(whole) + whole}
+
+    workload = with_kit("mended", {"out/report": "write"}, with_stamps(["build", *names], files), 0.8, 3)
+    workload.traits, workload.earlier = ["reuses"], ["edition=1"]
+    workload.rules = Rules(reused=["build", *names[::2]])
+    return workload
+
+
+def incremental(_: Random) -> Workload:
+    names = items_named(3)
+
+    def files(stamps: dict[str, str]) -> dict[str, bytes]:
+        return {"out/report": b"".join(emitted(name, stamps[name], 1, 4) + b"2\n" for name in names)}
+
+    workload = with_kit("incremental", {"out/report": "append"}, with_stamps(names, files), 0.7, 1)
+    # Otherwise the machine's copies of the folders would outlast the check.
+    workload.arguments.append("--scratch={here}/scratch")
+    workload.traits, workload.earlier = ["folders"], ["edition=1"]
+    return workload
+
+
+# The slow and the heavy ones come up less often.
+_WEIGHTS = {mended: 12.0, incremental: 12.0, packed: 6.0, trimmed: 6.0, logged: 6.0}
+WORKLOADS = {make.__name__: (make, weight) for make, weight in _WEIGHTS.items()}
