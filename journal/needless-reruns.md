@@ -31,8 +31,38 @@ passed without the fix four times: it needs relayed data, and so little of it th
 - **Never dropping a stopped command's output while a retry is possible.** Only some streams are known to end. So if readers
   stop on the strength of output that is then taken back, and truly need more the next time, its command still runs again.
 - **Retaining all costly streams in a frame that starts from checkpoints.** It would spool a whole live stream after each
-  `resume`. So a command that was under way at a `resume` can still start twice, as it did in 17 of 30,000 seeds: it starts
-  before every reader has said how far back it needs.
+  `resume`.
+- **Dropping every provisional checkpoint at a `resume`.** It would lose finished items that wait behind a slow one.
+- **Evicting the latest step first in a jam.** It moved seed 615733's timing, but the loop was still there on one engine.
+
+## After a resume
+
+With the check of second starts turned on for resumed roots, and only crashes and cancels as faults, programs of size 12 failed
+it in 17 of 12,000 seeds once the first two rules below were in, and in 12 of 24,000 with all five.
+
+| Cause | Rule |
+|---|---|
+| A reader at a dead attempt's position pinned nothing before it, and was then sent back | A nondeterministic stream keeps its data while a reader is unchecked |
+| A reader's old position happened to agree with the new attempt, so the start was dropped | A reader that got there without this attempt goes back anyway |
+| The same, where only a later part of the stream is new | The first rule holds for the whole stream |
+| A producer went on from the middle while a step with no checkpoint waited for a value | Such a step counts as asking for the start |
+| A command ran again for one output, and later for another | It keeps all its outputs |
+
+The rest weren't traced but for one, whose late reader was beyond a hand-off. So random seeds don't have that check, and
+`stories/resuming.rs` does.
+
+## Loops and divergences
+
+| Case | Cause | Fix |
+|---|---|---|
+| Two hand-offs took each other's place for ever | With one engine and a full disk, the reader needed its input again, gave way to the producer, and lost its progress | A reader that must give way for data that the spool had failed to keep for it ends the run as `over_limit` |
+| Two steps waited for memory for ever | An item of a later `each` counted as older by its number. And a turn was spent on reading a page | Age goes by the path too, and a turn lasts until it is used |
+| Bytes were staged again with no fault | An outer cut still had a sink that an inner commit had overtaken, and the root refused it | A commit takes what it overtakes out of the cuts around it |
+| `diverged` after a `resume` | A finished hand-off ran again for one settled output, with no checkpoints of its other steps | Such a guest flushes before it ends |
+| `diverged` after a `resume` on one engine | Output taken in for an absent reader was sought from 0 | The producer answers such a guess with where it is committed |
+| A retry cost an earlier item, or an item's other commands | An `each` goes back to a file's start, and an item reread its file | The plan keeps both |
+| Losing a long item restarted `main` | Thinning dropped the checkpoint at its start | The newest aligned one stays. Items inside the item still push it out |
+| A page was written for ever on a full disk | A page of references has no bytes, so it fitted a quota of 0 | It counts as one byte |
 
 ## Missing events
 
@@ -45,8 +75,8 @@ Sending that word up the tree keeps the order with no new state.
 - **An engine passed its buffer by a few percent.** Small pieces were joined to a cell that readers had begun, so each
   connection kept up to 1 KiB that they had passed. Such a cell is now closed.
 - **Recursions that never ended** were the generator's: its estimate let small streams multiply. Given more steps, two
-  finished rightly, one after 127,182 commands. The third was stopped after six minutes.
+  finished rightly, one after 127,182 commands. The generator now bounds them, and the third seed passes at once.
 - **An item gives way in its pool with no fault.** Its engine counts as standing still while it waits for another to start.
-  That is still so: the pool can't tell a slow start from a shortage that only giving way would end.
+  The pool can't tell a slow start from a shortage, but the root can, and now tells it at each beat.
 - **A retry restarts a step whose readers had stopped.** The step seeks its other input for a moment, and the command behind
   that is run again. That is still so. It showed in none of 40,000 seeds of size 9, and in seed 13774 of size 40.

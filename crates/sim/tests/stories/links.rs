@@ -56,3 +56,16 @@ fn a_fault_at_any_moment_leaves_every_shard_with_all_the_small_files() {
         }
     });
 }
+
+#[test]
+fn an_each_finds_the_end_of_a_batch_among_files_that_travel_together() {
+    story(
+        r#"
+        let parts = random_bytes(300) on engine() | chunks(40)
+        parts | batches(3) on engine() | flatten() | each(part => part.data) | write("data")
+        let pairs = outer_join_by(parts | skip(1), parts | take(2), it => it.path, it => it.path) on engine()
+        pairs | each(pair => pair.left) | each(part => part.data) | write("joined")
+        "#,
+    )
+    .weathers(&[], 60);
+}
