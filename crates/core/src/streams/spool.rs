@@ -181,11 +181,11 @@ impl Streams {
         let limits = &self.limits;
         let candidates = self.streams.iter().filter(|(_, stream)| {
             let waits_long =
-                self.retained_from(stream).is_some() || stream.eager || stream.stall.draining || stream.head.ended();
+                || self.retained_from(stream).is_some() || stream.eager || stream.stall.draining || stream.head.ended();
             let is_pinned = stream.is_block() && stream.is_small(0);
             !is_pinned
                 && stream.buffer.loose_bytes > if stream.stall.draining { 0 } else { limits.whole_bytes_max }
-                && (pressed || waits_long || stream.usage.unread > stream.window)
+                && (pressed || waits_long() || stream.usage.unread > stream.window)
         });
         let Some((id, _)) = candidates.max_by_key(|(_, stream)| stream.buffer.loose_bytes) else { return false };
         // With many readers, each can only use a window's worth of a page before another needs the memory. But the
