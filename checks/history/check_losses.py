@@ -1,5 +1,6 @@
 """Checks that no engine is lost and no command restarts without a cause that the docs name."""
 
+import math
 import re
 from collections.abc import Iterator
 
@@ -36,9 +37,20 @@ def no_false_death(history: History) -> Iterator[str]:
     if "duplicated" in history.traits and (moves := history.events("subgraph_moved")):
         # The command that had read a straggler's output starts again too.
         may_restart |= {"sum", *(_command_of(move["subgraph"]) for move in moves)}
+    if "duplicated" in history.traits:
+        may_restart |= set(map(_command_of, _raced_once(history)))
     if not kinds & MOVES and "flaky" not in history.traits:
         for name in sorted(set(restarted(history)) - may_restart):
             yield f"{name} restarted under only {sorted(kinds)}"
+
+
+def _raced_once(history: History) -> Iterator[str]:
+    """The commands with just two attempts, of which the second began while the first ran."""
+    starts, finishes = history.events("command_started"), history.events("command_finished")
+    for name in {start["name"] for start in starts}:
+        began, ended = ([event["time"] for event in events if event["name"] == name] for events in (starts, finishes))
+        if len(began) == 2 and began[1] <= min(ended, default=math.inf) + _EVENT_SLACK_SECONDS:
+            yield name
 
 
 def _command_of(subgraph: str) -> str:

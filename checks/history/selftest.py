@@ -262,6 +262,16 @@ def _restore(history: History, stamp: str) -> None:
         _note(history, name, f"folder:{stamp}")
 
 
+def _race(history: History, *starts: float) -> None:
+    """The first attempt at an item ends at 1 s, and others start at these times."""
+    history.traits.append("duplicated")
+    fields = {"name": "work[0]/sh", "attempt": 1, "engine": 2, "outcome": "succeeded", "exit_code": 0, "seconds": 1}
+    history.roots[0].events.insert(4, _event("command_finished", 1) | fields)
+    for time in reversed((0.2, *starts)):
+        history.roots[0].events.insert(4, _event("command_started", time) | fields)
+        _note(history, "work[0]", "start", time)
+
+
 def _miss_cache(history: History) -> None:
     history.traits.append("cached")
     history.repeat = Repeat(0, ["build"], True)
@@ -292,6 +302,7 @@ _NEAR_MISSES: list[Edits] = [
     [_miss_cache, lambda h: _strike(h, "damaged_cache")],
     [lambda h: _note(h, "work[0]", "born:7"), lambda h: _serve_later(h, "born:8")],
     [_report],
+    [lambda h: _race(h, 0.8)],
     [lambda h: _replace_silent(h, 1.1)],
     [lambda h: _spread(h, 2, 2.5)],
     [lambda h: _spread(h, 1, 3.5), lambda h: _strike(h, "kill", 7)],
@@ -356,6 +367,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("no_false_death", [lambda h: _give_back(h, victim="work[0]/other")]),
     ("no_false_death", [lambda h: _give_back(h, time=1)]),
     ("no_false_death", [_give_back, lambda h: _restart(h, "work[0]")]),
+    ("no_false_death", [lambda h: _race(h, 1.5)]),
+    ("no_false_death", [lambda h: _race(h, 0.6, 0.8)]),
     ("once_runs_once", [lambda h: _restart(h, "deploy")]),
     ("once_runs_once", [lambda h: _restart(h, "smoke")]),
     ("once_runs_once", [lambda h: _start_early(h, 0.01, "")]),

@@ -37,7 +37,7 @@ class WarmSession(Session):
         return [f"--orchestrator={self._url}"]
 
     def _start_orchestrator(self) -> None:
-        options = ["--backend=local", "--listen=127.0.0.1:0", "--delay=0.15..0.3", "--warm=1", "--scratch=engines"]
+        options = ["--backend=local", "--listen=127.0.0.1:0", "--delay=0.12..0.2", "--warm=1", "--scratch=engines"]
         with _LOG.open("wb") as log:
             command = [self.observer.binary, "orchestrator", *options, f"--refuse={self.plan.refuse}"]
             self._orchestrator = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)

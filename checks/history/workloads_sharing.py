@@ -144,7 +144,8 @@ def warmed(_: Random) -> Workload:
         names, lambda stamps: {"out/report": b"".join(emitted(name, stamps[name], 4, 1) for name in names)}
     )
     workload = with_kit("warmed", {"out/report": "append"}, oracle, 0.8, 1)
-    workload.traits, workload.earlier = ["warm"], ["count=12"]
+    # The orchestrator keeps a stock only after some seconds of demand.
+    workload.traits, workload.earlier = ["warm"], ["ticks=28"]
     return workload
 
 
