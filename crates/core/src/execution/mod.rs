@@ -133,6 +133,8 @@ pub(crate) struct Execution {
     /// A reader that only keeps data has none.
     consumers: SecondaryMap<ReaderId, Consumer>,
     hand_offs: SecondaryMap<HandOffId, NodeId>,
+    /// The readers that keep a linked item's result for later items.
+    result_keepers: BTreeSet<ReaderId>,
     /// The hand-offs in named pools that read each stream which may come from such a pool.
     pooled_readers: BTreeMap<StreamId, BTreeSet<HandOffId>>,
     /// The scopes whose second attempts count against the width of an `each`, and that `each`.
@@ -199,6 +201,7 @@ impl Execution {
             producers: SecondaryMap::new(),
             consumers: SecondaryMap::new(),
             hand_offs: SecondaryMap::new(),
+            result_keepers: BTreeSet::new(),
             pooled_readers: BTreeMap::new(),
             duplicates: BTreeMap::new(),
             guests: SecondaryMap::new(),

@@ -18,10 +18,11 @@ impl Execution {
     }
 
     fn starves_another(&self, id: StreamId) -> bool {
+        let is_for_later_item = |slow| self.result_keepers.contains(&slow) || self.gathered_by(slow).is_some();
         match self.producers[id] {
             _ if self.is_in_the_way(id) => true,
             // The later item may be waiting for the place of the one that makes this.
-            _ if self.streams.slow_reader(id).is_some_and(|slow| self.gathered_by(slow).is_some()) => true,
+            _ if self.streams.slow_reader(id).is_some_and(is_for_later_item) => true,
             Producer::Node(node) if !self.streams.is_inbound(id) => {
                 self.nodes[node].outs.iter().any(|&out| self.streams.is_awaited(out))
             }

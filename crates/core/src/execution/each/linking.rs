@@ -98,6 +98,7 @@ impl Execution {
         self.streams.seek(watcher, Pos::START);
         let keeper = self.streams.add_reader(self.streams.stream_of(watcher));
         self.streams.idle(keeper);
+        self.result_keepers.insert(keeper);
         let bytes = 2 * piece.size() as u64 + joins.len() as u64 * OUTPUT_BYTES + after.len() as u64 * NAME_BYTES;
         self.nodes[id].charge.add(bytes);
         let (mut awaited, mut unsettled) = (0, 0);
@@ -150,6 +151,7 @@ impl Execution {
 
     /// Removes the readers that only links have.
     pub(super) fn drop_links(&mut self, links: Links) {
+        links.all.iter().for_each(|link| _ = self.result_keepers.remove(&link.keeper));
         let gatherers = links.gathering.into_values().filter_map(|gathering| gathering.reader);
         gatherers
             .chain(links.all.iter().flat_map(|link| [link.watcher, link.keeper]))
