@@ -46,6 +46,11 @@ impl Quota {
         self.state.lock().bytes_max = bytes;
     }
 
+    /// `bytes`, or less if that would be much of the limit.
+    pub fn small_share(&self, bytes: u64) -> u64 {
+        bytes.min(self.state.lock().bytes_max / 16).max(1 << 20)
+    }
+
     pub fn note_stdin(&self) {
         self.state.lock().has_stdin = true;
     }

@@ -84,7 +84,8 @@ impl Limits {
             window_bytes_min: 4 * KIB,
             chunk_bytes_max: (buffer_bytes / 64).min(MIB),
             page_bytes: (buffer_bytes / 32).min(2 * MIB),
-            checkpoint_every_bytes: 4 * MIB,
+            // A stored source is trimmed no closer than a few checkpoints.
+            checkpoint_every_bytes: (spool / 16).clamp(MIB, 4 * MIB),
             whole_bytes_max: 4 * KIB,
             copy_bytes_a_worked_second: 5_000_000,
             lend_bytes_min: 2 * KIB,

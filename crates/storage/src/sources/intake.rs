@@ -163,9 +163,9 @@ impl Copier {
     }
 
     fn wait_for_readers(&self) -> Result<()> {
+        let ahead_max = self.folder.quota.small_share(READ_AHEAD_BYTES_MAX);
         let mut state = self.intake.state.lock();
-        let is_ahead =
-            |state: &mut State| self.log.len() > state.wanted + READ_AHEAD_BYTES_MAX && state.fault.is_none();
+        let is_ahead = |state: &mut State| self.log.len() > state.wanted + ahead_max && state.fault.is_none();
         self.intake.changed.wait_while(&mut state, is_ahead);
         state.fault.clone().map_or(Ok(()), Err)
     }

@@ -93,7 +93,7 @@ impl Tape {
     }
 
     pub fn append(&self, frame: &[u8]) -> Result<()> {
-        if self.last().1.len() >= LOG_BYTES {
+        if self.last().1.len() >= self.folder.quota.small_share(LOG_BYTES) {
             self.sync()?;
             let (offset, mut state) = (self.len(), self.state.lock());
             if !state.is_closed {
