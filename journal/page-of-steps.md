@@ -18,4 +18,8 @@ a busy machine, the last line of an 81 MB log was on the page after 4 s (one mea
 - **The token** moved from the tab's storage to the site's. Asking other tabs for it would keep it off the disk, but
   fails in the usual case: a link is opened and no other tab is.
 
-**Left.** The log file has no times, so lines have none. The graph's layout is still the page's own.
+- **Times** are records of their own in the log, written when the second changes. A field in each record would have needed a
+  second format, and a resumed run adds to the file that it finds.
+
+**Left.** The log view and the graph's layout are the page's own. The binary is built by Cargo alone, so a library has to be
+copied into the repository, and the smallest for layout, dagre, is 50 KB of minified code in place of 60 lines.

@@ -171,6 +171,9 @@ pub struct RunProgram {
 pub struct LogLine {
     pub name: String,
     pub attempt: u32,
+    /// The Unix time at which the root got it, if that is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<u32>,
     /// Bytes that aren't UTF-8 are replaced.
     pub text: String,
 }

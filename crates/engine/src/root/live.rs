@@ -104,7 +104,7 @@ impl Live {
 
         // A service keeps the echo in a file, so the limit is for that too.
         let (writers, journal, log) = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served)
-            .map(|log_writer| log_writer.hiding(&secrets))
+            .map(|log_writer| log_writer.timed().hiding(&secrets))
             .and_then(|log_writer| Writers::start(root, &driver, &tenure, launch.events, log_writer, launch.echo))
             .map_err(cannot("write in the state folder"))?;
         let asked = driver.clone();

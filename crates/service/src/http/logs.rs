@@ -88,9 +88,9 @@ impl Reading {
             let sent = sender.send_timeout(Ok(std::mem::take(&mut encoder.lines)), STALL_TIME_MAX);
             Handle::current().block_on(sent).map_err(|_| io::Error::other("the client has stopped reading"))
         };
-        reader.read_new(|entry| {
+        reader.read_new_timed(|entry, time| {
             if selection.attempt.is_none_or(|attempt| attempt == entry.attempt) {
-                encoder.add(entry);
+                encoder.add(entry, time);
             }
             if encoder.lines.len() < CHUNK_BYTES_MAX { Ok(()) } else { send(encoder) }
         })?;
@@ -107,7 +107,7 @@ struct Encoder {
 }
 
 impl Encoder {
-    fn add(&mut self, LogEntry { name, attempt, text }: LogEntry<'_>) {
+    fn add(&mut self, LogEntry { name, attempt, text }: LogEntry<'_>, time: Option<u32>) {
         let key = (name.to_owned(), attempt);
         let mut bytes = self.unfinished.remove(&key).unwrap_or_default();
         bytes.extend_from_slice(text);
@@ -115,17 +115,17 @@ impl Encoder {
         if str::from_utf8(tail).is_err_and(|error| error.error_len().is_none()) {
             self.unfinished.insert(key.clone(), bytes.split_off(bytes.len() - tail.len()));
         }
-        self.write(key, &bytes);
+        self.write(key, &bytes, time);
     }
 
-    fn write(&mut self, (name, attempt): (String, u32), bytes: &[u8]) {
-        let line = LogLine { name, attempt, text: String::from_utf8_lossy(bytes).into() };
+    fn write(&mut self, (name, attempt): (String, u32), bytes: &[u8], time: Option<u32>) {
+        let line = LogLine { name, attempt, time, text: String::from_utf8_lossy(bytes).into() };
         serde_json::to_writer(&mut self.lines, &line).expect("a line is plain data");
         self.lines.push(b'\n');
     }
 
     fn finish(mut self) -> Vec<u8> {
-        std::mem::take(&mut self.unfinished).into_iter().for_each(|(key, bytes)| self.write(key, &bytes));
+        std::mem::take(&mut self.unfinished).into_iter().for_each(|(key, bytes)| self.write(key, &bytes, None));
         self.lines
     }
 }
@@ -138,7 +138,7 @@ mod tests {
     fn a_character_that_is_split_between_entries_stays_whole() {
         let mut encoder = Encoder::default();
         for (name, text) in [("a", &b"caf\xc3"[..]), ("b", b"\xff"), ("a", b"\xa9 \xe2\x82")] {
-            encoder.add(LogEntry { name, attempt: 1, text });
+            encoder.add(LogEntry { name, attempt: 1, text }, None);
         }
         let lines = encoder.finish();
         let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<LogLine>().map(Result::unwrap);

@@ -14,7 +14,7 @@
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
  * @typedef {{ program: string, files: Record<string, string>, parameters: string[] | null }} Program
- * @typedef {{ name: string, attempt: number, text: string }} LogLine
+ * @typedef {{ name: string, attempt: number, time?: number, text: string }} LogLine
  * @typedef {{ time: number } & (
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
  *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number }

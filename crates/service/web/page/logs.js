@@ -3,7 +3,7 @@
 /**
  * @import { LogLine, Run } from "./api.js"
  * @import { Attempt } from "./history.js"
- * @typedef {{ number: number, text: string, heading?: boolean }} Line
+ * @typedef {{ number: number, text: string, time?: number, heading?: boolean }} Line
  */
 import { amend, here, linkTo, queryOf } from "./address.js";
 import { readLines } from "./api.js";
@@ -16,6 +16,7 @@ import { createAnsiSequenceParser, createColorPalette } from "./vendor/ansi.js";
 const LETTERS_HELD_MAX = 64 << 20;
 const LINES_SHOWN_MAX = 10_000;
 const REDRAW_MS = 200;
+const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "medium", hourCycle: "h23" });
 const palette = createColorPalette();
 
 export class LogView {
@@ -101,12 +102,12 @@ export class LogView {
   }
 
   /** @param {LogLine} line */
-  #add({ name, attempt, text }) {
+  #add({ name, attempt, time, text }) {
     if (!this.#owns(name)) return;
     const attempts = this.#parts.get(name) ?? new Map();
     const transcript = attempts.get(attempt) ?? new Transcript();
     this.#parts.set(name, attempts.set(attempt, transcript));
-    transcript.add(text);
+    transcript.add(text, time);
     if (transcript.letters > LETTERS_HELD_MAX) transcript.halve();
     this.#drawSoon();
   }
@@ -151,7 +152,7 @@ export class LogView {
     for (const { name, attempt, transcript } of this.#sections()) {
       if (name !== this.name) lines.push({ number: ++number, text: `${name}, attempt ${attempt}`, heading: true });
       number += transcript.dropped;
-      for (const text of transcript.lines) lines.push({ number: ++number, text });
+      transcript.lines.forEach((text, at) => lines.push({ number: ++number, text, time: transcript.times[at] }));
     }
     return lines;
   }
@@ -218,7 +219,7 @@ export class LogView {
  * @param {Line} line @param {ReturnType<typeof createAnsiSequenceParser>} parser
  * @param {import("./address.js").Place} place @param {boolean} isMarked
  */
-function drawLine({ number, text, heading }, parser, place, isMarked) {
+function drawLine({ number, text, time, heading }, parser, place, isMarked) {
   const pieces = parser.parse(coloured(text)).map(({ value, foreground, decorations }) => {
     if (!foreground && decorations.size === 0) return value;
     const piece = html("span", { class: [...decorations].map((name) => `ansi-${name}`).join(" ") }, value);
@@ -232,6 +233,7 @@ function drawLine({ number, text, heading }, parser, place, isMarked) {
     "div",
     { class: look, "data-key": number },
     html("a", { ...link, tabindex: -1 }),
+    html("time", { "data-clock": time ? CLOCK.format(time * 1000) : "" }),
     html("span", {}, ...pieces),
   );
 }

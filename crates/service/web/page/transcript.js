@@ -9,21 +9,25 @@ const COLOURS = /\x1b\[[0-?]*m/g;
 export class Transcript {
   /** The last is still open. */
   #lines = [""];
+  /** When each line began. @type {(number | undefined)[]} */
+  times = [];
   /** How many lines are no longer held. */
   dropped = 0;
   letters = 0;
 
-  /** @param {string} text */
-  add(text) {
+  /** @param {string} text @param {number} [time] */
+  add(text, time) {
     const [first, ...rest] = text.split("\n");
+    if (!this.#lines.at(-1)) this.times[this.#lines.length - 1] = time;
     this.#lines[this.#lines.length - 1] += first;
-    for (const line of rest) this.#lines.push(line);
+    for (const line of rest) this.times[this.#lines.push(line) - 1] = time;
     this.letters += text.length;
   }
 
   /** Forgets the older half of its lines. */
   halve() {
     const gone = this.#lines.splice(0, Math.floor(this.#lines.length / 2));
+    this.times.splice(0, gone.length);
     this.dropped += gone.length;
     this.letters -= gone.reduce((sum, line) => sum + line.length + 1, 0);
   }

@@ -100,7 +100,8 @@ test("only as many requests are open as the status says are waiting", () => {
 
 test("a transcript joins pieces into lines, counts what it drops, and keeps only text and colours", () => {
   const transcript = new Transcript();
-  ["a\nb", "c\nd\n", "e\n"].forEach((text) => transcript.add(text));
+  ["a\nb", "c\nd\n", "e\n"].forEach((text, time) => transcript.add(text, time));
+  assert.deepEqual(transcript.times.slice(0, 4), [0, 0, 1, 2]);
   assert.deepEqual(transcript.lines, ["a", "bc", "d", "e"]);
   transcript.halve();
   assert.deepEqual([transcript.dropped, transcript.letters, transcript.lines], [2, 4, ["d", "e"]]);

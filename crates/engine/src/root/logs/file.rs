@@ -2,6 +2,8 @@
 //!
 //! After [`MAGIC`] come records: a checksum, the attempt, the lengths of the name and the text (each a little-endian
 //! `u32`), the name and the text. The log ends at the first record that is incomplete or damaged.
+//!
+//! A record with no name or text is a *clock*. In place of an attempt it has the time of the records after it.
 
 use bytes::{Buf, BufMut};
 use crc_fast::{CrcAlgorithm, checksum};
@@ -26,6 +28,15 @@ pub struct Entry<'a> {
 }
 
 impl Entry<'_> {
+    /// With 0, the time isn't known.
+    pub(super) fn clock(unix_seconds: u32) -> Self {
+        Self { name: "", attempt: unix_seconds, text: &[] }
+    }
+
+    pub(super) fn is_clock(&self) -> bool {
+        self.name.is_empty() && self.text.is_empty()
+    }
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let name = &self.name[..self.name.floor_char_boundary(PART_BYTES_MAX)];
         // An attempt that prints nothing still counts.

@@ -10,8 +10,8 @@ const START_BYTES_MAX: usize = 64 << 10;
 const END_BYTES_MAX: usize = 32 << 10;
 /// Attempts whose ends are held, which bounds the memory.
 const ATTEMPTS_MAX: usize = 128;
-/// What a record's header, or the prefix of a line in the echo, takes besides the name.
-const FRAME_BYTES: usize = 24;
+/// What a record's header and a clock, or the prefix of a line in the echo, take besides the name.
+const FRAME_BYTES: usize = 32;
 /// Kept free for the last word, on what has no place of its own.
 const SUMMARY_BYTES: u64 = 1 << 10;
 

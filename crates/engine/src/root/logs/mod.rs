@@ -53,6 +53,24 @@ mod tests {
     }
 
     #[test]
+    fn a_log_without_times_gets_them_from_where_it_is_resumed() {
+        let (state, (sender, queue)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
+        log(state.path(), &[("a", 1, "x")]);
+        sender.send(Printed { id: 0, name: "a".into(), attempt: 1, text: "y".into() }).unwrap();
+        drop(sender);
+        let (writer, before) = (LogWriter::open(state.path(), u64::MAX, false).unwrap().timed(), now());
+        writer.run(queue, Vec::new(), |_| (), |_| ()).unwrap();
+        let mut seen = Vec::new();
+        let visit = |entry: LogEntry, time: Option<u32>| {
+            seen.push((entry.attempt, time.map(|time| (before..=now()).contains(&time))));
+            Ok(())
+        };
+        LogReader::open(state.path(), "").unwrap().read_new_timed(visit).unwrap();
+        assert_eq!(seen, [(1, None), (2, Some(true))]);
+    }
+
+    #[test]
     fn a_prefix_selects_at_name_boundaries_and_commands_are_grouped() {
         let state = tempfile::tempdir().unwrap();
         let entries = [("test[1]/sh", 1, "a"), ("tests", 1, "b"), ("test/sh", 1, "c"), ("test[1]/sh", 1, "d")];

@@ -14,24 +14,34 @@ pub struct LogReader {
     /// The first record that hasn't been looked at.
     next: u64,
     prefix: String,
+    /// As the last clock before `next` had it.
+    time: u32,
 }
 
 impl LogReader {
     /// Reads the commands that are named `prefix` or lie within it. An empty one gives all.
     pub fn open(state: &Path, prefix: &str) -> io::Result<Self> {
         let records = Records::open(&offshoot_run::folder::local(state))?;
-        Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into() })
+        Ok(Self { records, next: Records::START, prefix: prefix.trim_end_matches('/').into(), time: 0 })
     }
 
     /// Visits what has been logged since the last call: the commands in the order in which they first printed, and
     /// each one's attempts in turn.
     pub fn read_new(&mut self, mut visit: impl FnMut(Entry<'_>) -> io::Result<()>) -> io::Result<()> {
+        self.read_new_timed(|entry, _| visit(entry))
+    }
+
+    /// The same, with the Unix time at which the root got each, if the log has it.
+    pub fn read_new_timed(
+        &mut self,
+        mut visit: impl FnMut(Entry<'_>, Option<u32>) -> io::Result<()>,
+    ) -> io::Result<()> {
         self.records.forget_buffer()?;
         loop {
             let window = self.next_window()?;
-            for &(_, _, offset) in &window {
+            for &(_, _, offset, time) in &window {
                 if let Some((entry, _)) = self.records.at(offset)? {
-                    visit(entry)?;
+                    visit(entry, (time > 0).then_some(time))?;
                 }
             }
             if window.len() < WINDOW_RECORDS_MAX {
@@ -40,15 +50,22 @@ impl LogReader {
         }
     }
 
-    /// Each record's command, attempt and offset, in that order.
-    fn next_window(&mut self) -> io::Result<Vec<(u32, u32, u64)>> {
+    /// Each record's command, attempt, offset and time, in that order.
+    fn next_window(&mut self) -> io::Result<Vec<(u32, u32, u64, u32)>> {
         let (mut window, mut commands) = (Vec::new(), HashMap::new());
         while window.len() < WINDOW_RECORDS_MAX
             && let Some((entry, next)) = self.records.at(self.next)?
         {
-            if is_within(entry.name, &self.prefix) {
+            if entry.is_clock() {
+                self.time = entry.attempt;
+            } else if is_within(entry.name, &self.prefix) {
                 let seen = commands.len() as u32;
-                window.push((*commands.entry(name_key(entry.name)).or_insert(seen), entry.attempt, self.next));
+                window.push((
+                    *commands.entry(name_key(entry.name)).or_insert(seen),
+                    entry.attempt,
+                    self.next,
+                    self.time,
+                ));
             }
             self.next = next;
         }

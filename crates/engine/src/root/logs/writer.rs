@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Entries that are written with one call.
 const BATCH_ENTRIES_MAX: usize = 32;
@@ -36,6 +36,9 @@ pub struct LogWriter {
     limit: Limit,
     /// The echo shows only what is saved.
     limits_echo: bool,
+    /// Gives the Unix time. `time` is the last that was written.
+    clock: fn() -> u32,
+    time: u32,
 }
 
 impl LogWriter {
@@ -55,11 +58,15 @@ impl LogWriter {
             file.set_len(end)?;
         }
         let masks = Masks::new(SecretForms::new(&[]));
-        Ok(Self { file, earlier_attempts, masks, limit: Limit::new(bytes_max, end), limits_echo })
+        Ok(Self { file, earlier_attempts, masks, limit: Limit::new(bytes_max, end), limits_echo, clock: || 0, time: 0 })
     }
 
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
         Self { masks: Masks::new(SecretForms::new(secrets)), ..self }
+    }
+
+    pub fn timed(self) -> Self {
+        Self { clock: || UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as u32), ..self }
     }
 
     /// Saves and echoes what arrives until the queue closes, and tells `saved` the ids of each batch. After a
@@ -84,7 +91,7 @@ impl LogWriter {
             parts.retain(|part| !part.text.is_empty());
             let mut kept = Vec::new();
             parts.iter().for_each(|part| self.limit.admit(part, &mut kept));
-            health = health.and_then(|()| self.save(&kept).inspect_err(&failed));
+            health = health.and_then(|()| self.save(&kept, (self.clock)()).inspect_err(&failed));
             wrote |= !parts.is_empty();
             echo.show(&entries(if self.limits_echo { &kept } else { &parts }));
             if !ids.is_empty() {
@@ -99,11 +106,15 @@ impl LogWriter {
         }
         echo.release();
         health?;
-        if wrote { self.save(&last).and_then(|()| self.file.sync_data()) } else { Ok(()) }
+        // These were held back, for nobody knows how long.
+        if wrote { self.save(&last, 0).and_then(|()| self.file.sync_data()) } else { Ok(()) }
     }
 
-    fn save(&mut self, parts: &[Part]) -> io::Result<()> {
+    fn save(&mut self, parts: &[Part], time: u32) -> io::Result<()> {
         let mut encoded = Vec::new();
+        if !parts.is_empty() && std::mem::replace(&mut self.time, time) != time {
+            Entry::clock(time).encode(&mut encoded);
+        }
         entries(parts).iter().for_each(|entry| entry.encode(&mut encoded));
         self.file.write_all(&encoded)
     }
