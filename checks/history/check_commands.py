@@ -127,10 +127,11 @@ def cache_is_kept(history: History) -> Iterator[str]:
 
 def attempts_of(history: History) -> list[list[Trace]]:
     """The traces of each attempt at a command, in order."""
-    attempts: dict[tuple[str, str], list[Trace]] = {}
+    attempts: dict[tuple[str, str, int], list[Trace]] = {}
     for trace in history.traces:
         if trace.name:
-            attempts.setdefault((trace.name, trace.stamp), []).append(trace)
+            # All attempts at a repeatable command have one stamp.
+            attempts.setdefault((trace.name, trace.stamp, trace.pid), []).append(trace)
     return list(attempts.values())
 
 

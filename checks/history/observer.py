@@ -24,7 +24,7 @@ class Observer:
         self._secret_lines = secret.split()
         self.binary = binary
         self.history = history
-        # The start of what `status` last called acknowledged in each staging file, where stamps can be read.
+        # The start of the most that `status` has called acknowledged in each staging file, where stamps can be read.
         self.staged: dict[str, bytes] = {}
         # Held while the state folder is asked about or tampered with.
         self.state_lock = threading.RLock()
@@ -161,7 +161,8 @@ class Observer:
         for place in (output["staging"], path):
             with contextlib.suppress(FileNotFoundError), open(place, "rb") as file:
                 data = file.read(promised)
-                self.staged[path] = data[: 1 << 20]
+                # A rewound state folder knows of fewer bytes than were acknowledged.
+                self.staged[path] = max(self.staged.get(path, b""), data[: 1 << 20], key=len)
                 self.history.samples.append(Sample(time.time(), path, len(data), zlib.crc32(data), promised))
                 return
         if at_rest:

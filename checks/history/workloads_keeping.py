@@ -25,13 +25,13 @@ def packed(random: Random) -> Workload:
 
 
 def _outgrowing(workload: Workload) -> Workload:
-    """Its input is over twice the quarter of the spool that is kept."""
-    workload.small_spool, workload.needs_small_spool = 128 * MIB, True
+    """Its input is larger than the spool."""
+    workload.small_spool, workload.needs_small_spool = 32 * MIB, True
     return workload
 
 
 def trimmed(random: Random) -> Workload:
-    data, size = noise(random, 80 * MIB, 96 * MIB), 4 * MIB
+    data, size = noise(random, 48 * MIB, 64 * MIB), 2 * MIB
     sums = b"".join(sha256([data[at : at + size]]) + b"  -\n" for at in range(0, len(data), size))
     workload = with_kit("trimmed", {"out/sums": "append"}, lambda _: Expected({"out/sums": sums}), 1.2, 1)
     workload.stdin = data
@@ -40,7 +40,7 @@ def trimmed(random: Random) -> Workload:
 
 def logged(_: Random) -> Workload:
     def attempt(stamp: str) -> bytes:
-        return "".join(f"camera {stamp} {n + 1}000\n" for n in range(2400)).encode()
+        return "".join(f"camera {stamp} {n + 1}000\n" for n in range(1600)).encode()
 
     sinks = {"out/feed": "append"}
     workload = with_kit("logged", sinks, lambda outputs: Expected({"out/feed": live_feed(outputs, attempt)}), 1.2, 2)
