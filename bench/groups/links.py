@@ -78,6 +78,10 @@ def busy(_: Trial, load: Load) -> Job:
     return replace(job, root_capped=False)
 
 
+def busy_far(trial: Trial, load: Load) -> Job:
+    return replace(busy(trial, load), round_trip=0.07)
+
+
 def compressible(_: Trial, load: Load) -> Job:
     return summed(load, "links_compressible")
 
@@ -148,6 +152,7 @@ ROWS = [
     row("objects-small", "500 objects, as `objects` on a pool of 4", small_objects, Load(100 * MB, 20, 4), 1.25),
     row("shuffle", "16 producers to 16 consumers", shuffle, Load(512 * MB, mbit=50, workers=16), 1.4),
     row("busy", "A pool of 4 whose work takes as long as its transfer", busy, Load(384 * MB, 100, 4), 1.35, False),
+    row("busy-far", "The same, with the root 70 ms away", busy_far, Load(384 * MB, 100, 4), None, False),
     row("compressible", "The start of /usr/lib, over one hop", compressible, USUAL, 0.6),
     row("links-tree", "tree.flow on 80 engines", tree, TREE, None, False),
 ]  # fmt: skip

@@ -40,6 +40,8 @@ class Job:
     path_seconds: float = 0
     """The work on that path, during which none of those bytes can move."""
     root_capped: bool = True
+    round_trip: float = 0
+    """In seconds, between the root and the hosts."""
     objects: Path | None = None
     """A folder that is put at `OBJECTS_IN`. What the run writes at `OBJECTS_OUT` is then fetched to `Run.out`."""
 
@@ -77,7 +79,7 @@ def measure(trial: Trial, job: Job, is_rough: bool = False) -> Samples:
     hosts = job.workers + OTHER_HOSTS
     rates = [job.mbit if job.root_capped else None, *[job.mbit] * hosts, *([None] if job.objects else [])]
     with ExitStack() as stack:
-        network = stack.enter_context(capped_network(rates))
+        network = stack.enter_context(capped_network(rates, job.round_trip))
         machines, parameters, store = network.machines[: 1 + hosts], job.parameters, None
         if job.objects:
             store = stack.enter_context(object_store(trial, network.machines[-1]))

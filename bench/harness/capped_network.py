@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 
 from harness.cluster import Machine
-from harness.delay_line import CLONE_NEWNET
+from harness.delay_line import CLONE_NEWNET, long_cable
 from harness.failure import require
 
 BUCKET = "burst 512kb latency 50ms"
@@ -67,12 +67,18 @@ def entering(namespace: str) -> list[str]:
     return ["nsenter", f"--net={namespace}"]
 
 
-def plug_in(switch: Sequence[str], namespace: str, number: int, count: int) -> Machine:
-    far_end = f"name uplink address {hardware_address(number)} netns {namespace}"
-    configure(
-        switch, "ip", "-batch", "-", script=[f"link add {port(number)} up master switch type veth peer {far_end}"]
-    )
-    setup = ["link set lo up", "link set uplink up", f"address add {address(number)}/24 dev uplink"]
+def lay_cable(stack: ExitStack, switch: str, namespace: str, number: int, round_trip: float) -> None:
+    if round_trip:
+        stack.enter_context(long_cable(round_trip / 2, {port(number): switch, "uplink": namespace}))
+        line = f"link set {port(number)} up master switch"
+    else:
+        line = f"link add {port(number)} up master switch type veth peer name uplink netns {namespace}"
+    configure(entering(switch), "ip", "-batch", "-", script=[line])
+
+
+def set_up(namespace: str, number: int, count: int) -> Machine:
+    setup = ["link set lo up", f"link set uplink address {hardware_address(number)} up"]
+    setup += [f"address add {address(number)}/24 dev uplink"]
     # All namespaces share one small table of learnt neighbours, which an all-to-all would fill. Fixed ones don't count.
     setup += [
         f"neighbour add {address(n)} lladdr {hardware_address(n)} dev uplink" for n in range(count) if n != number
@@ -86,13 +92,19 @@ def cap(enter: Sequence[str], device: str, mbit: int) -> None:
 
 
 @contextmanager
-def capped_network(rates: Sequence[int | None]) -> Iterator[Network]:
-    """One machine for each rate, which is its link's Mbit/s in each direction, or None for no cap."""
+def capped_network(rates: Sequence[int | None], round_trip: float = 0) -> Iterator[Network]:
+    """One machine for each rate, which is its link's Mbit/s in each direction, or None for no cap.
+
+    The first machine is `round_trip` seconds from the others.
+    """
     with ExitStack() as stack:
-        switch, machines = entering(new_namespace(stack)), []
+        hub = new_namespace(stack)
+        switch, machines = entering(hub), []
         configure(switch, "ip", "link", "add", "switch", "up", "type", "bridge")
         for number, mbit in enumerate(rates):
-            machines.append(plug_in(switch, new_namespace(stack), number, len(rates)))
+            namespace = new_namespace(stack)
+            lay_cable(stack, hub, namespace, number, 0 if number else round_trip)
+            machines.append(set_up(namespace, number, len(rates)))
             if mbit:
                 cap(switch, port(number), mbit)
                 cap(machines[number].enter, "uplink", mbit)

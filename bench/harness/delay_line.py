@@ -24,6 +24,7 @@ ONE_WAY_SECONDS = 0.02
 PACKET_BYTES = 65000
 PACKETS_MAX = 10_000
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
+TUNSETOFFLOAD, IFF_TAP, IFF_VNET_HDR, TUN_F_CSUM, TUN_F_TSO4 = 0x400454D0, 0x2, 0x4000, 0x1, 0x2
 CLONE_NEWNET = 0x40000000
 PLAIN_PORT = 7000
 
@@ -58,12 +59,12 @@ def enter_namespace(address: str) -> tuple[int, int]:
     return os.open("/proc/thread-self/ns/net", os.O_RDONLY), device
 
 
-def carry(source: int, target: int) -> None:
+def carry(source: int, target: int, seconds: float = ONE_WAY_SECONDS) -> None:
     travelling: queue.Queue[tuple[float, bytes]] = queue.Queue(PACKETS_MAX)
 
     def take() -> None:
-        while packet := os.read(source, PACKET_BYTES):
-            travelling.put((time.monotonic() + ONE_WAY_SECONDS, packet))
+        while packet := os.read(source, 2 * PACKET_BYTES):
+            travelling.put((time.monotonic() + seconds, packet))
 
     def give() -> None:
         while True:
@@ -81,6 +82,34 @@ def hold() -> None:
     carry(near_device, far_device)
     carry(far_device, near_device)
     print(near, far, flush=True)
+    sys.stdin.read()
+
+
+@contextmanager
+def long_cable(seconds: float, ends: dict[str, str]) -> Iterator[None]:
+    """Joins two namespaces, which `ends` gives by the name of the Ethernet device that each gets."""
+    command = [sys.executable, "-P", __file__, "join", str(seconds), *(word for end in ends.items() for word in end)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not (holder.stdout and holder.stdout.readline()):
+            raise OSError("can't make TAP devices, which needs root")
+        yield
+
+
+def plug(name: str, namespace: str) -> int:
+    """The device passes on a burst of segments as one packet, which keeps this program from being the limit."""
+    if ctypes.CDLL(None).setns(os.open(namespace, os.O_RDONLY), CLONE_NEWNET) != 0:
+        sys.exit(1)
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TAP | IFF_NO_PI | IFF_VNET_HDR))
+    fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4)
+    return device
+
+
+def join(seconds: float, ends: list[str]) -> None:
+    near, far = plug(*ends[:2]), plug(*ends[2:])
+    carry(near, far, seconds)
+    carry(far, near, seconds)
+    print("ready", flush=True)
     sys.stdin.read()
 
 
@@ -107,6 +136,8 @@ def receive_plain() -> None:
 if __name__ == "__main__":
     if sys.argv[1] == "hold":
         hold()
+    elif sys.argv[1] == "join":
+        join(float(sys.argv[2]), sys.argv[3:])
     elif sys.argv[1] == "send":
         send_plain(int(sys.argv[2]), sys.argv[3:])
     else:
