@@ -28,6 +28,9 @@ const DELAYS_A_SILENCE: u32 = 16;
 const DISTANCES_A_SILENCE: u32 = 3;
 /// Loss is heavy above this share of what was written. A long link's usual losses are far less.
 const HEAVY_LOSS_DIVISOR: usize = 8;
+/// TCP resends what a wide window has lost over this many round trips, which count as one loss.
+const LOSS_ANSWERS: usize = 5;
+const WIDE_WINDOW_BYTES: usize = 512 << 10;
 /// On a clear path, a late answer means that an engine is short of processor time. Sending less seldom mends that, so
 /// the window may then still grow to this.
 const BUSY_WINDOW_BYTES: usize = 2 << 20;
@@ -62,6 +65,8 @@ pub struct Throttle {
     free_at: Instant,
     quickest: Duration,
     growth_parts: usize,
+    /// A little under the last wide window that lost much. From here on it grows by only one part at a time.
+    ceiling_bytes: usize,
 }
 
 impl Throttle {
@@ -74,6 +79,7 @@ impl Throttle {
             free_at: now,
             quickest: silence / DISTANCES_A_SILENCE,
             growth_parts: GROWTH_PARTS,
+            ceiling_bytes: WINDOW_MAX_BYTES,
         }
     }
 
@@ -126,14 +132,23 @@ impl Throttle {
         let is_lossy = ping.path.is_some_and(|path| path.resent_bytes > ping.covers_bytes / HEAVY_LOSS_DIVISOR);
         let is_late = self.is_late(ping, now);
         let is_only_busy = ping.path.is_some_and(|path| self.is_clear(path)) && self.window_bytes < BUSY_WINDOW_BYTES;
-        if is_lossy || (is_late && !is_only_busy) {
+        let is_same_loss = self.growth_parts < LOSS_ANSWERS && self.window_bytes >= WIDE_WINDOW_BYTES;
+        if is_lossy && is_same_loss && !is_late {
+            self.growth_parts += 1;
+        } else if is_lossy || (is_late && !is_only_busy) {
             self.growth_parts = 0;
             let used = self.window_bytes.min(self.unanswered_bytes.max(SLICE_BYTES));
             self.window_bytes = (used / 2).max(WINDOW_MIN_BYTES);
+            if is_lossy && used >= WIDE_WINDOW_BYTES {
+                self.ceiling_bytes = used / 4 * 3;
+            }
         } else if self.is_half_full() {
             self.growth_parts = (self.growth_parts + 1).min(GROWTH_PARTS);
             let growth = self.window_bytes / GROWTH_PARTS * self.growth_parts;
-            self.window_bytes = (self.window_bytes + growth + GROWTH_BYTES).min(WINDOW_MAX_BYTES);
+            self.window_bytes = (self.window_bytes + growth + GROWTH_BYTES).min(self.ceiling_bytes);
+            if self.window_bytes == self.ceiling_bytes {
+                self.ceiling_bytes = (self.ceiling_bytes + self.ceiling_bytes / GROWTH_PARTS).min(WINDOW_MAX_BYTES);
+            }
         }
         self.quickest = self.quickest.min(now.saturating_duration_since(ping.sent_at));
         // Some room is always left, since only a write sends the next ping.
@@ -209,6 +224,23 @@ mod tests {
         };
         assert!(after_late_answers(0, 1) >= BUSY_WINDOW_BYTES / 2);
         assert_eq!([after_late_answers(0, 500), after_late_answers(2000, 1)], [SLICE_BYTES; 2]);
+    }
+
+    #[test]
+    fn a_wide_window_is_cut_once_for_a_loss_and_is_slow_to_pass_where_that_was() {
+        let mut now = Instant::now();
+        let mut throttle = Throttle::new(now, SILENCE);
+        let mut round = |resent_bytes| {
+            let (bytes, round_trip) = (throttle.allowance(now), Duration::from_millis(70));
+            assert!(throttle.handle_written(now, bytes));
+            throttle.handle_path(Some(Path { resent_bytes, round_trip }));
+            now += round_trip;
+            throttle.handle_answer(now);
+            throttle.window_bytes
+        };
+        let wide = (0..8).map(|_| round(0)).max().unwrap();
+        assert!(wide > 4 * WIDE_WINDOW_BYTES && (0..LOSS_ANSWERS).all(|_| round(wide) == wide / 2));
+        assert!((wide / 4 * 3..wide).contains(&(0..15).map(|_| round(0)).max().unwrap()));
     }
 
     #[test]
