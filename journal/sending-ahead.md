@@ -34,6 +34,24 @@ off. So nearly all of that gain needs both the queue and the extra items. Wall t
 80 or more on 32 cores. Of the 10.6 s that the second takes, 1.3 pass before the second items start, and the rest follow about
 0.75 s apart, against 0.64 at the link's rate. That was mostly [BBR](transport.md#bbr-on-a-short-path).
 
+## A far root
+
+With the root 70 ms away and with no cap of its own, that job took 2.13 times its floor (`busy-far`). The first guess was round
+trips. A log of the link's throttle showed loss instead: its window doubled to 8 MB on a path that holds 2, TCP resent that over
+several round trips, and each of those halved the window again, to 180 kB. Then it doubled its way back to the next loss.
+
+| Change | Seconds, on a busy machine |
+|---|---|
+| None | 16.1, 16.8 |
+| No throttle | 15.1 |
+| One cut for one loss | 14.7, 16.8 |
+| And slow growth from three quarters of the window that lost | 13.1, 13.6 |
+| And two items queued, where a turn is under 20 round trips | 12.5, 13.3 |
+| Two items queued, and only a smaller `--memory`, for windows of about 1.5 MB | 11.7 |
+
+The cut, the slow growth and the second item are built. On an idle machine they gave 1.70, against 2.13, in three runs of each. The last row shows
+what is left: a stream's window should follow the path's measured rate. A queued item also waits a round trip for its first byte.
+
 ## Workers
 
 200 items of 50 ms, by a program that takes 5 s to start, took 172 s on six engines. With `worker: true` they took 7.0 s

@@ -259,7 +259,7 @@ impl Execution {
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, Some(id), commit),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
-            ToOwner::TurnOver { length } => self.placement.on_turn_over(hand_off, length),
+            ToOwner::TurnOver { length, round_trip } => self.placement.on_turn_over(hand_off, length, round_trip),
             ToOwner::GivenBack => self.placement.on_given_back(hand_off),
             ToOwner::Displaced => self.placement.replace_delegate(hand_off),
         }

@@ -198,7 +198,8 @@ impl Execution {
             self.turn(top)
             && self.have_commands_exited(top)
         {
-            self.tell_owner(top, ToOwner::TurnOver { length: self.now - since });
+            let round_trip = self.guest_inputs(top).into_iter().filter_map(|it| self.streams.round_trip(it)).max();
+            self.tell_owner(top, ToOwner::TurnOver { length: self.now - since, round_trip });
             self.leave_lane(top);
         }
     }

@@ -15,6 +15,8 @@ use crate::{EngineId, MoveReason, Time};
 /// How much work is queued in a lane, if its items are short. It covers a round trip to another continent.
 const QUEUED_WORK: Time = Time::from_millis(300);
 const DEPTH_MAX: usize = 16;
+/// With one item queued, the link is idle for two round trips after each turn. With fewer in a turn, that is over a tenth.
+const FAR_ROUND_TRIPS_A_TURN: u32 = 20;
 /// A result takes longer to return than an order does to arrive.
 const RETURNING_DEPTHS: usize = 3;
 
@@ -30,7 +32,9 @@ pub(super) enum Recall {
 impl Pool {
     /// How many items may be queued in one lane.
     fn depth(&self) -> usize {
-        self.turn_length.map_or(1, |turn| (QUEUED_WORK.div_duration_f64(turn) as usize).clamp(1, DEPTH_MAX))
+        let Some(turn) = self.turn_length else { return 1 };
+        let least = if self.round_trip.is_some_and(|time| time > turn / FAR_ROUND_TRIPS_A_TURN) { 2 } else { 1 };
+        (QUEUED_WORK.div_duration_f64(turn) as usize).clamp(least, DEPTH_MAX)
     }
 
     pub(super) fn lanes_in_use(&self) -> usize {
@@ -138,8 +142,9 @@ impl Placement {
     }
 
     /// The delegate says that the hand-off's commands have exited, and that it has passed the turn on.
-    pub fn on_turn_over(&mut self, id: HandOffId, length: Time) {
+    pub fn on_turn_over(&mut self, id: HandOffId, length: Time, round_trip: Option<Time>) {
         let (&Home::Pool(pool), Some(engine)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
+        self.pools[pool].round_trip = self.pools[pool].round_trip.into_iter().chain(round_trip).min();
         let usual = &mut self.pools[pool].turn_length;
         *usual = Some(usual.map_or(length, |usual| usual / 2 + length / 2));
         self.note_turn(id);

@@ -109,6 +109,8 @@ pub(super) struct Pool {
     pub placed_at: Time,
     /// How long its items have lately kept their turn.
     pub turn_length: Option<Time>,
+    /// The least that any of its items has had to its input.
+    pub round_trip: Option<Time>,
     is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
@@ -180,6 +182,7 @@ impl Placement {
             items: 1,
             placed_at: self.now,
             turn_length,
+            round_trip: None,
             reserve_wants: Vec::new(),
             understudies: Vec::new(),
             is_due,

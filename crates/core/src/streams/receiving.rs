@@ -38,6 +38,11 @@ impl Streams {
         self.streams[id].inbound.as_mut()?.channel.as_mut()
     }
 
+    /// To an inbound stream's producer, if that has been measured.
+    pub fn round_trip(&self, id: StreamId) -> Option<Time> {
+        Some(self.streams[id].inbound.as_ref()?.channel.as_ref()?.round_trip).filter(|&time| time < Time::MAX)
+    }
+
     pub(super) fn close_channel(&mut self, id: StreamId) {
         if let Some(channel) = self.streams[id].inbound.as_mut().and_then(|inbound| inbound.channel.take()) {
             self.channels.remove(&channel.id);

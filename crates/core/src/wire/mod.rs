@@ -317,6 +317,8 @@ pub(crate) enum ToOwner {
     /// Its commands have exited, and the next in its lane has the turn.
     TurnOver {
         length: Time,
+        /// To where its input came from, if that has been measured.
+        round_trip: Option<Time>,
     },
     /// It has no turn, and will get none here.
     GivenBack,
