@@ -88,3 +88,17 @@ fn a_cut_leaves_out_a_sink_that_has_gone_on_without_it() {
     )
     .weathers(&[], 30);
 }
+
+#[test]
+fn what_a_live_command_prints_is_acknowledged_while_it_runs_and_outlasts_its_reader() {
+    story(r#"exec(["tail", "prelude=200", "once=1"], live: true) on engine() | xor(1) on engine() | append("log")"#)
+        .tell(|run| {
+            run.keep_running("tail");
+            run.until(|run| run.staged("log") > 0);
+            let reader = run.host("xor");
+            run.kill(reader);
+            run.until(|run| run.acknowledged("log") == 200);
+
+            assert_eq!((run.starts("tail"), run.running("tail")), (1, 1));
+        });
+}
