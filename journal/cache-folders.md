@@ -30,6 +30,11 @@ their order. "Now" is the file system's clock, which is coarser than the process
 A link that leads elsewhere counts as an input that has gone, since tools go by the time of what it leads to. An input that the
 command rewrote is recorded as changed.
 
+A trial with `make` shipped the old program after `CFLAGS` in `env` had changed, and `cache: true` would have filed it under the
+new flags. Starting empty would throw away `node_modules` and every dependency whenever a commit's name is in `env`, and folders for
+each command would fill the cache with copies. So the manifest has a keyed hash of the command and `env`, and when it differs every
+input is dated now. The price is that a step whose `env` differs in every run rebuilds its own sources each time.
+
 ## The same path
 
 A mount namespace would give any number of commands one path, but most containers allow none. So the path has the step's key in it,

@@ -18,6 +18,8 @@ pub struct Manifest {
     pub places: BTreeMap<Digest, Vec<Extent>>,
     /// With the times that they had when the command started.
     pub inputs: Tree,
+    /// The hash of the command and its `env`, keyed by the cache, since that may hold secrets.
+    pub command: Digest,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

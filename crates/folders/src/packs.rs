@@ -63,7 +63,14 @@ impl<'a> Carrier<'a> {
     }
 
     /// Makes `kept`, which is in `root`, the step's latest. Only what `earlier` lacks is sent. Gives the new manifest.
-    pub fn save(&self, root: &Path, kept: Tree, inputs: Tree, earlier: Option<&Manifest>) -> io::Result<Vec<u8>> {
+    pub fn save(
+        &self,
+        root: &Path,
+        kept: Tree,
+        inputs: Tree,
+        command: Digest,
+        earlier: Option<&Manifest>,
+    ) -> io::Result<Vec<u8>> {
         // With no manifest to go by, a pack that is there may be the damaged one, so all are sent.
         let present: HashSet<Digest> = match earlier.map(|_| (self.depot)(Request::List)).transpose()? {
             None => HashSet::new(),
@@ -73,7 +80,7 @@ impl<'a> Carrier<'a> {
         let mut manifest = earlier.map(|earlier| still_of_use(earlier, &kept, &present)).unwrap_or_default();
         let new = lay_out(&kept, &mut manifest);
         manifest.packs.extend(parallel::map(&new, |parts| self.put(&read(root, parts)?, &present))?);
-        (manifest.kept, manifest.inputs) = (kept, inputs);
+        (manifest.kept, manifest.inputs, manifest.command) = (kept, inputs, command);
 
         let encoded = postcard::to_stdvec(&manifest).map_err(io::Error::other)?;
         let own = parallel::map(&Vec::from_iter(encoded.chunks(PACK_BYTES)), |part| self.put(part, &present))?;

@@ -31,11 +31,12 @@ pub struct Wish {
     /// From the command's own folder, in order. None is inside another.
     folders: Vec<Bytes>,
     same_path: bool,
+    command: Digest,
 }
 
 impl Wish {
-    /// `folders` are as the program writes them.
-    pub fn new(folders: &[Bytes], same_path: bool) -> Result<Self, String> {
+    /// `folders` are as the program writes them. `command` is a hash of what is run, and with what `env`.
+    pub fn new(folders: &[Bytes], same_path: bool, command: Digest) -> Result<Self, String> {
         let place = |written: &Bytes| {
             let path = written.strip_suffix(b"/").unwrap_or(written);
             let (top, path) = path.strip_prefix(b"~/").map_or(("work/", path), |rest| ("home/", rest));
@@ -48,7 +49,7 @@ impl Wish {
         };
         let all: std::collections::BTreeSet<Bytes> = folders.iter().map(place).collect::<Result<_, _>>()?;
         let is_outermost = |path: &&Bytes| !std::iter::successors(parent(path), parent).any(|it| all.contains(&it));
-        Ok(Self { folders: all.iter().filter(is_outermost).cloned().collect(), same_path })
+        Ok(Self { folders: all.iter().filter(is_outermost).cloned().collect(), same_path, command })
     }
 
     pub fn folders(&self) -> &[Bytes] {
@@ -60,6 +61,8 @@ impl Wish {
 pub struct Visit {
     slot: Slot,
     folders: Vec<Bytes>,
+    /// As in [`Manifest::command`].
+    command: Digest,
     depot: Box<Depot>,
     entries_max: usize,
     /// The cache's limit and the packs of the step's manifest, or why the cache isn't used.
@@ -96,7 +99,8 @@ impl Visit {
         };
         let (folders, entries_max) = (wish.folders.clone(), (host.memory_bytes / ENTRY_BYTES) as usize);
         let (hashes, earlier, inputs) = (slot.hashes(), None, None);
-        Ok(Some(Self { slot, folders, depot, entries_max, cache, hashes, earlier, inputs, kept_bytes: 0 }))
+        let command = blake3::keyed_hash(&key, &wish.command).into();
+        Ok(Some(Self { slot, folders, command, depot, entries_max, cache, hashes, earlier, inputs, kept_bytes: 0 }))
     }
 
     /// Where the command's `work` and `home` go.
@@ -154,7 +158,10 @@ impl Visit {
             self.earlier = Some(manifest);
             return Err(io::Error::other(why));
         }
-        dating::date(inputs, Some(&std::mem::take(&mut manifest.inputs)), &mut manifest.kept, now);
+        // `make` doesn't notice other flags, so to another command every input is new.
+        let is_same_command = manifest.command == self.command;
+        let known = Some(std::mem::take(&mut manifest.inputs)).filter(|_| is_same_command).unwrap_or_default();
+        dating::date(inputs, Some(&known), &mut manifest.kept, now);
         let found = match self.hashes.scan(&kept, &self.folders, self.entries_max) {
             Ok(found) => found,
             Err(_) => remove_tree(&kept).map(|()| Tree::new())?,
@@ -163,7 +170,8 @@ impl Visit {
         restore::restore(&kept, &found, &manifest, &mut self.hashes, &carrier)?;
         self.kept_bytes = bytes_of(&std::mem::take(&mut manifest.kept));
         self.earlier = Some(manifest);
-        Ok(format!("{} bytes are back, for {} fetched", self.kept_bytes, carrier.moved_bytes()))
+        let dated = if is_same_command { "" } else { "all inputs are dated now, since the command or `env` changed. " };
+        Ok(format!("{dated}{} bytes are back, for {} fetched", self.kept_bytes, carrier.moved_bytes()))
     }
 
     /// Follows the command's success. It says what it did, for the log, if there was anything to do.
@@ -189,7 +197,7 @@ impl Visit {
             return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
         }
         let carrier = Carrier::new(&self.depot);
-        let manifest = carrier.save(&self.slot.kept(), kept, inputs, self.earlier.as_ref())?;
+        let manifest = carrier.save(&self.slot.kept(), kept, inputs, self.command, self.earlier.as_ref())?;
         _ = fs::write(self.slot.manifest(), manifest);
         Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes()))
     }

@@ -29,7 +29,10 @@ impl Attempt {
         let (Some(about), Some((host, line))) = (&self.spec.step, self.resources.folders.get()) else {
             return Ok(None);
         };
-        let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path).map_err(CommandOutcome::Failed)?;
+        let command =
+            postcard::to_stdvec(&(&self.spec.argv, &self.spec.later_steps, &self.spec.env)).expect("plain data");
+        let wish = Wish::new(&self.spec.cache_folders, self.spec.same_path, blake3::hash(&command).into())
+            .map_err(CommandOutcome::Failed)?;
         let about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
         while !self.abandoned.initialized() {

@@ -96,6 +96,31 @@ fn cargo_builds_an_older_commit_anew_and_an_unchanged_one_not_at_all() {
 }
 
 #[test]
+fn another_argument_variable_or_secret_makes_every_input_newer_than_the_folders() {
+    let folder = sources();
+    folder.write(
+        "main.flow",
+        r#"treatment main(argument: String, flags: String, key: Secret) {
+            let script = '''mkdir -p target; if [ a -nt target/out ]; then echo built; touch target/out; fi
+                echo >>target/runs; wc -l <target/runs'''
+            exec(["bash", "-ec", script, argument], files: read_files("src/**"), env: { FLAGS: flags, KEY: key },
+                cache_folders: ["target"]) | stdout()
+        }"#,
+    );
+    let run = |argument: &str, flags: &str, key: &str| {
+        folder.write("key", key);
+        let words = format!("argument={argument} flags={flags} key=file:key --scratch near");
+        folder.start_file("main.flow", &words).succeeds().text().replace(['\n', ' '], "")
+    };
+    assert_eq!([run("x", "x", "first"), run("x", "x", "first")], ["built1", "2"]);
+    assert_eq!(
+        [run("y", "x", "first"), run("y", "y", "first"), run("y", "y", "other")],
+        ["built3", "built4", "built5"]
+    );
+    assert_eq!([run("y", "y", "other"), run("x", "x", "first")], ["6", "built7"]);
+}
+
+#[test]
 fn they_start_empty_once_an_input_has_gone() {
     let folder = sources();
     assert_eq!([build(&folder, COUNT, "").0, build(&folder, COUNT, "").0], ["1", "2"]);
@@ -126,9 +151,11 @@ fn nothing_of_a_failed_or_killed_attempt_comes_back() {
 fn an_input_inside_a_folder_wins_and_one_that_the_command_rewrote_counts_as_changed() {
     let folder = sources();
     folder.write("src/target/given", "old");
-    build(&folder, "echo rewritten >a; echo made >target/out", "");
+    let script = "if test -e target/out; then cat target/given target/out; find a b -newer target/out
+        else echo rewritten >a; echo made >target/out; fi";
+    build(&folder, script, "");
     folder.write("src/target/given", "new ");
-    assert_eq!(build(&folder, "cat target/given target/out; find a b -newer target/out", "").0, "new made\na");
+    assert_eq!(build(&folder, script, "").0, "new made\na");
 }
 
 #[test]
