@@ -134,7 +134,9 @@ impl Store {
     }
 
     pub fn last_key(&self, errand: &CacheErrand) -> io::Result<Option<Key>> {
-        Ok(self.shelf()?.read(&self.last_note(errand))?.and_then(|note| postcard::from_bytes(&note).ok()))
+        let note = self.shelf()?.read(&self.last_note(errand))?;
+        let noted: Option<(Key, Digest)> = note.and_then(|note| postcard::from_bytes(&note).ok());
+        Ok(noted.and_then(|(key, digest)| (key.digest() == digest).then_some(key)))
     }
 
     /// Follows the writing of an entry of `bytes`.
@@ -145,7 +147,11 @@ impl Store {
         if let Some(note) = self.platform_note(errand.needs.as_ref()) {
             shelf.write(&note, platform.into(), true)?;
         }
-        shelf.write(&self.last_note(errand), postcard::to_stdvec(key).map_err(io::Error::other)?, true)?;
+        shelf.write(
+            &self.last_note(errand),
+            postcard::to_stdvec(&(key, key.digest())).map_err(io::Error::other)?,
+            true,
+        )?;
         self.trim_if_due()
     }
 

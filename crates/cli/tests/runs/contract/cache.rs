@@ -272,6 +272,18 @@ fn a_damaged_or_missing_entry_is_a_miss_and_is_replaced() {
 }
 
 #[test]
+fn a_damaged_note_of_the_last_result_names_no_change() {
+    let (folder, body) = (Folder::new(), r#"sh("echo it", cache: true) | stdout()"#);
+    run(&folder, body, "");
+    fs::remove_file(folder.path(&entries(&folder)[0])).unwrap();
+    let note = folder.files(ENTRIES).into_iter().find(|name| name.starts_with("last-")).unwrap();
+    let mut bytes = folder.read(&format!("{ENTRIES}/{note}"));
+    bytes[20] ^= 1;
+    folder.write(&format!("{ENTRIES}/{note}"), bytes);
+    assert_eq!(reasons(&run(&folder, body, "")), ["the cache has no earlier result of this step"]);
+}
+
+#[test]
 fn an_entry_that_goes_while_it_is_read_takes_its_readers_back() {
     for kills_root in [false, true] {
         let folder = Folder::new();
