@@ -70,6 +70,14 @@ fn a_worker_that_gives_no_answer_is_replaced() {
 }
 
 #[test]
+fn an_answer_that_is_held_back_gets_a_hint() {
+    let spec =
+        CommandSpec { worker: true, stdin: true, timeout: Some(Duration::from_millis(200)), ..sh("cat | cat >kept") };
+    let (outcome, record) = ask(&Bench::new(), &spec, "plain");
+    assert!(matches!(outcome, TimedOut(_)) && log(&record).concat().contains("be flushed"), "{outcome:?}");
+}
+
+#[test]
 fn one_that_exits_between_items_fails_none() {
     let bench = Bench::new();
     for _ in 0..3 {

@@ -28,6 +28,7 @@ const LOG_BYTES_MAX: usize = 64 << 10;
 /// With a `timeout`, how long a new worker may take to read its first item, unless that is longer.
 const START_PATIENCE: Duration = Duration::from_secs(600);
 const START_POLL: Duration = Duration::from_millis(20);
+const NO_ANSWER: &[u8] = b"\n[worker: no answer came in time. Each must end with a line end, and be flushed]\n";
 /// The status of an item that is answered with an `error`.
 const REFUSED: i64 = 1;
 
@@ -241,6 +242,9 @@ impl Hearing<'_> {
         };
         let rest = std::mem::take(&mut self.line);
         self.note(CommandOutput::Stdout, &rest);
+        if let Err(CommandOutcome::TimedOut(_)) = result {
+            self.note(CommandOutput::Stdout, if rest.is_empty() { &NO_ANSWER[1..] } else { NO_ANSWER });
+        }
         result
     }
 

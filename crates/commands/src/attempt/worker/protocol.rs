@@ -50,6 +50,11 @@ impl Request {
         let refuse = |why: &dyn std::fmt::Display| {
             format!("the worker's answer must be a line of JSON with its `id`, and a `result` or an `error`: {why}")
         };
+        if !line.trim_ascii_start().starts_with(b"{") {
+            return Err(refuse(
+                &"this line has the `id`, but doesn't start with `{`. Print the whole answer on a line of its own",
+            ));
+        }
         match serde_json::from_slice::<Answer>(line).map_err(|error| refuse(&error))? {
             Answer { id, .. } if id != self.id => Ok(Line::Log),
             Answer { error: Some(Value::String(text)), .. } => Ok(Line::Error(text)),
@@ -74,6 +79,9 @@ mod tests {
         assert_eq!(judge("{\"id\": ID, \"result\": [1], \"error\": null}\n"), Ok(Line::Result("[1]\n".into())));
         assert_eq!(judge("{\"id\": ID, \"error\": \"no\"}\n"), Ok(Line::Error("no".into())));
         assert!(judge("{\"id\": ID}\n").is_err() && judge("{\"id\": ID, \"result\": NaN}\n").is_err());
+        for shared in ["50%\r{\"id\": ID, \"result\": 1}\n", "  \"id\": ID,\n"] {
+            assert!(judge(shared).unwrap_err().contains("a line of its own"));
+        }
         assert!(Request::new(b"1\n2\n").is_err() && Request::new(b"").is_err());
     }
 }
