@@ -167,8 +167,8 @@ pub fn reject_command_line(error: Error) -> Error {
     }
 }
 
-/// Ends a failure with the step's last log lines and the way to carry on.
-pub fn conclude(outcome: Outcome, state: &Path) -> Result {
+/// Ends a failure with the step's last log lines and the way to carry on. A service has a way of its own.
+pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
     let Outcome { status, message, subgraph, .. } = outcome.clone();
     let mut text = match status {
         Status::Succeeded => return Ok(()),
@@ -181,7 +181,10 @@ pub fn conclude(outcome: Outcome, state: &Path) -> Result {
     {
         text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
     }
-    text += &format!("The run ended as `{}`. {}", status.name(), crate::next_step::after(&outcome, state));
+    text += &format!("The run ended as `{}`.", status.name());
+    if served.briefing.is_none() {
+        text += &format!(" {}", crate::next_step::after(&outcome, state));
+    }
     Err(Error { status, text, coloured: None })
 }
 

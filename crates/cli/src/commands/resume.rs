@@ -49,7 +49,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         })
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, error))?;
-    conclude(outcome, state)
+    conclude(outcome, state, &args.served)
 }
 
 /// The file that hears of a refusal. That of a live root is left to it, although it may have ended meanwhile.

@@ -44,7 +44,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         folder::remove_run(&state);
         _ = fs::remove_dir(&state);
     }
-    conclude(outcome, &state)
+    conclude(outcome, &state, &args.served)
 }
 
 fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {

@@ -22,7 +22,9 @@ fn it_ends_with_the_exit_code_of_the_run() {
     service.write("fails.flow", "treatment main() { sh('''echo oops >&2; exit 9''') }");
     service.write("waits.flow", "treatment main() { exec([\"true\"]) on engine() }");
     service.write("sleeps.flow", "treatment main() { exec([\"sleep\", \"100\"]) }");
-    assert_contains(service.command(&["submit", "fails.flow", "--wait"], 1).1, "] oops\n");
+    let (_, said) = service.command(&["submit", "fails.flow", "--wait"], 1);
+    assert!(said.contains("offshoot submit --resume") && !said.contains("offshoot resume"), "{said}");
+    assert_contains(said, "] oops\n");
     service.command(&["submit", "fails.flow", "x=1"], 2);
     service.command(&["submit", "waits.flow", "--wait", "--deadline", "200ms"], 3);
     let (id, _) = service.command(&["submit", "sleeps.flow"], 0);
