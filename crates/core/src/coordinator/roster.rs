@@ -228,6 +228,10 @@ impl Coordinator {
     }
 
     pub(super) fn on_lost(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<String>, charged: bool) {
+        // A child's first lease counts from its own start, and may outlast its parent's.
+        if self.subtree(engine).into_iter().skip(1).any(|below| self.has_commands_on(below)) {
+            self.expect_orphans();
+        }
         self.give_up(engine, reason);
         for subgraph in subgraphs {
             let most = self.settings.attempts;

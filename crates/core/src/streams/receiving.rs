@@ -253,6 +253,7 @@ impl Streams {
     }
 
     fn take_rollback(&mut self, id: StreamId, offset: u64) {
+        self.streams[id].missed_at.take_if(|pos| pos.is_past(offset));
         self.close_channel(id);
         if self.streams[id].head.is_past(offset) {
             // The next seek has the producer check whatever is kept.

@@ -2,6 +2,7 @@
 
 use super::{Check, Mode, Next, Part, ReaderId, Reading, Streams};
 use crate::Peer;
+use crate::checkpoints::Pos;
 use crate::wire::{Accepts, Batch, Body, Credit, Downstream, Need, Source, Upstream};
 
 #[derive(Debug)]
@@ -203,6 +204,10 @@ impl Streams {
     }
 
     pub(super) fn roll_back_sender(&mut self, id: ReaderId, offset: u64) {
+        let stream = &mut self.streams[self.readers[id].stream];
+        if stream.floor.is_past(offset) {
+            stream.floor = Pos::START;
+        }
         if let Some(channel) = self.readers[id].sender.as_mut().and_then(|sender| sender.channel.take()) {
             self.outbox
                 .send(channel.consumer, Body::Downstream { channel: channel.id, news: Downstream::RollBack(offset) });
