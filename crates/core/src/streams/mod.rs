@@ -178,7 +178,7 @@ impl Streams {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.stall_review.into_iter().chain(self.shelf.poll_timeout()).min()
+        self.stall_review_at().into_iter().chain(self.shelf.poll_timeout()).min()
     }
 
     /// How much its streams have been given since this was last asked.

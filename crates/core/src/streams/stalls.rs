@@ -11,6 +11,10 @@ use std::time::Duration;
 
 /// How long a reader stands still before others stop waiting for it.
 pub(super) const STALL_TICK: Duration = Duration::from_millis(20);
+/// One that has stood still for this many ticks is looked at ever more seldom. A command may leave its input alone for
+/// minutes, on each of a machine's hundreds of engines.
+const STILL_TICKS: u32 = 32;
+const STALL_TICK_MAX: Duration = Duration::from_millis(500);
 /// Added for each stream that is blocked, so that looking at them takes a small share of the time however many they
 /// are.
 const STALL_TICK_A_STREAM: Duration = Duration::from_micros(50);
@@ -47,10 +51,17 @@ pub(crate) struct Diagnosis {
 
 impl Streams {
     pub(super) fn note_blocked(&mut self, id: StreamId) {
-        if !std::mem::replace(&mut self.streams[id].stall.listed, true) {
+        let stall = &mut self.streams[id].stall;
+        if !std::mem::replace(&mut stall.listed, true) {
+            let still_for = stall.pin.map_or(Duration::ZERO, |_| self.now - stall.moved_at);
+            let due = self.now + (still_for / STILL_TICKS).clamp(STALL_TICK, STALL_TICK_MAX);
             self.blocked.push(id);
-            self.stall_review.get_or_insert(self.now + STALL_TICK);
+            self.stall_review = Some(self.stall_review.map_or(due, |earlier| earlier.min(due)));
         }
+    }
+
+    pub(super) fn stall_review_at(&self) -> Option<Time> {
+        self.stall_review.map(|due| due + STALL_TICK_A_STREAM * self.blocked.len() as u32)
     }
 
     pub fn set_read_once(&mut self, id: StreamId) {
@@ -114,9 +125,10 @@ impl Streams {
 
     /// The full streams, if it is time to look at them. Each is to be given to [`Self::review_stall`].
     pub fn take_stalled(&mut self) -> Vec<StreamId> {
-        if self.stall_review.take_if(|&mut due| due <= self.now).is_none() {
+        if self.stall_review_at().is_none_or(|due| self.now < due) {
             return Vec::new();
         }
+        self.stall_review = None;
         self.spool.fruitless_at = None;
         let mut blocked = std::mem::take(&mut self.blocked);
         blocked.retain(|&id| self.streams.contains_key(id));
@@ -138,9 +150,6 @@ impl Streams {
         // In a storm thousands of streams stand still for minutes, and waking them all would take the engine's time.
         if self.follow_stall(id, diagnosis) {
             self.touch(id);
-        }
-        if let Some(due) = self.stall_review.as_mut().filter(|_| self.streams[id].stall.listed) {
-            *due += STALL_TICK_A_STREAM;
         }
     }
 
