@@ -230,7 +230,10 @@ impl Engine {
         if self.execution.placement().is_beat_due() {
             let busy = self.execution.take_progress();
             self.execution.placement_mut().beat(busy);
-            self.coordinator.iter_mut().for_each(|coordinator| coordinator.review_shortage());
+            if let Some(coordinator) = &mut self.coordinator {
+                coordinator.review_shortage();
+                coordinator.review_patience(&self.execution);
+            }
         }
         self.execution.placement_mut().expire_leases();
         self.execution.placement_mut().doubt_silent_children();

@@ -30,6 +30,8 @@ struct State {
     followers: HashMap<u64, (u64, Instant)>,
     /// Whether `stdin` is being saved.
     has_stdin: bool,
+    /// In place of [`STALL_MAX`].
+    patience: Option<Duration>,
     /// Commits and prints under way.
     freeing: usize,
 }
@@ -49,6 +51,13 @@ impl Quota {
     /// `bytes`, or less if that would be much of the limit.
     pub fn small_share(&self, bytes: u64) -> u64 {
         bytes.min(self.state.lock().bytes_max / 16).max(1 << 20)
+    }
+
+    pub fn set_patience(&self, length: Duration) {
+        let mut state = self.state.lock();
+        if state.patience.replace(length) != Some(length) {
+            self.freed.notify_all();
+        }
     }
 
     pub fn note_stdin(&self) {
@@ -72,7 +81,7 @@ impl Quota {
             if state.stored_bytes.saturating_sub(state.excused_bytes) <= state.bytes_max {
                 return Ok(());
             }
-            if stalled >= STALL_MAX {
+            if stalled >= state.patience.unwrap_or(STALL_MAX) {
                 return Err(Fault::OverLimit(format!(
                     "{} must be kept in the state folder, and doesn't fit in the spool's {} bytes. Raise `--spool`",
                     purpose(),

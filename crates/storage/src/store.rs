@@ -177,6 +177,11 @@ impl Store {
         root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
     }
 
+    /// How long writers wait at a full quota, while nothing is freed.
+    pub fn set_patience(&self, length: std::time::Duration) {
+        self.root().iter().for_each(|root| root.folder.quota.set_patience(length));
+    }
+
     /// Makes a record durable, and then drops what each source has before a saved state. `stdin` has no key.
     pub fn trim<'a>(
         &self,

@@ -3,10 +3,10 @@
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Checkpoint, CheckpointStore, End, Staging, Update, digest_of};
 use crate::execution::Execution;
-use crate::plan::bodies;
+use crate::plan::{Contents, bodies};
 use crate::wire::journal::{Entry, decode, encode};
 use crate::wire::{Commit, FromRoot};
-use crate::{Action, JournalOrder, Outcome, Peer, Record, Status};
+use crate::{Action, JournalOrder, Outcome, Peer, Record, Status, Time};
 use std::collections::BTreeMap;
 
 /// Starting again from what is acknowledged settles a rare race. If it keeps being needed, something else is wrong.
@@ -98,6 +98,14 @@ impl Coordinator {
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);
             self.outbox.act(Action::Journal(JournalOrder::Compact { records }));
+        }
+    }
+
+    /// A source that is stored waits for its readers, for as long as any work goes on that may let it be trimmed.
+    pub fn review_patience(&mut self, execution: &Execution) {
+        if self.plans[&0].steps.iter().any(|step| step.contents.has(Contents::ENDLESS)) {
+            let is_busy = execution.has_working_command() || self.broker.is_busy(self.now);
+            self.journal(JournalOrder::Patience(if is_busy { Time::MAX } else { self.settings.lease }));
         }
     }
 

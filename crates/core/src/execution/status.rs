@@ -16,7 +16,7 @@ const HELD_GATE_PATIENCE: Time = Time::from_secs(5);
 
 impl Execution {
     /// Whether a command is running that waits for neither input nor a reader. One that pauses will go on by itself.
-    pub(super) fn has_working_command(&self) -> bool {
+    pub fn has_working_command(&self) -> bool {
         self.commands.values().any(|&id| matches!(self.wait_of(id), Some(Wait::Nothing | Wait::Retry)))
     }
 

@@ -184,6 +184,8 @@ pub enum JournalOrder {
     Commit { id: u64, record: Vec<u8>, acks: Vec<Bytes> },
     /// Append and sync the record, and then drop what the sources no longer need.
     Trim { record: Vec<u8>, sources: Vec<Trim> },
+    /// From now on, a state folder that is full may stand still for this long before the run fails.
+    Patience(Time),
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },
     /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all

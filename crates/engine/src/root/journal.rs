@@ -37,6 +37,10 @@ pub fn write(
                 health.and_then(|()| store.trim(&record, sources.iter().map(|it| (it.key.as_deref(), &it.state[..]))))
             }
             JournalOrder::Compact { records } => health.and_then(|()| store.compact(records.iter().map(Record::read))),
+            JournalOrder::Patience(length) => {
+                store.set_patience(length);
+                continue;
+            }
             JournalOrder::Conclude { id, succeeded } => {
                 conclude(id, succeeded.then(|| health.clone()));
                 continue;

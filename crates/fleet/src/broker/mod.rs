@@ -268,6 +268,13 @@ impl Broker {
         waiting.flat_map(|parent| self.claims.lineage(parent)).filter_map(|id| self.claims[id].engine).collect()
     }
 
+    /// Whether any engine is awaited, or has made progress lately.
+    pub fn is_busy(&mut self, now: Duration) -> bool {
+        self.set_time(now);
+        let is_awaited = self.claims.waiting().any(|claim| !claim.want.optional || claim.want.replaces.is_some());
+        is_awaited || self.claims.working().any(|(_, _, claim)| self.now < self.quiet_at(claim))
+    }
+
     /// How many wants of each kind have no engine, not even one that is starting.
     pub fn unmet(&self) -> Vec<(Needs, u32)> {
         let unmet = |needs: &Needs| {

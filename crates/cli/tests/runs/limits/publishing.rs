@@ -78,6 +78,17 @@ fn a_live_command_outlasts_the_spool_through_commands_on_a_pool() {
 }
 
 #[test]
+fn stdin_waits_for_items_that_take_their_time() {
+    let (folder, input) = (Folder::new(), noise(32 * MIB, 4));
+    let body = r#"stdin() | chunks(2MiB) | each(piece => piece.data | sh("sleep 3; cat") on pool(size: 4, slots: 2), width: 8)
+        | append("out")"#;
+    let mut run = folder.start_body(body, "--spool 16MiB");
+    feed(&mut run, &input, true);
+    run.succeeds();
+    assert_same(&folder.read("out"), &input);
+}
+
+#[test]
 fn nothing_is_dropped_that_a_command_would_need_again() {
     let (folder, input) = (Folder::new(), noise(BYTES / 2, 3));
     let body = r#"let input = stdin()
