@@ -61,6 +61,11 @@ impl SecretForms {
         self.forms.is_empty()
     }
 
+    /// How many of the first bytes can start no form.
+    pub(super) fn plain_length(&self, text: &[u8]) -> usize {
+        text.iter().take_while(|&&byte| self.starts[usize::from(byte)].is_empty()).count()
+    }
+
     pub(super) fn find_at_start(&self, text: &[u8]) -> Found {
         let mut found = Found::default();
         self.starts[usize::from(text[0])].iter().for_each(|&index| self.forms[index].find(text, &mut found));

@@ -32,7 +32,7 @@ impl Mask {
         if self.forms.is_empty() {
             return data;
         }
-        self.open.extend(data);
+        self.open.extend_from_slice(&data);
         self.give(false)
     }
 
@@ -49,7 +49,15 @@ impl Mask {
 
     fn give(&mut self, flushing: bool) -> Bytes {
         let (mut shown, mut secret_end, mut first_open) = (Vec::new(), self.secret, None);
-        for at in 0..self.open.len() {
+        let mut at = 0;
+        while at < self.open.len() {
+            let plain = if at >= self.given.max(secret_end) { self.forms.plain_length(&self.open[at..]) } else { 0 };
+            if plain > 0 {
+                shown.extend_from_slice(&self.open[at..at + plain]);
+                at += plain;
+                (self.given, self.hiding) = (at, false);
+                continue;
+            }
             let found = self.forms.find_at_start(&self.open[at..]);
             if found.is_open {
                 first_open.get_or_insert((at, secret_end.saturating_sub(at)));
@@ -68,6 +76,7 @@ impl Mask {
                     (true, true) => {}
                 }
             }
+            at += 1;
         }
         let (settled, secret) = first_open.unwrap_or((self.open.len(), 0));
         (self.open, self.given, self.secret) = (self.open[settled..].to_vec(), self.given - settled, secret);
