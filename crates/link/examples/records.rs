@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p offshoot-link --example records`
 
+#[path = "../src/wire/gcm.rs"]
+mod gcm;
 #[allow(dead_code)]
 #[path = "../src/wire/records.rs"]
 mod records;

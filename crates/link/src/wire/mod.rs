@@ -1,5 +1,6 @@
 //! From a TCP socket to an authenticated stream of TLS records.
 
+mod gcm;
 pub mod greeting;
 pub mod handshake;
 pub mod records;

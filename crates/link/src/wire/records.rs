@@ -5,12 +5,12 @@
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::ConnectionTrafficSecrets;
+
+use super::gcm::{Key, NONCE_BYTES, TAG_BYTES};
 
 pub const HEADER_BYTES: usize = 5;
 const PLAIN_BYTES_MAX: usize = 1 << 14;
-const TAG_BYTES: usize = 16;
 /// The content type and the tag.
 const TRAILER_BYTES: usize = 1 + TAG_BYTES;
 pub const RECORD_BYTES_MAX: usize = HEADER_BYTES + PLAIN_BYTES_MAX + TRAILER_BYTES;
@@ -36,8 +36,8 @@ pub fn record_bytes(bytes: &[u8]) -> io::Result<Option<usize>> {
 
 /// One direction's key and position.
 struct Cipher {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    key: Key,
+    iv: [u8; NONCE_BYTES],
     sequence: u64,
     /// Bytes in all the records sealed or opened.
     offset: u64,
@@ -48,11 +48,11 @@ impl Cipher {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(io::Error::other("unexpected cipher suite"));
         };
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(io::Error::other)?);
+        let key = Key::new(key.as_ref()).ok_or_else(|| io::Error::other("unexpected key"))?;
         Ok(Cipher { key, iv: iv.as_ref().try_into().map_err(io::Error::other)?, sequence, offset: 0 })
     }
 
-    fn next_nonce(&mut self, plain_bytes: usize) -> io::Result<Nonce> {
+    fn next_nonce(&mut self, plain_bytes: usize) -> io::Result<[u8; NONCE_BYTES]> {
         if self.sequence >= RECORDS_MAX {
             return Err(io::Error::other("the connection's keys are used up"));
         }
@@ -60,7 +60,7 @@ impl Cipher {
         nonce[4..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, count)| *byte ^= count);
         self.sequence += 1;
         self.offset += (HEADER_BYTES + plain_bytes + TRAILER_BYTES) as u64;
-        Ok(Nonce::assume_unique_for_key(nonce))
+        Ok(nonce)
     }
 }
 
@@ -104,8 +104,8 @@ impl Sealer {
         out.push(APPLICATION_DATA);
         let (header_room, plain) = out[start..].split_at_mut(HEADER_BYTES);
         header_room.copy_from_slice(&header);
-        let tag = self.0.key.seal_in_place_separate_tag(nonce, Aad::from(header), plain).map_err(io::Error::other)?;
-        out.extend_from_slice(tag.as_ref());
+        let tag = self.0.key.seal(nonce, &header, plain).ok_or_else(|| io::Error::other("can't encrypt"))?;
+        out.extend_from_slice(&tag);
         Ok(())
     }
 }
@@ -126,8 +126,8 @@ impl Opener {
         let plain_bytes = record.len().checked_sub(HEADER_BYTES + TRAILER_BYTES).ok_or_else(damaged)?;
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         let nonce = self.0.next_nonce(plain_bytes)?;
-        match self.0.key.open_in_place(nonce, Aad::from(&*header), body) {
-            Ok([plain @ .., APPLICATION_DATA]) => Ok(plain),
+        match self.0.key.open(nonce, header, body) {
+            Some([plain @ .., APPLICATION_DATA]) => Ok(plain),
             _ => Err(damaged()),
         }
     }
