@@ -53,5 +53,41 @@ Two changes elsewhere did pay:
 
 - **One thread from socket to socket** would keep each chunk in one core's cache, and by the profile might reach the bare
   relay's CPU. It works only while the next hop has credit, and a slow sink takes that away.
-- **Joining an `each` at its reader** would spare `tree.flow` two of its seven hops. Every leaf would then have to keep
-  its output until the root got to it.
+
+## The tree, after references
+
+References took `tree.flow` from seven hops to five, counted on the loopback device, and yet it was no faster. Part of the
+measured loss was the build: without link-time optimisation `each-single` ran at 0.45 of `e4f34fd`, and with it at 0.72.
+
+**The roofline.** A hop is four copies (into a record, into the kernel, out of it, into a message), two passes of the cipher and
+two of the CRC. The bare relay has the same five hops and no CRC, and costs 9 to 10 CPU-s/GB on 32 cores of an EPYC without
+AVX-512. `e4f34fd` takes about 20 for the tree, so 0.6 of that is 1.25 times the bare relay. It now takes 13.5.
+
+Machines differed, and some varied by a third from run to run, so compare only within a row.
+
+| Cause | Change | Gain |
+|---|---|---|
+| Every `each` ran two widths ahead, so leaves spooled 2.2 GB and read back 4.2 for 10 GB | The lead follows the reader (`each/lead.rs`) | Leaves spool nothing. With the next row, and mimalloc, 390 to 300 CPU-s for 20 GB |
+| Half of a dropped item's spool files were removed, and made again | More spare files | Not measured alone |
+| 1.3 million page faults for 5 GB | Huge pages for a busy heap | 75 to 69 and 81 to 64 CPU-s on 8 cores with AVX-512. Nothing that could be told from noise on the 32 |
+| A holder threw its sample away whenever its link emptied, and so stayed at one chunk a round trip | It adds up the busy time | With the next row, 18.4 to 15.6 s |
+| Large pieces were digested under the lock, and again after `chunks` | `Digests`, and `Reads::Cuts` | 13 passes of the CRC became 11 for pieces that aren't cut. 300 to 291 CPU-s |
+| Four streams together went no faster than two: the root had 12 threads for 52 peers | 32 threads | With the next row, 15.6 to 13.9 s and 291 to 261 CPU-s |
+| The cipher was a quarter of the CPU where AWS-LC has no vector AES | `ring` on those processors | `relay.flow`, 39.5 to 37.3 CPU-s. With AVX-512 it isn't used |
+| glibc's one arena was a quarter of a small item's time | mimalloc for small objects in a busy engine | 15 to 30%, preloaded. With fewer searches of the checkpoints, `each-single` went from 0.72 to 0.85 |
+
+What failed:
+
+- mimalloc's `no_thp` turns huge pages off for the whole process, and its commands inherit that. It was found in `strace`.
+- A larger thread cache in glibc made small items 10% slower, and no fast bins changed nothing.
+- Vector copies in place of `rep movsb`: copying went from 9% of the profile to 14%.
+- Chunks of 256 KiB cost the tree 24% more CPU, since each has its own loans and releases. Not yielding, more unsent data and
+  slices of 1 MiB changed nothing.
+
+Left:
+
+- A window of 4 chunks saved `relay.flow` a tenth of its CPU, and the tree nothing. It wasn't tried on capped links.
+- Five passes of the CRC check data that TLS has already authenticated. They stay, since they find a peer's damage.
+- The second level spools three fifths of its input, in case an engine below is lost: see [spooling](spool-or-recompute.md).
+- The tree switches threads 50 times a megabyte, and the relay 22. Releases could wait and travel together.
+- `chunks` still needs its bytes. In the tree they are there anyway.
