@@ -358,6 +358,12 @@ impl Engine {
         Some(self.coordinator.as_ref()?.experience(complete))
     }
 
+    /// How many of its hand-offs wait for an engine, if they are more than those at work.
+    pub fn backlog(&self) -> u64 {
+        let placement = self.execution.placement();
+        if placement.is_mostly_waiting() { placement.pending() } else { 0 }
+    }
+
     /// Stream data now in memory, for checking the budget.
     pub fn buffered_bytes(&self) -> u64 {
         self.execution.streams().payload_bytes()

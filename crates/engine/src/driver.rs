@@ -211,7 +211,7 @@ impl Driver {
         let mut tasks = Vec::new();
         let State { wiring: Some(wiring), ending: ending @ None, alarm_at, resident } = state else { return tasks };
         let now = offshoot_os::now();
-        inputs.into_iter().chain(resident.look(now)).for_each(|input| wiring.core.handle(now, input));
+        inputs.into_iter().chain(resident.look(now, &wiring.core)).for_each(|input| wiring.core.handle(now, input));
         while ending.is_none()
             && let Some(action) = wiring.core.poll_action()
         {

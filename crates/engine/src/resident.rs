@@ -4,7 +4,7 @@
 //! their share. So near the limit the allocator is made to give memory back, and the core is told what is left.
 //! Far below the limit, a busy engine's allocator spends some memory to save page faults.
 
-use offshoot_core::{Input, Time};
+use offshoot_core::{Engine, Input, Time};
 use offshoot_os::{Heap, ResidentSize, Thrift};
 use std::sync::Once;
 use std::time::Duration;
@@ -16,6 +16,8 @@ const TRIM_TIME_PARTS: u32 = 5;
 /// An engine whose heap has grown this much is busy with data. What a lavish heap keeps needs a limit of this size.
 const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
 const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
+/// With more hand-offs waiting for engines, speed gains nothing, and the engine is meant to stay small.
+const LAVISH_BACKLOG_MAX: u64 = 8;
 
 pub struct Resident {
     heap: Heap,
@@ -42,14 +44,14 @@ impl Resident {
     }
 
     /// What the core should hear now, if anything.
-    pub fn look(&mut self, now: Time) -> Option<Input> {
+    pub fn look(&mut self, now: Time, core: &Engine) -> Option<Input> {
         if now < self.read_at + READ_INTERVAL {
             return None;
         }
         self.read_at = now;
         let mut bytes = self.size.bytes()?;
         let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
-        self.choose_thrift(is_near);
+        self.choose_thrift(is_near, core.backlog());
         if is_near != self.frugal.is_some() {
             self.has_released_code.call_once(offshoot_os::release_code_pages);
             self.frugal = is_near.then_some((0, now));
@@ -68,11 +70,11 @@ impl Resident {
         Some(Input::Resident { bytes: if is_near { bytes } else { 0 } })
     }
 
-    fn choose_thrift(&mut self, is_near: bool) {
+    fn choose_thrift(&mut self, is_near: bool, backlog: u64) {
         let is_busy = self.memory_bytes >= LAVISH_MEMORY_BYTES_MIN && self.heap.bytes() >= LAVISH_HEAP_BYTES_MIN;
         let thrift = match () {
             () if is_near => Thrift::Frugal,
-            () if is_busy => Thrift::Lavish,
+            () if is_busy && backlog <= LAVISH_BACKLOG_MAX => Thrift::Lavish,
             () => Thrift::Usual,
         };
         if std::mem::replace(&mut self.thrift, thrift) != thrift {
