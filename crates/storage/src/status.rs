@@ -71,7 +71,10 @@ fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> S
         |path: &Path, len| len > Label::of_staged(run_id, path).ok().flatten().map_or(0, |label| label.acknowledged);
     let is_unpublished = match (state.kind, staging) {
         (Kind::File, Some(staging)) => is_unprotected(staging, state.received.len),
-        (Kind::Tree, Some(staging)) => labelled_parts(staging, state).any(|(path, len)| is_unprotected(&path, len)),
+        (Kind::Tree, Some(staging)) => {
+            // A live root may have finished the open file, and named it, since the journal was read.
+            labelled_parts(staging, state).any(|(path, len)| is_unprotected(&path, len) && path.exists())
+        }
         (Kind::Append, _) => {
             let path = base.join(path_from_bytes(&state.path));
             sink.published.is_first() && is_old(&path) || is_shorter(path)

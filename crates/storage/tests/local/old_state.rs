@@ -86,6 +86,24 @@ fn status_shows_nothing_that_a_restored_folder_could_replace() {
 }
 
 #[test]
+fn status_takes_nothing_back_when_an_open_file_is_named_after_it_has_read_the_journal() {
+    let base = tempdir().unwrap();
+    let (engine, state) = (Engine::create(base.path()), base.path().join("state"));
+    let (mut sink, pieces) = (engine.start("write_files", 1, &["out"], None).unwrap(), stream("write_files", b"cd"));
+    sink.feed(&pieces[..2]).unwrap();
+    let start = fs::read(state.join("journal")).unwrap().len();
+    engine.commit(&sink.state()).unwrap();
+    let read = base.path().join("read");
+    copy_folder(&state, &read);
+    cut_journal_after_record(&read, start);
+
+    sink.feed(&pieces[2..]).unwrap();
+    engine.commit(&sink.state()).unwrap();
+    assert_eq!(fs::read(base.path().join("out/it")).unwrap(), b"abcd");
+    assert_eq!(offshoot_storage::outputs(&read).unwrap()[0].acknowledged_bytes, 2);
+}
+
+#[test]
 fn a_second_root_with_a_copy_cannot_spoil_the_first_roots_output() {
     for kind in ["write", "write_files"] {
         let base = tempdir().unwrap();
