@@ -42,6 +42,35 @@ again. So the record names an edition, which keeps the released layout of steps,
 releases that still open. The first lazy `??` wrote its left side out twice, which refused a chain of 16 links; it now groups
 to the right.
 
+**Can a migration replace the edition?** The aim was to rewrite the journal once, by the names of steps. But the released
+journal has no names: only paths of numbers, and one digest of all labels. Nothing turns those numbers into names except the
+rules that made them, and the planner's own steps depend on the whole old graph, so they can't be found by leaving new steps
+out of today's. A rewrite would therefore keep every old rule, to compile the program twice, and add to them: ports and
+checkpoints for steps that never ran, and new ids for sinks, which are digests of paths and name their staged files and objects.
+It wasn't built.
+
+So each branch was turned off in turn, against runs that the release had stopped for that purpose. These could go:
+
+- Five refusals. They are lints, which no recorded program of any age is held to. The parser and loader have no edition now.
+- Shared names, and globs that match nothing. `migration.rs` takes the changelog's upgrade steps for them. That showed a fault:
+  a `finally` in a file that the program used was no longer run after `resume`.
+- Skipping `plain_bodies`, which finds nothing to do in such a program.
+
+These can't. Each run is kept in `crates/cli/tests/service/released/runs-1`:
+
+| Turned off | Run | What `resume` then does |
+|---|---|---|
+| A `try` has no steps for arguments | `caught_argument` | Refuses: the steps are numbered otherwise |
+| nor for a `let` | `caught_let` | The same |
+| `&&` has no branch | `eager` | The same |
+| A statement's value has no step | `statement` | The same |
+| `data` is no step, nor is finding a `size` | `files`, `whole_file` | The same |
+| [The first form's](file-trees.md#digests-that-combine) digests | `files` | Ends as `diverged` |
+| Its links from `untar`, and its members from `gzip` | `untar`, `gzip` | The same |
+| A sink's result has no gate | `result` | Runs an acknowledged command again, to fill the copy that the gate waits for |
+
+With the last turned off, 200 upgrades at random points all passed. So the stored runs aren't made redundant by that check.
+
 ## Checking the passes
 
 A pass that pruned a shared graph's outputs twice gave a caller its neighbour's stream, with exit code 0. The rule about who

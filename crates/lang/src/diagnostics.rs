@@ -65,9 +65,20 @@ struct SourceFile {
 pub struct Diagnostics {
     files: Vec<SourceFile>,
     errors: Vec<Diagnostic>,
+    is_recorded: bool,
 }
 
 impl Diagnostics {
+    /// For a program that a run has recorded, and that can therefore no longer be changed.
+    pub(crate) fn of_recorded() -> Self {
+        Self { is_recorded: true, ..Self::default() }
+    }
+
+    /// Whether to refuse what has a meaning but is likely a mistake. A recorded program has passed the lints of its day.
+    pub(crate) fn wants_lints(&self) -> bool {
+        !self.is_recorded
+    }
+
     pub(crate) fn add_file(&mut self, path: &str, text: &str) -> usize {
         self.files.push(SourceFile { path: path.into(), text: text.into() });
         self.files.len() - 1

@@ -3,7 +3,6 @@
 //! It works on tokens and changes only the white space between them. Line breaks carry meaning and are the author's
 //! choice, so they stay where they are, and so do comments and the insides of strings.
 
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics};
 use crate::load::{check_line_ends, check_size, normalize};
 use crate::syntax::lexer::{Kind, Token, tokenize};
@@ -26,7 +25,7 @@ pub fn format_named(path: &str, source: &str) -> Result<String, Diagnostics> {
         return Err(diagnostics);
     }
     let text = normalize(source);
-    let tight = parse_file(Edition::LATEST, path, &text, &mut diagnostics).tight.into_iter().collect();
+    let tight = parse_file(path, &text, &mut diagnostics).tight.into_iter().collect();
     if !diagnostics.is_empty() {
         return Err(diagnostics);
     }

@@ -10,6 +10,7 @@ mod emit;
 mod format;
 pub mod limits;
 mod load;
+mod migration;
 pub mod render;
 mod syntax;
 mod units;
@@ -26,8 +27,8 @@ pub use units::{parse_duration, parse_size};
 /// How a program's steps are laid out. A stored run keeps its own, since its marks are kept by the numbers of steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Edition {
-    /// That of the first release. Its files share their names, a `try` has no steps for expressions, the right side of
-    /// `&&` has no branch, and files are of [`offshoot_graph::FileForm::First`].
+    /// That of the first release. A `try` has no steps for expressions, nor has a statement that could fail, the right
+    /// side of `&&` has no branch, and files are of [`offshoot_graph::FileForm::First`].
     #[default]
     Second,
     Third,
@@ -45,16 +46,31 @@ pub fn compile(
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
-    compile_edition(Edition::LATEST, path, load, registry)
+    compile_in(Edition::LATEST, path, load, registry, Diagnostics::default())
 }
 
-pub fn compile_edition(
+/// The same for the program of a run that has begun, in the edition that it began with.
+pub fn compile_recorded(
     edition: Edition,
     path: &str,
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
-    let mut diagnostics = Diagnostics::default();
-    let files = load::load_program(edition, path, load, &mut diagnostics);
-    files.and_then(|files| check::check(edition, &files, path, registry, &mut diagnostics)).ok_or(diagnostics)
+    compile_in(edition, path, load, registry, Diagnostics::of_recorded())
+}
+
+fn compile_in(
+    edition: Edition,
+    path: &str,
+    load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
+    registry: &Registry,
+    mut diagnostics: Diagnostics,
+) -> Result<Program, Diagnostics> {
+    let program = load::load_program(path, load, &mut diagnostics).and_then(|mut files| {
+        migration::upgrade_files(edition, &mut files);
+        let mut program = check::check(edition, &files, path, registry, &mut diagnostics)?;
+        migration::upgrade_program(edition, &mut program);
+        Some(program)
+    });
+    program.ok_or(diagnostics)
 }

@@ -1,6 +1,5 @@
 //! Gathers a program's files, by following `use` through the caller's loader.
 
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::limits::{FILES_MAX, SOURCE_BYTES_MAX};
 use crate::syntax::{ast, parse_file};
@@ -8,7 +7,6 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 struct Loader<'a> {
-    edition: Edition,
     load: &'a dyn Fn(&str) -> io::Result<Vec<u8>>,
     diagnostics: &'a mut Diagnostics,
     /// With each file's number.
@@ -21,13 +19,11 @@ struct Loader<'a> {
 
 /// Every file once, with the one at `path` last. `None` if one is missing, since names would then be too.
 pub fn load_program(
-    edition: Edition,
     path: &str,
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     diagnostics: &mut Diagnostics,
 ) -> Option<Vec<ast::File>> {
-    let mut loader =
-        Loader { edition, load, diagnostics, seen: Vec::new(), open: Vec::new(), bytes: 0, files: Vec::new() };
+    let mut loader = Loader { load, diagnostics, seen: Vec::new(), open: Vec::new(), bytes: 0, files: Vec::new() };
     loader.file(Path::new(path), None)?;
     Some(loader.files)
 }
@@ -43,7 +39,7 @@ impl Loader<'_> {
             let error = used_at.map_or_else(|| Diagnostic::unplaced(&problem), |span| Diagnostic::at(span, &problem));
             self.diagnostics.report(error);
         });
-        let mut file = parse_file(self.edition, &name, &text.ok()?, self.diagnostics);
+        let mut file = parse_file(&name, &text.ok()?, self.diagnostics);
         let number = file.number;
         self.seen.push((identity.clone(), number));
         self.open.push(identity);

@@ -38,6 +38,6 @@ impl Sources {
     pub fn compile(&self, registry: &Registry) -> Result<Program> {
         let load =
             |name: &str| self.files.get(name).map(|text| text.clone().into()).ok_or(io::ErrorKind::NotFound.into());
-        offshoot_lang::compile_edition(self.edition, &self.main, &load, registry).map_err(Error::from)
+        offshoot_lang::compile_recorded(self.edition, &self.main, &load, registry).map_err(Error::from)
     }
 }

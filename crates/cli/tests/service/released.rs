@@ -50,3 +50,39 @@ fn a_run_in_the_first_formats_is_carried_on() {
     assert_contains(&events, "1799170672.");
     assert_eq!(events.lines().filter(|line| line.contains("engine_started") && line.contains("stamps[0]")).count(), 1);
 }
+
+/// Resumes a run of `runs-1`, and expects what the release itself printed from there. A command that was acknowledged
+/// fails if it runs again. The runs' programs are in `runs-1/programs`.
+fn resume(name: &str) -> Service {
+    let place = Service::stopped();
+    restore(&format!("runs-1/{name}"), &place.path("run"));
+    let output = place.offshoot(&["resume", "run/state"]).env("LC_TIDIED", place.path("tidied")).output().unwrap();
+    assert!(output.status.success(), "{name}: {}", String::from_utf8_lossy(&output.stderr));
+    let rest = std::fs::read(place.path("run/rest")).unwrap();
+    assert!(output.stdout == rest, "{name}: {}", String::from_utf8_lossy(&output.stdout));
+    place
+}
+
+#[test]
+fn a_program_that_needs_upgrade_steps_is_given_them() {
+    assert!(resume("upgraded").path("tidied").exists());
+}
+
+#[test]
+fn a_run_whose_steps_would_now_be_numbered_otherwise_is_carried_on() {
+    for name in ["caught_argument", "caught_let", "eager", "statement", "whole_file"] {
+        resume(name);
+    }
+}
+
+#[test]
+fn a_half_acknowledged_stream_of_files_or_of_gzip_goes_on_as_it_began() {
+    for name in ["files", "untar", "gzip"] {
+        resume(name);
+    }
+}
+
+#[test]
+fn reading_the_result_of_a_half_acknowledged_sink_runs_nothing_again() {
+    resume("result");
+}

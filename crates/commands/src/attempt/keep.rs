@@ -3,7 +3,7 @@
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate};
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileForm, FileHeader, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, Piece};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -40,7 +40,7 @@ impl Keep {
     pub fn new(spec: &CommandSpec, emitted: Vec<Glob>) -> Step<Self> {
         let given = || spec.keep.iter().chain(&spec.keep_optional);
         let excludes = |glob: &&Bytes| glob.starts_with(b"!");
-        let required = spec.keep.iter().filter(|glob| !excludes(glob) && spec.kept_form != FileForm::First);
+        let required = spec.keep.iter().filter(|glob| !excludes(glob));
         let alone = |glob: &Bytes| Ok((glob.clone(), Glob::confined(given().filter(excludes).chain([glob]))?));
         let keep = || {
             Ok(Self {

@@ -164,7 +164,7 @@ impl Checker<'_> {
         let operand = self.argument(argument)?;
         let is_values = |parts: &[(_, Operand)]| parts.iter().all(|(_, part)| part.ty().fits(wanted));
         if matches!(&operand, Operand::Bundle(parts) if parts.len() > 1 && is_values(parts))
-            && self.edition >= crate::Edition::Third
+            && self.diagnostics.wants_lints()
         {
             let help = "this takes one value, and all but the first would be ignored";
             return self.fail(self.mismatch(span, &format!("`{wanted}`"), &operand).help(help));

@@ -69,7 +69,7 @@ pub struct Declarations<'a> {
 
 impl<'a> Checker<'a> {
     pub fn declare(&mut self, files: &'a [ast::File]) {
-        self.declarations.visibility = Visibility::new(self.edition, files);
+        self.declarations.visibility = Visibility::new(files);
         self.declarations.main_file = files.last().map_or(0, |file| file.number);
         self.declarations.broken.extend(files.iter().flat_map(|file| &file.broken).map(|name| &*name.text));
         let types = || files.iter().flat_map(|file| &file.types);

@@ -8,7 +8,6 @@ use super::names::Names;
 use super::operand::{Operand, file_held};
 use super::types::Ty;
 use super::{Checker, all};
-use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::Expr;
@@ -167,9 +166,9 @@ impl Checker<'_> {
         let is_unknown = |(place, ty): (usize, &Option<Ty>)| match (ty, callee) {
             (None, Callee::Builtin) => true,
             (Some(ty), Callee::Builtin) => {
-                self.edition >= Edition::Third && is_made(place) && ty.contains(|part| *part == Ty::Never)
+                self.diagnostics.wants_lints() && is_made(place) && ty.contains(|part| *part == Ty::Never)
             }
-            (None, Callee::Treatment(_)) => is_made(place) && self.edition >= Edition::Third,
+            (None, Callee::Treatment(_)) => is_made(place) && self.diagnostics.wants_lints(),
             _ => false,
         };
         if let Some(unknown) = types.iter().enumerate().position(is_unknown) {

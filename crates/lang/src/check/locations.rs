@@ -1,7 +1,6 @@
 //! Refuses a source's or a sink's location as soon as enough of it is written out.
 
 use super::Checker;
-use crate::Edition;
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast;
 use offshoot_graph::{Expr, Location, Value};
@@ -11,7 +10,7 @@ impl Checker<'_> {
     /// `args` are the values of a call of a built-in.
     pub fn check_location(&mut self, call: &ast::Call, args: &[Expr]) -> Option<()> {
         let role = self.registry.get(&call.name.text).map_or(Role::Pure, |builtin| builtin.role);
-        let checked = match args.first().filter(|_| role != Role::Pure && self.edition >= Edition::Third) {
+        let checked = match args.first().filter(|_| role != Role::Pure && self.diagnostics.wants_lints()) {
             Some(Expr::Const(Value::String(whole))) => Location::parse(whole).map(drop),
             Some(Expr::Interpolate(parts)) => match parts.first() {
                 Some(Expr::Const(Value::String(start))) => Location::check_start(start),

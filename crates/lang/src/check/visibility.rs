@@ -1,6 +1,5 @@
 //! Which of a program's definitions a name in one of its files stands for.
 
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::syntax::ast;
 use std::collections::HashMap;
@@ -24,15 +23,17 @@ pub struct Visibility {
 pub struct Table<'a, T>(HashMap<&'a str, Vec<(Span, T)>>);
 
 impl Visibility {
-    /// Each of `files` comes after those that it uses.
-    pub fn new(edition: Edition, files: &[ast::File]) -> Self {
+    /// A file sees through those that it uses and that come before it in `files`.
+    pub fn new(files: &[ast::File]) -> Self {
         let mut reach: HashMap<usize, HashMap<usize, Reach>> = HashMap::new();
         for file in files {
-            let further = file.used.iter().flat_map(|used| reach[used].keys()).map(|&far| (far, Reach::Indirect));
+            let further = file
+                .used
+                .iter()
+                .filter_map(|used| reach.get(used))
+                .flat_map(HashMap::keys)
+                .map(|&far| (far, Reach::Indirect));
             let mut seen: HashMap<_, _> = further.chain(file.used.iter().map(|&used| (used, Reach::Used))).collect();
-            if edition < Edition::Third {
-                seen.extend(files.iter().map(|other| (other.number, Reach::Used)));
-            }
             seen.insert(file.number, Reach::Own);
             reach.insert(file.number, seen);
         }

@@ -25,9 +25,7 @@ pub fn finish(
     let mut graphs = guards::apply(edition, graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
     check(&graphs, &entries, true, "guarding against failures")?;
-    if file_form != FileForm::First {
-        plain_bodies::simplify(&mut graphs);
-    }
+    plain_bodies::simplify(&mut graphs);
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
     check(&graphs, &entries, true, "dropping unread results")?;
     let mut labelled = vec![false; graphs.len()];

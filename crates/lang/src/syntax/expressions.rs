@@ -3,7 +3,6 @@
 use super::ast::{Argument, Call, Expr, ExprKind, Name, Operator};
 use super::lexer::{Kind, Token};
 use super::parser::Parser;
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::limits::TYPE_NESTING_MAX;
 use crate::units::{parse_duration, parse_whole};
@@ -274,7 +273,7 @@ impl Parser<'_> {
     fn refuse_count(&mut self, open: Span, follows_text: bool) -> Option<()> {
         let (count, close) = (self.peek().text, self.ahead(1));
         let is_count = count.bytes().all(|byte| byte.is_ascii_digit()) && close.kind == Kind::InterpolationEnd;
-        if !(follows_text && is_count && self.edition >= Edition::Third) {
+        if !(follows_text && is_count && self.diagnostics.wants_lints()) {
             return Some(());
         }
         let error = Diagnostic::at(open.to(close.span), format!("`{{{count}}}` in a string gives only `{count}`"));

@@ -4,12 +4,11 @@ use super::ast::{Block, Expr, ExprKind, File, Parameter, Signature, Statement, T
 use super::ast::{Type, TypeDefinition, TypeKind};
 use super::lexer::Kind;
 use super::parser::Parser;
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics};
 
-pub fn parse_file(edition: Edition, path: &str, text: &str, diagnostics: &mut Diagnostics) -> File {
+pub fn parse_file(path: &str, text: &str, diagnostics: &mut Diagnostics) -> File {
     let mut file = File { number: diagnostics.add_file(path, text), ..File::default() };
-    let mut parser = Parser::new(edition, text, file.number, diagnostics);
+    let mut parser = Parser::new(text, file.number, diagnostics);
     while parser.peek().kind != Kind::End && !parser.diagnostics.is_full() {
         let start = parser.position;
         if parser.item(&mut file).is_none() {
@@ -22,7 +21,7 @@ pub fn parse_file(edition: Edition, path: &str, text: &str, diagnostics: &mut Di
 
 /// Parses how a built-in or a function declares itself.
 pub fn parse_signature(text: &str, diagnostics: &mut Diagnostics) -> Option<Signature> {
-    Parser::new(Edition::LATEST, text, diagnostics.add_file("<built-in>", text), diagnostics).signature()
+    Parser::new(text, diagnostics.add_file("<built-in>", text), diagnostics).signature()
 }
 
 impl Parser<'_> {

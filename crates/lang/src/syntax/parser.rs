@@ -2,7 +2,6 @@
 
 use super::ast::Name;
 use super::lexer::{Kind, Token, tokenize};
-use crate::Edition;
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::limits::{FIELDS_MAX, NESTING_MAX};
 
@@ -10,7 +9,6 @@ pub const KEYWORDS: [&str; 8] = ["treatment", "let", "if", "else", "try", "on", 
 
 /// Each rule gives `None` once it has reported an error. Statements and items then skip ahead.
 pub struct Parser<'a> {
-    pub edition: Edition,
     tokens: Vec<Token<'a>>,
     pub position: usize,
     pub depth: usize,
@@ -22,10 +20,10 @@ pub struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
-    pub fn new(edition: Edition, text: &'a str, file: usize, diagnostics: &'a mut Diagnostics) -> Self {
+    pub fn new(text: &'a str, file: usize, diagnostics: &'a mut Diagnostics) -> Self {
         let mut tokens = tokenize(text, file);
         tokens.retain(|token| token.kind != Kind::Comment);
-        Self { edition, tokens, position: 0, depth: 0, lines_matter: true, tight: Vec::new(), diagnostics }
+        Self { tokens, position: 0, depth: 0, lines_matter: true, tight: Vec::new(), diagnostics }
     }
 
     pub fn ahead(&self, count: usize) -> Token<'a> {

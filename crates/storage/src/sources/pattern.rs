@@ -4,7 +4,7 @@ use crate::error::Result;
 use crate::root::Root;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
-use offshoot_graph::{FileForm, Value};
+use offshoot_graph::Value;
 use offshoot_treatment::Fault;
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -20,7 +20,7 @@ pub struct Pattern {
 
 /// Whether a call of `read_files` may match nothing.
 pub fn is_optional(args: &[Value]) -> bool {
-    args.get(2) == Some(&Value::Bool(true)) || FileForm::of_arguments(args) == FileForm::First
+    args.get(2) == Some(&Value::Bool(true))
 }
 
 pub fn no_match(glob: &str) -> String {
