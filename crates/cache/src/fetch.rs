@@ -92,7 +92,7 @@ impl Errand {
         // A command that can't be reused needn't wait for the ends of its inputs.
         let runs = shared.taken.lock().runs_for(&self.about.causes);
         if !earlier.has_run(&identity) {
-            return Ok(Err("the earlier run didn't finish this command"));
+            return Ok(Err("the earlier run didn't finish this command, or kept no note of that"));
         } else if runs.is_empty() {
             return Ok(Err("it waits for a sink or a command that wasn't reused"));
         }
