@@ -158,13 +158,12 @@ impl<'a> Visitor<'a> for Wanted<'_, 'a> {
         }
     }
 
-    /// Data frames write whole numbers as `12.0`. From 2^53 on, digits may already have been lost.
+    /// Data frames write whole numbers as `12.0`.
     fn visit_f64<E: DeError>(self, number: f64) -> Result<View<'a>, E> {
         if *self.ty == Type::Duration {
             return Duration::try_from_secs_f64(number).map(View::Duration).map_err(E::custom);
         }
-        let is_exact = number.fract() == 0.0 && number.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64;
-        if is_exact { Ok(View::Int(number as i64)) } else { Err(E::invalid_value(Unexpected::Float(number), &self)) }
+        exact_whole(number).map(View::Int).ok_or_else(|| E::invalid_value(Unexpected::Float(number), &self))
     }
 
     fn visit_borrowed_str<E: DeError>(self, text: &'a str) -> Result<View<'a>, E> {
@@ -271,4 +270,9 @@ impl<'a> Visitor<'a> for Pair<'_, 'a> {
         let key = pair.next_element_seed(self.0)?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
         Ok((key, pair.next_element_seed(self.1)?.ok_or_else(|| A::Error::invalid_length(1, &self))?))
     }
+}
+
+/// The whole number that this is, if any. From 2^53 on, digits may already have been lost.
+pub fn exact_whole(number: f64) -> Option<i64> {
+    (number.fract() == 0.0 && number.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64).then_some(number as i64)
 }

@@ -253,6 +253,35 @@ fn csv_is_read_as_spreadsheets_save_it() {
     assert_eq!(parsed(rows.arg(text(" "))), r#"["a,b","c"] ["1"] "#);
 }
 
+fn amounts(data: &[u8], ty: Type) -> crate::harness::Call {
+    let shape = record_type([("é", Type::Option(ty.into()))]);
+    builtin("parse_csv", [&Stream::of_bytes(data)], Shape::Stream(shape)).arg(text(""))
+}
+
+#[test]
+fn an_optional_column_that_is_written_in_another_way_is_not_taken_for_absent() {
+    assert_eq!(parsed(amounts("e\u{301}\n1".as_bytes(), Type::Int)), r#"{"é":1} "#);
+    assert_eq!(parsed(amounts(b"e\n1", Type::Int)), r#"{"é":null} "#);
+    amounts(b"\xE9\n1", Type::Int).fails_with("They aren't UTF-8");
+    amounts("É\n1".as_bytes(), Type::Int).fails_with("The names are `É`");
+    assert_eq!(parsed(prices(b"name,sold,\xE9\na,true,1")), r#"{"name":"a","sold":true,"unit price":null} "#);
+}
+
+#[test]
+fn a_thousands_mark_in_csv_is_not_taken_for_a_decimal_one() {
+    let column = |cells: &str, ty| amounts(format!("é;x\n{}", cells.replace(' ', "\n")).as_bytes(), ty);
+    let values = |cells, ty| parsed(column(cells, ty)).replace(r#"{"é":"#, "").replace('}', "");
+    assert_eq!(values("3.0 1e+05 -2,00 1234.000", Type::Int), "3 100000 -2 1234 ");
+    assert_eq!(values("1,234 1,5", Type::Float), "1.234 1.5 ");
+    assert_eq!(values("0.125 1,5", Type::Float), "0.125 1.5 ");
+    for cell in ["1.000", "-12,000", "1.5", "9007199254740993.0"] {
+        column(cell, Type::Int).fails_with("a whole number");
+    }
+    for cells in ["1.234 1,5", "1.5 1,234"] {
+        column(cells, Type::Float).fails_with("may mark thousands");
+    }
+}
+
 #[test]
 fn bad_csv_names_its_row() {
     prices(b"name,Sold\n").fails_with("row 1: no column is named `sold`. The names are `name, Sold`");

@@ -1,5 +1,7 @@
 //! Turns a row's cells into an item.
 
+use super::numbers::Numbers;
+use icu_normalizer::ComposingNormalizerBorrowed;
 use offshoot_graph::{Type, View, item};
 use offshoot_treatment::Fault;
 use std::time::Duration;
@@ -33,7 +35,7 @@ impl Columns {
         &self,
         cells: &[&[u8]],
         header: &mut Option<(Vec<Option<usize>>, usize)>,
-        has_decimal_comma: bool,
+        numbers: &mut Numbers,
         out: &mut Vec<u8>,
     ) -> Result<(), String> {
         let Some(last_filled) = cells.iter().rposition(|cell| !cell.is_empty()) else { return Ok(()) };
@@ -43,7 +45,7 @@ impl Columns {
             return Ok(());
         };
         let Some((places, count)) = header else {
-            let places = fields.iter().map(|(name, ty)| column(cells, name, ty)).collect::<Result<_, _>>()?;
+            let places = fields.iter().map(|(name, ty)| column(cells, name, ty, fields)).collect::<Result<_, _>>()?;
             *header = Some((places, cells.len()));
             return Ok(());
         };
@@ -57,18 +59,28 @@ impl Columns {
         item::put_record_prefix(fields.len(), out);
         let put = fields.iter().zip(places).try_for_each(|((name, ty), place)| {
             let cell = place.and_then(|place| cells.get(place).copied()).unwrap_or_default();
-            put_cell(cell, ty, has_decimal_comma, out)
+            put_cell(cell, ty, numbers, out)
                 .map_err(|wanted| format!("`{name}` is `{:.200}`, which isn't {wanted}", String::from_utf8_lossy(cell)))
         });
         put.inspect_err(|_| out.truncate(start))
     }
 }
 
-fn column(names: &[&[u8]], name: &str, ty: &Type) -> Result<Option<usize>, String> {
-    let mut places = (0..names.len()).filter(|&place| names[place].trim_ascii() == name.as_bytes().trim_ascii());
+/// An optional column may be absent, but not just written in another way: all its values would be lost without a word.
+fn column(names: &[&[u8]], name: &str, ty: &Type, fields: &[(String, Type)]) -> Result<Option<usize>, String> {
+    let wanted = plain_name(name.as_bytes());
+    let mut places = (0..names.len()).filter(|&place| plain_name(names[place]) == wanted);
+    let may_be_meant = |other: &&[u8]| match str::from_utf8(other) {
+        Ok(_) => {
+            let other = plain_name(other);
+            other.to_lowercase() == wanted.to_lowercase()
+                && fields.iter().all(|(it, _)| plain_name(it.as_bytes()) != other)
+        }
+        Err(_) => !name.is_ascii(),
+    };
     match (places.next(), places.next()) {
         (_, Some(_)) => Err(format!("two columns are named `{name}`")),
-        (None, _) if !matches!(ty, Type::Option(_)) => {
+        (None, _) if !matches!(ty, Type::Option(_)) || names.iter().any(may_be_meant) => {
             let all = names.join(&b", "[..]);
             let hint = if str::from_utf8(&all).is_err() { ". They aren't UTF-8: save the file as that" } else { "" };
             Err(format!("no column is named `{name}`. The names are `{:.500}`{hint}", String::from_utf8_lossy(&all)))
@@ -77,26 +89,25 @@ fn column(names: &[&[u8]], name: &str, ty: &Type) -> Result<Option<usize>, Strin
     }
 }
 
+/// Without spaces around it, and with each accent in one form.
+fn plain_name(name: &[u8]) -> String {
+    ComposingNormalizerBorrowed::new_nfc().normalize(&String::from_utf8_lossy(name.trim_ascii())).into_owned()
+}
+
 /// Fails with what the cell should have been.
-fn put_cell(cell: &[u8], ty: &Type, has_decimal_comma: bool, out: &mut Vec<u8>) -> Result<(), &'static str> {
+fn put_cell(cell: &[u8], ty: &Type, numbers: &mut Numbers, out: &mut Vec<u8>) -> Result<(), &'static str> {
     let word = || str::from_utf8(cell.trim_ascii()).unwrap_or_default();
-    let number = || {
-        let number: f64 =
-            word().parse().ok().or_else(|| has_decimal_comma.then(|| word().replace(',', ".").parse().ok())?)?;
-        // Adding zero turns `-0.0` into `0.0`, so that equal values have equal bytes.
-        number.is_finite().then_some(number + 0.0)
-    };
     let value = match ty {
         Type::Option(inner) => {
             let is_given = !if **inner == Type::String { cell } else { cell.trim_ascii() }.is_empty();
             item::put_list_prefix(is_given.into(), out);
-            return if is_given { put_cell(cell, inner, has_decimal_comma, out) } else { Ok(()) };
+            return if is_given { put_cell(cell, inner, numbers, out) } else { Ok(()) };
         }
-        Type::Int => View::Int(word().parse().map_err(|_| "a whole number of 64 bits")?),
-        Type::Byte => View::Int(word().parse::<u8>().map_err(|_| "from 0 to 255")?.into()),
-        Type::Float => View::Float(number().ok_or("a number")?),
+        Type::Int => View::Int(numbers.whole(word())?),
+        Type::Byte => View::Int(numbers.whole(word()).ok().filter(|it| (0..256).contains(it)).ok_or("from 0 to 255")?),
+        Type::Float => View::Float(numbers.float(word())?),
         Type::Duration => {
-            View::Duration(number().and_then(|it| Duration::try_from_secs_f64(it).ok()).ok_or("a number of seconds")?)
+            View::Duration(Duration::try_from_secs_f64(numbers.float(word())?).map_err(|_| "a number of seconds")?)
         }
         Type::Bool => View::Bool(word().to_ascii_lowercase().parse().map_err(|_| "true or false")?),
         _ => View::String(cell),

@@ -1,12 +1,14 @@
 //! Reads CSV as spreadsheets save it.
 
 mod cells;
+mod numbers;
 
 use crate::Entry;
 use crate::support::{Limit, Stage, batch_for, drive, emit, emit_and_fail, item_type, state};
 use bytes::{Buf, Bytes};
 use cells::Columns;
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+use numbers::Numbers;
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +23,9 @@ pub const PARSE_CSV: Entry = Entry {
           `;` and tab the first row has most of outside quotes. Quoted cells may hold separators, line ends and `\"\"`. Any kind\n\
           of line end and a byte order mark are accepted, rows whose cells are all empty are left out, and a short row ends in\n\
           empty cells. Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
-          case. With `;` between cells, `1,5` is a `Float`. Anything else fails the run, and the message gives the row.",
+          case. With `;` between cells, `1,5` is a `Float`. `3.0` and `1e+05` are `Int`s. Anything else fails the run, and the\n\
+          message gives the row. So do a name that differs from a field's only in case or encoding, and a number such as `1.000`\n\
+          that may have a thousands mark, if it is an `Int` or other numbers have the other mark.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -47,6 +51,7 @@ struct Progress {
     /// Whether the first line has been looked at.
     has_begun: bool,
     rows: u64,
+    numbers: Numbers,
     /// For each field its column, and how many there are, once the first row has named them.
     header: Option<(Vec<Option<usize>>, usize)>,
 }
@@ -124,8 +129,8 @@ impl Parser {
         }
         self.raw.clear();
         self.progress.rows += 1;
-        let (cells, Progress { separator, rows, header, .. }) = (row.take_cells(), &mut self.progress);
-        let result = self.columns.take_row(&cells, header, *separator == Some(b';'), batch);
+        let (cells, Progress { rows, header, numbers, .. }) = (row.take_cells(), &mut self.progress);
+        let result = self.columns.take_row(&cells, header, numbers, batch);
         result.map_err(|reason| Fault::Failed(format!("bad CSV in row {rows}: {reason}")))
     }
 
@@ -153,6 +158,7 @@ impl Parser {
 
     fn read_raw(&mut self, batch: &mut Vec<u8>) -> Result<(), Fault> {
         let separator = *self.progress.separator.get_or_insert_with(|| likely_separator(&self.raw));
+        self.progress.numbers.allows_comma = separator == b';';
         (self.progress.has_begun, self.row) = (true, Some(Row::new(separator)));
         let raw = std::mem::take(&mut self.raw);
         self.take_all(&raw, batch)
