@@ -170,6 +170,9 @@ def _once_was_lost(history: History, root: Root) -> bool:
         return False
     ends = [trace.time for trace in history.traces if (trace.name, trace.what) == (name, "end")]
     stored = min(ends, default=root.ended) + STORING_SLACK_SECONDS
+    if "outgrows_spool" in history.traits:
+        # Its output is stored only as fast as its readers make room.
+        stored = min((saved.seen for saved in history.acknowledgements if saved.complete), default=root.ended)
     was_shown = "live" not in history.traits and name in history.shown
     was_shown |= any(saved.path == "out/receipt" and saved.length for saved in history.acknowledgements)
     starts = [event for event in history.events("engine_started") if event["subgraph"] == blamed]

@@ -61,7 +61,7 @@ def make_plan(seed: int, only: list[str], faults: list[str], has_network: bool) 
         lease=2.0 if set(kinds) <= GENTLE | ENGINE_MOVES else random.choice([1.0, 1.0, 1.5]),
         memory=random.choice([64, 64, 256]) * MIB,
         attempts=3 if name == "poison" else 50,
-        small_spool=random.random() < 0.25 or workload.needs_small_spool,
+        small_spool=random.random() < 0.25 or "outgrows_spool" in workload.traits,
         capacity=workload.engines + random.randrange(3) if random.random() < 0.25 else None,
     )
     count = random.choice([1, 1, 2, 2, 3, 4, 6]) if kinds else 0

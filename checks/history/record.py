@@ -230,6 +230,7 @@ class History:
     # What is special about the program: once, liar, flaky, poison, long, isolated_items, keep_going or cleaned.
     # Also live (beside once), cached, duplicated, and holds, for outputs large enough to wait on their engines.
     # With reuses or folders, it builds on an earlier run through `--reuse` or `cache_folders`.
+    # With outgrows_spool, it always has its small spool, and more `stdin()` or `live` output than that.
     # With warm, it has an orchestrator of its own that keeps warm engines.
     # With shares_capacity, other runs compete for its engines.
     traits: list[str] = field(default_factory=list)

@@ -390,6 +390,7 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("survives", [lambda h: _strike(h, "kill"), lambda h: _end(h, 1, status="failed")]),
     ("survives", [lambda h: h.traits.append("once"), lambda h: _end(h, 1, message="a once command was lost")]),
     ("survives", [lambda h: _lose_once(h, 0.5)]),
+    ("survives", [lambda h: h.traits.append("outgrows_spool"), lambda h: _lose_once(h, 8.5)]),
     ("survives", [lambda h: h.traits.append("poison")]),
     ("deadline_kept", [lambda h: _starve(h, 1, "work")]),
     ("deadline_kept", [lambda h: _starve(h, 20, "work")]),

@@ -38,8 +38,6 @@ class Workload:
     rules: Rules = field(default_factory=Rules)
     # The parameters of a run without faults that comes first, to fill the cache.
     earlier: list[str] = field(default_factory=list)
-    # Set if the spool must always be the small one.
-    needs_small_spool: bool = False
     # The speed of the loopback link, where a run has its own.
     link_mbit: int | None = None
 

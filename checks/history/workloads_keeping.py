@@ -25,8 +25,8 @@ def packed(random: Random) -> Workload:
 
 
 def _outgrowing(workload: Workload) -> Workload:
-    """Its input is larger than the spool."""
-    workload.small_spool, workload.needs_small_spool = 32 * MIB, True
+    workload.small_spool = 32 * MIB
+    workload.traits.append("outgrows_spool")
     return workload
 
 
