@@ -6,7 +6,7 @@ Each adds `$N` to the file `$ID` as its trace, and exits with `$X`.
 from collections.abc import Iterable
 
 from scope import Scope
-from values import Bundle, Stream, Value, failure_among
+from values import Bundle, Stream, Value, failure_among, file
 
 TRACE = 'echo $N >> "$ID"'
 PAUSE = "sleep 0.03; "
@@ -14,6 +14,8 @@ COUNT = f"{TRACE}; seq $N; exit $X"
 HEAD = f"{TRACE}; head -n $N; exit $X"
 # Its trace shows that it saw the end of its input.
 ADD = f"while read n; do echo $((n + N)); done; {TRACE}; exit $X"
+# It prints the files in its folder and then `$N`, and writes the same to `$F`.
+GATHER = f'{TRACE}; all=$(find . -type f | sort | xargs -r cat; echo $N); echo "$all" | tee "$F"; exit $X'
 
 
 def printed(script: str, number: int, lines: list[str]) -> list[str]:
@@ -22,8 +24,20 @@ def printed(script: str, number: int, lines: list[str]) -> list[str]:
     return lines[:number] if script == HEAD else [f"{int(line) + number}\n" for line in lines]
 
 
-def result(stdout: Iterable[Value], status: Value) -> Bundle:
-    return Bundle({"stdout": Stream(stdout), "status": status})
+def result(stdout: Iterable[Value], status: Value, files: Iterable[Value] = ()) -> Bundle:
+    return Bundle({"stdout": Stream(stdout), "files": Stream(files), "status": status})
+
+
+def gather(scope: Scope, inputs: list[Value], env: dict[str, Value]) -> Bundle:
+    """Files are laid out first, so it doesn't start if they fail."""
+    files = [item for stream in inputs for item in scope.read(stream)]
+    if broken := failure_among(files):
+        return result([broken], broken, [broken])
+    scope.note_command(f"{env['ID']} {env['N']}", certain=True)
+    folder = {one["path"]: one["data"] for one in files}
+    lines = [*(line for path in sorted(folder) for line in folder[path]), f"{env['N']}\n"]
+    end = [scope.fail()] if env["X"] else []
+    return result([*lines, *end], end[0] if end else 0, [file(env["F"], lines), *end])
 
 
 def run_command(scope: Scope, script: str, stdin: Value, env: dict[str, Value], check: bool | list[int]) -> Bundle:

@@ -4,13 +4,15 @@ A built-in's failure counts only if a reader comes to it, and so does an item of
 *lazy* stream is only written straight before its reader, or with a sink that reads all of it.
 """
 
+import re
 from collections.abc import Callable
 from dataclasses import replace
 from textwrap import indent
 
-from commands import ADD, COUNT, HEAD, PAUSE
+from commands import ADD, COUNT, GATHER, HEAD, PAUSE
 from dice import Dice
-from setting import BOOL, COMMAND, GENERIC, INT, PAIR, STREAM, TRIPLE, Setting
+from rearranging import to_files, to_numbers
+from setting import BOOL, COMMAND, GENERIC, INT, PAIR, POOL, PURE, STREAM, TRIPLE, Setting
 
 Form = Callable[[Dice, Setting], str]
 
@@ -26,7 +28,7 @@ def forms(type: str, at: Setting) -> dict[Form, float]:
     common: dict[Form, float] = {
         lambda dice, at: choice(type, dice, at): 1.5 * at.has("if"),
         lambda dice, at: call(type, dice, at): 4,
-        lambda dice, at: f"({block(type, dice, at)}{hand_off(dice, at)})": 0.5,
+        lambda dice, at: f"({handed_off(block(type, dice, at), dice, at)})": 0.5,
     }
     early = at.has("early_readers")
     own: dict[str, dict[Form, float]] = {
@@ -35,7 +37,8 @@ def forms(type: str, at: Setting) -> dict[Form, float]:
         STREAM: {printed: 3, each: 5, reshaped: 2, shortened: 2 * early, generic: 2 * at.has("generics"), part_s: 1},
         PAIR: {pair: 3, each_pair: 2},
     }
-    return common | own[type]
+    with_files: dict[Form, float] = {through_files: 3 * at.has("files"), graph: 2 * at.has("graphs")}
+    return common | own[type] | (with_files if type == STREAM else {})
 
 
 def leaf(type: str, dice: Dice, at: Setting) -> str:
@@ -49,9 +52,22 @@ def leaf(type: str, dice: Dice, at: Setting) -> str:
 
 
 def hand_off(dice: Dice, at: Setting) -> str:
+    pools = at.values_of(POOL)
+    if dice.rarely(0.6) and pools:
+        return f" on {dice.favourite(pools)}"
     if not dice.rarely(0.12):
         return ""
     return " on pool(size: 2)" if dice.rarely(0.5) and at.in_each else " on engine()"
+
+
+def handed_off(text: str, dice: Dice, at: Setting) -> str:
+    """A hand-off can't name a pool from outside."""
+    suffix = hand_off(dice, at)
+    return text if set(re.findall(r"\w+", text)) & set(at.values_of(POOL).values()) else text + suffix
+
+
+def pool(name: str, dice: Dice) -> str:
+    return f"let {name} = pool(size: {dice.number(1, 2)}, slots: {dice.pick([1, 1, 2])})"
 
 
 def braces(lines: list[str]) -> str:
@@ -82,7 +98,12 @@ def call(type: str, dice: Dice, at: Setting) -> str:
     arguments = f"{at.path()}, {expression(INT, dice, at)}, late: {expression(INT, dice, at)}"
     arguments += f", other: {expression(STREAM, dice, at)}"
     arguments += f", k: {dice.number(0, 3)}" if dice.rarely(0.3) else ""
-    return f"({stream} | {name}({arguments}){hand_off(dice, at)})"
+    if not [known for known in at.treatments if known.text == name][-1].takes_pool:
+        return f"({stream} | {name}({arguments}){hand_off(dice, at)})"
+    if pools := at.values_of(POOL):
+        return f"({stream} | {name}({arguments}, crew: {dice.favourite(pools)}))"
+    own = at.name("p")
+    return f"({braces([pool(own, dice), f'{stream} | {name}({arguments}, crew: {own})'])})"
 
 
 def generic(dice: Dice, at: Setting) -> str:
@@ -100,11 +121,11 @@ def after(dice: Dice, at: Setting) -> str:
     return f", after: [{dice.favourite(known)}]" if dice.rarely(0.3) and known else ""
 
 
-def shell(script: str, number: str, parent: Dice, at: Setting, options: str = "") -> str:
+def shell(script: str, number: str, parent: Dice, at: Setting, options: str = "", env: str = "") -> str:
     dice = parent.child()
     code = f"{leaf(INT, dice.child(), at)} % 3" if dice.rarely(2 * at.risk) else "0"
     pause = PAUSE if dice.rarely(0.1) else ""
-    return f"sh('''{pause}{script}''', env: {{ ID: {at.path('.ran')}, N: {number}, X: {code} }}{options})"
+    return f"sh('''{pause}{script}''', env: {{ ID: {at.path('.ran')}, N: {number}, X: {code}{env} }}{options})"
 
 
 def command(dice: Dice, at: Setting) -> str:
@@ -115,9 +136,82 @@ def command(dice: Dice, at: Setting) -> str:
         stdin = lazy(dice, at, may_fail=script == ADD)
         stdin = shell(COUNT, "3", dice, at) if dice.rarely(0.4) else f"{stdin} | to_json()"
         return f"({stdin} | {shell(script, number, dice, at, options)}{hand_off(dice, at)})"
+    if dice.rarely(0.25) and at.has("shared"):
+        return given_files(number, dice, at, options)
     if dice.rarely(0.25):
         options += dice.pick([", check: false", ", check: [0, 1]", ", repeatable: true"])
     return f"({shell(COUNT, number, dice, at, options)}{hand_off(dice, at)})"
+
+
+def given_files(number: str, dice: Dice, at: Setting, options: str) -> str:
+    lines = []
+    for option in dice.pick([["shared"], ["files"], ["shared", "files"]]):
+        name, path = at.name("v"), dice.pick("ab")
+        lines.append(f'let {name} = {leaf(STREAM, dice.child(), at)} | to_json() | file("{path}")')
+        options += f", {option}: {name}"
+    return f"({braces([*lines, gathering(number, 'out', dice, at, options)])})"
+
+
+def gathering(number: str, kept: str, dice: Dice, at: Setting, options: str) -> str:
+    return shell(GATHER, number, dice, at, f'{options}, keep: ["{kept}"]', f', F: "{kept}"') + hand_off(dice, at)
+
+
+def files(dice: Dice, at: Setting) -> str:
+    """One file for each number, which a command may fail to finish."""
+    item, source = at.name("i"), f"concat(range({dice.number(0, 3)}), {expression(STREAM, dice, at)})"
+    inside = in_item(f"{item}.index", f"{item}.item", dice, at)
+    data = f"range({item}.item % 4) | to_json()"
+    if dice.rarely(0.3):
+        data = shell(COUNT, f"{item}.item % 4", dice, inside) + hand_off(dice, inside)
+    made = f'{data} | file("{{{item}.item % 2}}/{{{item}.index}}")'
+    return f"{source} | take(5) | enumerate() | each({item} => {made}, width: {dice.number(1, 3)})"
+
+
+def through_files(dice: Dice, at: Setting) -> str:
+    name, other = at.name("v"), at.name("v")
+    lines = [f"let {name} = {files(dice.child(), at)}", f"let {other} = {files(dice.child(), replace(at, depth=0))}"]
+    for step in (dice.child(), dice.child()):
+        if step.rarely(0.5):
+            text, name = f"{name} | {handed_off_steps(to_files(step, at, other), step, at)}", at.name("v")
+            lines.append(f"let {name} = {text}")
+    return f"({braces([*lines, f'{name} | {handed_off_steps(to_numbers(dice, at, other), dice, at)}'])})"
+
+
+def handed_off_steps(steps: str, dice: Dice, at: Setting) -> str:
+    """Moves the first step, so that items which hold files cross a cut."""
+    return re.sub(r"^(\w+\([^|]*\))(?= \||$)", lambda found: found[1] + hand_off(dice, at), steps)
+
+
+def graph(dice: Dice, at: Setting) -> str:
+    """An `each` with `after`. Its items name those with lower numbers, but for the odd cycle or unknown name."""
+    count, item, needed, ran, key = dice.number(1, 5), at.name("i"), at.name("v"), at.name("c"), at.name("x")
+    records = []
+    for n in sorted(range(count), key=lambda _: dice.number(0, 9)):
+        needs = [dice.number(0, n - 1) for _ in range(dice.number(0, min(n, 3)))]
+        needs += [dice.number(0, count)] if dice.rarely(at.risk / 2) else []
+        label = 0 if dice.rarely(at.risk / 8) else n
+        names = ", ".join(f'"n{other}"' for other in needs)
+        records.append(f'{{ n: {n}, name: "n{label}", needs: [{names}] }}')
+    inside = in_item(f"{item}.n", f"{item}.n", dice, at)
+    options = f", {dice.pick(['files', 'files', 'shared'])}: {needed}"
+    first = f"let {ran} = {gathering(f'{item}.n', f'{{{item}.name}}', dice, inside, options)}"
+    inside = inside.knowing(f"{dice.place}c", *parts_of(ran, COMMAND))
+    lines, inside = statements(dice.pick([0, 0, 1]), dice, inside)
+    numbers = f" | sort_by({key}s => 0) | each({key}d => {key}d.data | parse_json<Int>())"
+    bundle = f"(n: {expression(INT, dice, inside)}, files: {ran}.files)"
+    last, read = dice.pick(
+        [
+            (ran, " | parse_json<Int>()"),
+            (f"{ran}.files", numbers),
+            (f"{ran} | file({item}.name)", numbers),
+            (bundle, ".n"),
+            (bundle, f".files{numbers}"),
+        ]
+    )
+    body = handed_off(braces([first, *lines, last]), dice, inside)
+    options = f"label: {key}l => {key}l.name, after: {key}a => {key}a.needs, width: {dice.number(1, 3)}"
+    source = f"items([{', '.join(records)}])"
+    return f"(({source} | each(({item}, {needed}) => {body}, {options}{keep_going(dice, at)})){read})"
 
 
 def status(dice: Dice, at: Setting) -> str:
@@ -179,6 +273,8 @@ def lazy(parent: Dice, at: Setting, may_fail: bool = True) -> str:
         return stream
     item = at.name("x")
     body = unsafe(item, dice) if dice.rarely(3 * at.risk) and may_fail and at.has("bad_lambdas") else f"{item} + 1"
+    if dice.rarely(0.6) and may_fail and (pure := at.treatments_of(PURE)):
+        body = f"{dice.favourite(pure)}({item})"
     width = dice.number(1, 3)
     if dice.rarely(0.35) and at.has("stop_early"):
         inside = in_item(f"{item}.index", f"{item}.item", dice, at)
@@ -215,9 +311,9 @@ def each_of(type: str, dice: Dice, at: Setting) -> str:
     """An `each` that runs every item, because its body has a command."""
     item = at.name("i")
     if dice.chance(0.5):
-        source, inside = f"range({dice.number(1, 3)})", in_item(item, item, dice, at)
+        source, inside, field = f"range({dice.number(1, 3)})", in_item(item, item, dice, at), ""
     else:
-        source = f"{expression(STREAM, dice, at)} | take(4) | enumerate()"
+        source, field = f"{expression(STREAM, dice, at)} | take(4) | enumerate()", ".item"
         inside = in_item(f"{item}.index", f"{item}.item", dice, at)
     ran = at.name("c")
     feeding = dice.child()
@@ -229,7 +325,11 @@ def each_of(type: str, dice: Dice, at: Setting) -> str:
     lines, inside = statements(dice.pick([0, 0, 1]), dice, inside)
     body = braces([first, *lines, triple(dice, inside) if type == TRIPLE else expression(type, dice, inside)])
     options = f"width: {dice.number(1, 3)}{keep_going(dice, at)}"
-    return f"({source} | each({item} => {body}{hand_off(dice, inside)}, {options}))"
+    if dice.rarely(0.3) and at.has("labels"):
+        # Labels may be equal, and one that can't be worked out fails nothing.
+        named = at.name("x")
+        options += f', label: {named} => "n{{{unsafe(named + field, dice)}}}"'
+    return f"({source} | each({item} => {handed_off(body, dice, inside)}, {options}))"
 
 
 def keep_going(dice: Dice, at: Setting) -> str:
@@ -290,7 +390,7 @@ def attempt(name: str, dice: Dice, at: Setting) -> tuple[str, list[tuple[str, st
 
 def calls(dice: Dice, at: Setting) -> list[str]:
     """Calls one treatment from two places, and saves all that it gives."""
-    known = dice.favourite({known.key: known for known in at.treatments})
+    known = dice.favourite({known.key: known for known in at.treatments if known.type != PURE})
     only = replace(at.deeper(), treatments=(known,))
     type = STREAM if known.type == GENERIC else known.type
     lines = []
@@ -308,8 +408,11 @@ def calls(dice: Dice, at: Setting) -> list[str]:
 
 def statement(dice: Dice, at: Setting) -> tuple[list[str], Setting]:
     name = at.name("v")
-    others = {"try": 3 * at.has("try"), "if": 2 * at.has("if"), "lazy": 1, "calls": 3 * bool(at.treatments)}
+    others = {"try": 3 * at.has("try"), "if": 2 * at.has("if"), "lazy": 1, POOL: 2 * at.has("named_pools")}
+    others["calls"] = 3 * any(known.type != PURE for known in at.treatments)
     kind = dice.weighted({INT: 3, BOOL: 2, STREAM: 4, PAIR: 1, COMMAND: 2, **others})
+    if kind == POOL:
+        return [pool(name, dice)], at.knowing(dice.place, (name, POOL))
     if kind == "calls":
         return calls(dice, at), at
     if kind == "if":

@@ -5,9 +5,9 @@ from itertools import count
 
 from commands import COUNT
 from dice import Dice
-from expressions import braces, expression, hand_off, in_item, keep_going, shell, statements
+from expressions import braces, expression, hand_off, in_item, keep_going, shell, statements, unsafe
 from interpreter import MAIN
-from setting import BOOL, GENERIC, INT, PAIR, STREAM, Known, Setting
+from setting import BOOL, GENERIC, INT, PAIR, POOL, PURE, STREAM, Known, Setting
 
 # Hides the built-in in the main file, and in no library.
 OWN_SKIP = "treatment skip<T>(s: Stream<T>, n: Int) -> Stream<T> { concat(s | take(n), s) }"
@@ -64,9 +64,10 @@ def treatments(parent: Dice, at: Setting) -> tuple[list[str], Setting]:
     texts = []
     for _ in range(parent.number(0, 3)):
         dice = parent.child()
-        type = dice.weighted({INT: 2, BOOL: 1, STREAM: 3, PAIR: 2, GENERIC: at.has("generics")})
+        others = {GENERIC: at.has("generics"), PURE: 2 * at.has("pure_treatments")}
+        type = dice.weighted({INT: 2, BOOL: 1, STREAM: 3, PAIR: 2, **others})
         if not dice.pruned:
-            known = Known(dice.place, at.name("t"), type)
+            known = Known(dice.place, at.name("t"), type, takes_pool=dice.rarely(0.3) and at.has("named_pools"))
             texts.append(treatment(known, dice, at))
             at = replace(at, treatments=(*at.treatments, known))
     return texts, at
@@ -75,11 +76,23 @@ def treatments(parent: Dice, at: Setting) -> tuple[list[str], Setting]:
 def treatment(known: Known, dice: Dice, at: Setting) -> str:
     if known.type == GENERIC:
         return generic(known.text, dice, at)
+    if known.type == PURE:
+        return pure(known.text, dice, at)
+    at, crew = (at.knowing(f"{known.key}p", ("crew", POOL)), "crew: Pool, ") if known.takes_pool else (at, "")
     inside = at.knowing(known.key, ("s", STREAM), ("n", INT), ("late", INT), ("other", STREAM))
     lines, inside = statements(dice.pick([0, 1, 1, 2]), dice, replace(inside, depth=dice.pick([1, 1, 2])))
     body = braces([*lines, expression(known.type, dice, inside)])
-    parameters = "at: String, s: Stream<Int>, n: Int, late: Block<Int>, other: Stream<Int>, k: Int = n + 1"
+    parameters = f"at: String, s: Stream<Int>, n: Int, late: Block<Int>, other: Stream<Int>, {crew}k: Int = n + 1"
     return f"treatment {known.text}({parameters}) -> {known.type} {body}"
+
+
+def pure(name: str, dice: Dice, at: Setting) -> str:
+    """In a lambda its `let` is worked out only if it is needed, and elsewhere always."""
+    known = at.treatments_of(PURE)
+    inner = f"{dice.favourite(known)}(m)" if dice.rarely(0.6) and known else "m"
+    risky = unsafe("n", dice) if dice.rarely(3 * at.risk) and at.has("bad_lambdas") else "n * 2"
+    body = braces([f"let r = {risky}", f"if n % 2 == {dice.number(0, 1)} {{ r }} else {{ {inner} }}"])
+    return f"treatment {name}(n: Int, m: Int = n + 1) -> Int {body}"
 
 
 def generic(name: str, dice: Dice, at: Setting) -> str:

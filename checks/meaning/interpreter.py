@@ -2,13 +2,15 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from functools import cache, partial
 
 from library import OPERATORS, Lambda, Library, show
+from order import in_order
 from parsing import parse
 from reading import has_effects, outer_values, parts_of_try, skipped, starts_nothing
 from scope import Run, Scope
 from syntax import PIPED, Node, Treatment
-from values import Bundle, Catcher, Expected, Failure, Stream, Value, failure_among, part, single
+from values import Bundle, Catcher, Deferred, Expected, Failure, Stream, Value, failure_among, files_in, part, single
 
 MAIN = "main.flow"
 
@@ -55,7 +57,8 @@ def value_of(node: Node, scope: Scope) -> Value:
         case "text":
             return node.text
         case "name":
-            return scope.names[node.text]
+            known = scope.names[node.text]
+            return known.value() if isinstance(known, Deferred) else known
         case "field":
             return part(evaluate(node.children[0], scope), node.text)
         case "bundle":
@@ -122,6 +125,9 @@ def block(statements: tuple[Node, ...], scope: Scope) -> Value:
     value = None
     for place, statement in enumerate(statements):
         rest = statements[place + 1 :]
+        if statement.kind == "let" and scope.in_lambda:
+            scope = scope.binding({statement.text: Deferred(cache(partial(evaluate, statement.children[0], scope)))})
+            continue
         if statement.kind == "let":
             value = evaluate(statement.children[0], scope)
             scope = scope.binding({statement.text: value})
@@ -159,7 +165,7 @@ def attempt(body: Node, scope: Scope) -> Bundle:
 
 def function(node: Node, scope: Scope) -> Lambda | Failure:
     """A built-in waits for the outer blocks that its lambda names."""
-    body = node.children[0]
+    body, scope = node.children[0], replace(scope, in_lambda=True)
     could_fail = any(inner.kind in ("operator", "call") for inner in body.walk())
     return failure_among(outer_values(body, scope)) or Lambda(
         lambda *values: evaluate(body, scope.binding(dict(zip(node.labels, values, strict=True)))), could_fail
@@ -168,7 +174,7 @@ def function(node: Node, scope: Scope) -> Lambda | Failure:
 
 def call(node: Node, scope: Scope) -> Value:
     if node.text == "each":
-        return each(node, scope)
+        return graph(node, scope) if "after" in node.labels else each(node, scope)
     arguments = labelled(node, scope)
     if failure := failure_among(value for _, value in arguments):
         return failure
@@ -194,7 +200,7 @@ def call_treatment(treatment: Treatment, arguments: list[tuple[str, Value]], sco
 
 
 def each(node: Node, scope: Scope) -> Value:
-    source, body = evaluate(node.children[0], scope), node.children[1]
+    source, body = files_in(evaluate(node.children[0], scope)), node.children[1]
     results = (
         item if isinstance(item, Failure) else evaluate(body.children[0], scope.binding({body.labels[0]: item}))
         for item in scope.read(source)
@@ -204,7 +210,29 @@ def each(node: Node, scope: Scope) -> Value:
         return Stream(joined(results, scope))
     if not has_effects(body, scope):
         return scope.fallible(joined(results, scope))
-    finished = list(results)
+    return end_to_end(list(results), scope)
+
+
+def graph(node: Node, scope: Scope) -> Value:
+    """An `each` whose items wait for one another."""
+    items, body = [*scope.read(evaluate(node.children[0], scope))], node.children[1]
+    if failure := failure_among(items):
+        return failure
+    label, after = (evaluate(node.children[node.labels.index(name)], scope).call for name in ("label", "after"))
+    needs = {label(item): list(dict.fromkeys(after(item))) for item in items}
+    order = in_order(needs) if len(needs) == len(items) else None
+    if order is None:
+        return scope.fail()
+    by_label = {label(item): item for item in items}
+    results: dict[str, Value] = {}
+    for name in order:
+        needed = [*joined((part(results[other], "files") for other in needs[name]), scope)]
+        names = dict(zip(body.labels, [by_label[name], Stream(needed)], strict=False))
+        results[name] = failure_among(needed) or evaluate(body.children[0], scope.binding(names))
+    return end_to_end(list(results.values()), scope)
+
+
+def end_to_end(finished: list[Value], scope: Scope) -> Value:
     bundles = [result for result in finished if isinstance(result, Bundle)]
     if not bundles:
         return Stream(joined(finished, scope))

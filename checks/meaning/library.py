@@ -4,11 +4,11 @@ import json
 import operator
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import chain, islice, product
 
-from commands import run_command
+from commands import GATHER, gather, run_command
 from scope import Scope
-from values import Failure, Stream, Value, failure_among
+from values import Failure, Stream, Value, failure_among, file, files_in
 
 OPERATORS: dict[str, Callable[..., Value]] = {
     "+": operator.add,
@@ -35,6 +35,14 @@ def show(value: Value) -> str:
     return value if isinstance(value, str) else json.dumps(value)
 
 
+def grouped(items: list[Value], key: Lambda) -> dict[Value, list[Value]]:
+    """By rising key, and in their own order within one."""
+    groups: dict[Value, list[Value]] = {}
+    for item in sorted(items, key=key.call):
+        groups.setdefault(key.call(item), []).append(item)
+    return groups
+
+
 @dataclass(frozen=True)
 class Library:
     """Each public method is the built-in of that name."""
@@ -50,6 +58,16 @@ class Library:
 
     def _applying(self, function: Lambda, items: Iterator[Value]) -> Stream:
         return self.scope.fallible(items) if function.could_fail else Stream(items)
+
+    def _rearranged(self, streams: list[Value], arrange: Callable[..., Iterable[Value]]) -> Stream:
+        """Gives nothing until its inputs have ended. Generated keys never fail."""
+
+        def arranged() -> Iterator[Value]:
+            inputs = [[*self.scope.read(stream)] for stream in streams]
+            failure = failure_among(chain.from_iterable(inputs))
+            yield from [failure] if failure else arrange(*inputs)
+
+        return self.scope.fallible(arranged())
 
     def range(self, n: int) -> Stream:
         return Stream(range(n))
@@ -83,6 +101,55 @@ class Library:
 
         return self._applying(keep, kept())
 
+    def file(self, data: Value, path: str) -> Stream:
+        return self._rearranged([data], lambda lines: [file(path, lines)])
+
+    def under(self, files: Value, folder: str) -> Stream:
+        return Stream(self._each_item(files_in(files), lambda one: one | {"path": f"{folder}/{one['path']}"}))
+
+    def inside(self, files: Value, folder: str) -> Stream:
+        below = self.filter(files, Lambda(lambda one: one["path"].startswith(f"{folder}/"), could_fail=True))
+        return Stream(self._each_item(below, lambda one: one | {"path": one["path"].removeprefix(f"{folder}/")}))
+
+    def sort_by(self, stream: Value, key: Lambda) -> Stream:
+        return self._rearranged([stream], lambda items: sorted(items, key=key.call))
+
+    def group_by(self, stream: Value, key: Lambda) -> Stream:
+        return self._rearranged([stream], lambda all: ({"key": k, "items": v} for k, v in grouped(all, key).items()))
+
+    def fold_by(self, stream: Value, key: Lambda, start: Value, function: Lambda) -> Stream:
+        def folded(group: Value) -> Value:
+            return {"key": group["key"], "value": self.fold(Stream(group["items"]), start, function)}
+
+        return Stream(self._each_item(self.group_by(stream, key), folded))
+
+    def outer_join_by(self, left: Value, right: Value, left_key: Lambda, right_key: Lambda) -> Stream:
+        def pairs(left_items: list[Value], right_items: list[Value]) -> Iterator[Value]:
+            lefts, rights = grouped(left_items, left_key), grouped(right_items, right_key)
+            for key in sorted(lefts | rights):
+                yield from (
+                    {"left": a, "right": b} for a, b in product(lefts.get(key, [None]), rights.get(key, [None]))
+                )
+
+        return self._rearranged([left, right], pairs)
+
+    def join_by(self, *arguments: Value) -> Stream:
+        return self.filter(self.outer_join_by(*arguments), Lambda(lambda pair: None not in pair.values(), False))
+
+    def zip(self, left: Value, right: Value) -> Stream:
+        pairs = zip(self.scope.read(left), self.scope.read(right), strict=False)
+        return Stream(failure_among([a, b]) or {"left": a, "right": b} for a, b in pairs)
+
+    def batches(self, stream: Value, size: int) -> Stream:
+        items = self.scope.read(stream)
+        return Stream(failure_among(batch) or batch for batch in iter(lambda: [*islice(items, size)], []))
+
+    def flatten(self, lists: Value) -> Stream:
+        return Stream(item for one in self.scope.read(lists) for item in ([one] if isinstance(one, Failure) else one))
+
+    def pool(self, **_: Value) -> str:
+        return "Deleting every `on` never changes the outputs."
+
     def to_json(self, stream: Value) -> Stream:
         return self.scope.fallible(self._each_item(stream, lambda item: f"{json.dumps(item)}\n"))
 
@@ -114,8 +181,10 @@ class Library:
 
         return self._whole(stream, save)
 
-    def sh(self, *arguments: Value, env: Value, check: Value = True, **_: Value) -> Value:
+    def sh(self, *arguments: Value, env: Value, check: Value = True, **options: Value) -> Value:
         *stdin, script = arguments
+        if script.endswith(GATHER):
+            return gather(self.scope, [files_in(options[name]) for name in ("shared", "files") if name in options], env)
         return run_command(self.scope, script, stdin[0] if stdin else Stream([]), env, check)
 
     def fail(self, message: str, after: Iterable[Value] = ()) -> Failure:
@@ -123,6 +192,15 @@ class Library:
 
     def len(self, value: Value) -> int:
         return len(value)
+
+    def parent(self, path: str) -> str:
+        return path.rpartition("/")[0] or "."
+
+    def is_some(self, option: Value) -> bool:
+        return option is not None
+
+    def unwrap(self, option: Value) -> Value:
+        return self.scope.fail() if option is None else option
 
     def sum(self, numbers: list[int]) -> int:
         return sum(numbers)

@@ -7,8 +7,8 @@ from syntax import Node
 from values import Bundle, Failure, Stream, Value, part
 
 EFFECTS = {"sh", "write", "fail"}
-FUNCTIONS = {"len", "sum", "at"}
-GIVE_BLOCKS = FUNCTIONS | {"count", "collect", "first", "fold", "write", "fail"}
+FUNCTIONS = {"len", "sum", "at", "parent", "is_some", "unwrap"}
+GIVE_BLOCKS = FUNCTIONS | {"count", "collect", "first", "fold", "write", "fail", "pool"}
 
 
 def has_effects(body: Node, scope: Scope) -> bool:
@@ -80,8 +80,8 @@ def failed_result(callee: str, scope: Scope, failure: Failure) -> Value:
     connections = {"Stream": Stream([failure]), "Block": failure}
     if treatment := scope.treatment(callee):
         if isinstance(treatment.result, str):
-            return connections[treatment.result]
+            return connections.get(treatment.result, failure)
         return Bundle({one.name: connections[str(one.type)] for one in treatment.result})
     if callee == "sh":
-        return Bundle({"stdout": connections["Stream"], "status": failure})
+        return Bundle({"stdout": connections["Stream"], "files": connections["Stream"], "status": failure})
     return connections["Block" if callee in GIVE_BLOCKS else "Stream"]

@@ -26,6 +26,7 @@ class Scope:
     file: str
     names: dict[str, Value]
     catcher: Catcher
+    in_lambda: bool = False
 
     def binding(self, names: dict[str, Value]) -> Scope:
         return replace(self, names=self.names | names)

@@ -25,10 +25,17 @@ FEATURES = {
     "early_readers": "`take`, `first` and `head`",
     "sink_results": "steps that wait for a sink's result",
     "sink_after": "`after:` on sinks",
+    "files": "files that are sorted, grouped, joined and batched",
+    "shared": "commands with `files` or `shared`",
+    "named_pools": "`let p = pool(...)`, `on p` and `Pool` parameters",
+    "labels": "`label` on an `each`",
+    "graphs": "an `each` with `after`",
+    "pure_treatments": "lambdas that call treatments",
 }
 
 INT, BOOL, STREAM, PAIR = "Block<Int>", "Block<Bool>", "Stream<Int>", "(s: Stream<Int>, n: Block<Int>)"
 COMMAND, GENERIC, TRIPLE = "a command", "Stream<T>", "three streams"
+POOL, PURE = "Pool", "a treatment of values"
 
 
 @dataclass(frozen=True)
@@ -38,6 +45,7 @@ class Known:
     key: str
     text: str
     type: str
+    takes_pool: bool = False
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -66,6 +66,24 @@ class Stream:
 @dataclass
 class Bundle:
     parts: dict[str, Value]
+
+
+@dataclass
+class Deferred:
+    """A `let` in a lambda, which is worked out only if the result needs it."""
+
+    value: Callable[[], Value]
+
+
+def file(path: str, lines: list[str]) -> Value:
+    return {"path": path, "size": len("".join(lines)), "data": Stream(lines)}
+
+
+def files_in(value: Value) -> Value:
+    """A file, a list of files or an optional one also serves as a stream."""
+    if isinstance(value, Stream | Bundle):
+        return value
+    return Stream(value if isinstance(value, list) else [value] if value else [])
 
 
 def part(owner: Value, name: str) -> Value:
