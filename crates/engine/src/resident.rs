@@ -72,9 +72,11 @@ impl Resident {
 
     fn choose_thrift(&mut self, is_near: bool, backlog: u64) {
         let is_busy = self.memory_bytes >= LAVISH_MEMORY_BYTES_MIN && self.heap.bytes() >= LAVISH_HEAP_BYTES_MIN;
+        // Huge pages stay once they are made, so any backlog may be the start of a storm.
+        let backlog_max = if self.thrift == Thrift::Lavish { LAVISH_BACKLOG_MAX } else { 0 };
         let thrift = match () {
             () if is_near => Thrift::Frugal,
-            () if is_busy && backlog <= LAVISH_BACKLOG_MAX => Thrift::Lavish,
+            () if is_busy && backlog <= backlog_max => Thrift::Lavish,
             () => Thrift::Usual,
         };
         if std::mem::replace(&mut self.thrift, thrift) != thrift {
