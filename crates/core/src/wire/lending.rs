@@ -58,6 +58,11 @@ pub(crate) enum Note {
         name: ChunkName,
         holder: Peer,
     },
+    /// To a borrower whose holder sends nothing: this engine has fetched it, and may still have it.
+    Detour {
+        name: ChunkName,
+        to: Peer,
+    },
     /// To a borrower: it is not to be had.
     Void(ChunkName),
     /// To a borrower: take a copy of all that you have borrowed from me, and release it. If I insist, release it anyway.

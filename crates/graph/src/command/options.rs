@@ -151,7 +151,7 @@ options! {
         not_with(Check, "has no status of its own"), not_with(Live, "gives one answer"),
         "`true` starts it once on each engine, to answer items in turn. `stdin` and `stdout` are one JSON value each."
     Duplicate duplicate: Flag, keyed: false, not_with(Once, "may run twice"), not_with(Live, "may run twice"),
-        "`true` lets a pool start it again elsewhere if its engine is slow or silent. It must write only in its own folder."
+        "`true` lets a second attempt race it if its engine is slow or silent. It must write only in its own folder."
     Shared shared: FileStream, keyed: true,
         "Like `files`, but read-only, and laid out once on each engine however many items use it."
     Services services: Services, keyed: true, not_with(Worker, "ends them with each item"),

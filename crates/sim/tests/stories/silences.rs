@@ -85,3 +85,28 @@ fn a_parent_that_was_paused_doubts_none_of_its_children() {
         assert_eq!(run.events().iter().filter(|it| matches!(it, Event::EngineRequested { .. })).count(), 1);
     });
 }
+
+#[test]
+fn a_reader_goes_round_a_frozen_holder_to_an_engine_that_has_the_same_data() {
+    story(
+        r#"let build = exec(["build", "prelude=3000", "differs_from=0"]) on engine()
+        let pause = exec(["pause"], check: false)
+        let early = build.stdout | exec(["early"]) on engine()
+        let late = build.stdout | exec(["late"], after: [pause.status]) on engine()
+        early | write("early")
+        late | write("late")"#,
+    )
+    .with(|conditions| {
+        (conditions.settings.limits.lend_bytes_min, conditions.settings.limits.copy_bytes_a_worked_second) = (8, 0)
+    })
+    .tell(|run| {
+        ["pause", "early"].into_iter().for_each(|command| run.keep_running(command));
+        let holder = run.host("build/exec");
+        run.wait_ms(2000);
+        assert_eq!(run.successes("build"), 1);
+        run.freeze(holder);
+        run.let_exit("pause");
+        run.wait_ms(2000);
+        assert_eq!((run.successes("late"), run.starts("late"), run.starts("build")), (1, 1, 1));
+    });
+}

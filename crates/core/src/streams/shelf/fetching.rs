@@ -139,8 +139,9 @@ impl Shelf {
                 .or_else(|| has_room.then(|| self.next_ahead())?)
                 .or_else(|| self.fetches.recalled.pop_front_if(|_| may_adopt));
             let Some(name) = next else { break };
-            if self.entries.get(&name).is_some_and(|entry| entry.fetch == Fetch::Queued) {
-                self.ask(name, None, true);
+            if let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch == Fetch::Queued) {
+                let detour = self.detours.round(entry.holder.id, self.now).filter(|_| entry.shared);
+                self.ask(name, detour, detour.is_none());
             }
         }
         if !self.fetches.recalled.is_empty() {
@@ -149,7 +150,7 @@ impl Shelf {
     }
 
     /// Asks `other` for a chunk, or else its holder.
-    fn ask(&mut self, name: ChunkName, other: Option<Peer>, may_redirect: bool) {
+    pub(super) fn ask(&mut self, name: ChunkName, other: Option<Peer>, may_redirect: bool) {
         self.cancel_fetch(name);
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
         let (from, may_redirect) = (other.unwrap_or(entry.holder), may_redirect && entry.shared);
@@ -208,6 +209,7 @@ impl Shelf {
     /// The chunk is not to be had from the engine that was asked.
     pub(super) fn pass_over(&mut self, engine: EngineId, name: ChunkName) {
         if self.entries[&name].holder.id != engine {
+            self.detours.avoid(engine);
             return self.ask(name, None, false);
         }
         self.cancel_fetch(name);
@@ -246,7 +248,7 @@ impl Shelf {
         }
         for (engine, name) in late {
             self.fetches.shunned.insert(engine, now + SHUNNING);
-            self.ask(name, None, false);
+            self.pass_over(engine, name);
         }
         if !doubtful.is_empty() && now >= self.fetches.lost_at + LOST_INTERVAL {
             self.fetches.lost_at = now;

@@ -73,6 +73,7 @@ impl Shelf {
             borrower.loans -= loans;
         } else {
             entry.borrowers.swap_remove(at);
+            self.detours.note_copy(from, name);
             self.lent -= usize::from(entry.borrowers.is_empty());
         }
         self.touch(name);
@@ -84,12 +85,13 @@ impl Shelf {
             None => self.tell(from, Note::Void(name)),
             Some((holder, lender)) => {
                 self.tell(from, Note::Moved { name, holder });
+                self.suggest_detour(from, name);
                 lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
             }
         }
     }
 
-    fn is_lender(&self, engine: EngineId, name: ChunkName) -> bool {
+    pub(super) fn is_lender(&self, engine: EngineId, name: ChunkName) -> bool {
         self.entries.get(&name).and_then(|entry| entry.lender).is_some_and(|lender| lender.peer.id == engine)
     }
 

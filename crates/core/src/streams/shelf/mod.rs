@@ -6,6 +6,7 @@
 //! - A chunk is *void* only on its lender's word, or when that is gone. It then leaves a gap, like a lost page.
 //! - A holder sends a shared chunk once. It points each later engine to the one before, so they form a line.
 
+mod detours;
 mod fetching;
 mod lines;
 mod loans;
@@ -146,6 +147,7 @@ pub(super) struct Shelf {
     /// Whether this engine has no more work, and only waits to be rid of its chunks.
     is_closing: bool,
     fetches: Fetches,
+    detours: detours::Detours,
     serving: Serving,
     lines: lines::Lines,
     storage: Storage,
@@ -168,6 +170,7 @@ impl Shelf {
             patience,
             is_closing,
             fetches,
+            detours: Default::default(),
             serving,
             lines,
             storage,
@@ -271,6 +274,7 @@ impl Shelf {
             Note::Received(bytes) => self.on_received(from, bytes),
             Note::Withdrawn => self.leave_lines(from.id),
             Note::Redirect { name, to } => self.on_redirect(from, name, to),
+            Note::Detour { name, to } => self.on_detour(from, name, to),
             Note::Missing(name) => self.on_missing(from, name),
             Note::Coming => self.hear_from(from.id),
         }
@@ -278,6 +282,7 @@ impl Shelf {
 
     pub fn on_gone(&mut self, engine: EngineId) {
         self.notes.remove(&engine);
+        self.detours.forget(engine);
         self.stop_serving(engine);
         self.stop_fetching_from(engine);
         self.end_loans_with(engine);
