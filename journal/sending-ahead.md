@@ -57,16 +57,13 @@ what is left: a stream's window should follow the path's measured rate. A queued
 200 items of 50 ms, by a program that takes 5 s to start, took 172 s on six engines. With `worker: true` they took 7.0 s
 twice, in a debug build. With one engine killed, 202 items were answered, in 11 s, since its replacement starts a worker too.
 
-A worker is all in the runner. To the core each item is an ordinary command, so attempts, logs, `try` and queueing need
+The second item that was redone had been answered, and its answer was still on the engine when the next one began. A worker's
+answer of up to 4 KiB now goes to the owner with word of the item's end, before the turn passes. That takes no round trip.
+
+A worker is nearly all in the runner. To the core each item is an ordinary command, so attempts, logs, `try` and queueing need
 nothing new. A bare line each way was rejected: one stray `print` would shift every later answer to the wrong item, in
 silence. So an answer repeats a random `id`, and every other line is the log.
 
 ## Stragglers
 
-With `duplicate: true`, a job with a straggler took 7.3 s and ran 37 commands for 36 items, against 30 s. A frozen engine's item
-starts elsewhere within 3.5 s on the simulator's clock, against a lease of 10 s.
-
-The slow attempt is stopped when the second is queued, rather than raced. A race needs two sets of checkpoints and two
-senders for each input under one hand-off. Stopping is the move that a drain already makes. It costs an item that is merely
-large what it had run, about three times the mean, once. Holding an unrepeatable output back until its command ends was
-left out, since it could deadlock on a full spool. So a command that has read some of it starts again, as after a loss.
+The first version of `duplicate` stopped a slow attempt and started another. [They now race](understudies.md).

@@ -91,10 +91,13 @@ fn a_reader_goes_round_a_frozen_holder_to_an_engine_that_has_the_same_data() {
     story(
         r#"let build = exec(["build", "prelude=3000", "differs_from=0"]) on engine()
         let pause = exec(["pause"], check: false)
-        let early = build.stdout | exec(["early"]) on engine()
-        let late = build.stdout | exec(["late"], after: [pause.status]) on engine()
-        early | write("early")
-        late | write("late")"#,
+        range(2) | each(n => {
+            if n == 0 {
+                build.stdout | exec(["early"]) on engine()
+            } else {
+                build.stdout | exec(["late"], after: [pause.status]) on engine()
+            }
+        }, width: 2) | write("data")"#,
     )
     .with(|conditions| {
         (conditions.settings.limits.lend_bytes_min, conditions.settings.limits.copy_bytes_a_worked_second) = (8, 0)
