@@ -9,6 +9,7 @@ mod joining;
 mod lead;
 mod lingering;
 mod linking;
+mod parking;
 mod settling;
 mod splitting;
 mod stopping;
@@ -42,6 +43,7 @@ pub(crate) struct Each {
     ended_until: Option<crate::Time>,
     /// How many of `items` aren't done.
     running: u64,
+    parking: parking::Parking,
     lead: lead::Lead,
     /// The latest item to have reached a pool that keeps the commands to `width` itself.
     in_pool: Option<u64>,
@@ -148,6 +150,7 @@ impl Execution {
             acknowledged: 0,
             ended_until: None,
             running: 0,
+            parking: Default::default(),
             lead: lead::Lead::new(width, node.step().contents),
             in_pool: None,
             front: head,
@@ -197,6 +200,7 @@ impl Execution {
         if self.each(id).ended_until.is_some() {
             return self.finish_each(id);
         }
+        self.unpark_items(id);
         let most = if self.each(id).stopping { 0 } else { usize::MAX };
         self.drop_lingering(id, most);
         if !self.stop_if_unwanted(id) || !self.join_items(id) {
@@ -234,6 +238,7 @@ impl Execution {
         let item = &mut each.items[(number - each.head) as usize];
         each.running = each.running + u64::from(done.is_none()) - u64::from(item.done.is_none());
         item.done = done;
+        each.parking.remove(number);
         if each.links.is_some() {
             self.note_linked_item_done(id, number);
         }

@@ -237,7 +237,7 @@ impl Execution {
         {
             return Ok(());
         }
-        if self.waits_for_readers(id) || !self.may_reach_out(id) || self.skip_if_doomed(id) {
+        if self.waits_for_readers(id) || !self.may_reach_out(id) || !self.has_its_place(id) || self.skip_if_doomed(id) {
             return Ok(());
         }
         if matches!(self.nodes[id].step().node.op, Op::Command(_)) && !self.may_prepare(id) {
@@ -476,6 +476,9 @@ impl Execution {
         }
         if step_ran_commands {
             self.wake_lingering();
+        }
+        if self.frames[self.frames[frame].top].plan.has_gates {
+            self.park_if_idle(id);
         }
         self.settle_outputs(id);
         let has_failed = self.nodes[id].checkpoints.last().is_some_and(|last| last.holds_unfinished());

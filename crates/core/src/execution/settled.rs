@@ -68,6 +68,7 @@ impl Execution {
             self.skip(id, End::Failed);
         } else {
             self.note_held_gate(id);
+            self.park_if_idle(id);
         }
         true
     }

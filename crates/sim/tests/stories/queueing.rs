@@ -146,3 +146,31 @@ fn queued_items_survive_any_fault() {
         .weathers(&[Kill, Vanish, Freeze, Partition, Drain, RootCrash, LostCommand], 60);
     }
 }
+
+#[test]
+fn an_item_that_waits_only_for_its_sinks_result_gives_up_its_place() {
+    story(
+        r#"exec(["list", "prelude=120", "differs_from=0"]) | lines() | take(6) | enumerate() | each(line => {
+            let n = line.index
+            let saved = exec(["make-{n}", "prelude=9", "works_ms=100"]) on engine() | write("part-{n}")
+            exec(["check-{n}", "prelude=3", "works_ms=100"], after: [saved]).stdout
+        }, width: 2) | write("data")"#,
+    )
+    .tell(|run| {
+        let is_within_width = |run: &Scene<'_>| run.processes().iter().filter(|(_, name)| name != "list").count() <= 2;
+        run.keep_running("list");
+        run.until(|run| {
+            assert!(is_within_width(run));
+            run.successes("make-5") == 1
+        });
+        run.wait_ms(500);
+        let released = run.events().iter().filter(|it| matches!(it, Event::EngineFinished { .. })).count();
+        assert_eq!((released, run.starts("check-0")), (6, 0));
+        run.let_exit("list");
+        run.until(|run| {
+            assert!(is_within_width(run));
+            run.is_over()
+        });
+        assert_eq!(run.most_starts(), 1);
+    });
+}

@@ -34,9 +34,10 @@ impl Execution {
     }
 
     fn has_place(&mut self, id: NodeId) -> bool {
-        let (crowded, duplicates) = (!self.has_memory_for_item(id), self.duplicates_in(id));
+        let running = self.placed_items(id) + self.duplicates_in(id);
+        let crowded = !self.has_memory_for_item(id) || self.has_items_to_unpark(id);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
-        let (items, running, width, lead) = (each.items.len() as u64, each.running + duplicates, each.width, each.lead);
+        let (items, width, lead) = (each.items.len() as u64, each.width, each.lead);
         let is_narrow = running < width || running.saturating_sub(self.items_kept_to_width(id)) < width;
         items == 0 || (is_narrow && !crowded && (lead.has_room(items) || !self.is_held_back(id)))
     }
@@ -149,6 +150,7 @@ impl Execution {
         let each = self.each(id);
         let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
         let eager = number > each.front;
+        each.parking.remove(number);
         let plan = self.plans[&plan_id].clone();
         let header = if let Piece::FileStart(header) = piece { Some(FileHeader::decode(header)) } else { None };
         let parcel = header.as_ref().and_then(|header| Some((0, header.layout.parcel.as_ref()?.files)));

@@ -1,0 +1,118 @@
+//! An item that waits only for its sink's result gives up its place. That result may wait for the end of the command that
+//! makes the items, so otherwise the `each` would stop after `width` of them.
+//!
+//! Such an item is *parked*. It needs a place again before it starts a command or a hand-off.
+
+use crate::execution::scope::Site;
+use crate::execution::{Execution, FrameId, NodeId, Parent, State};
+use crate::plan::Duty;
+use offshoot_graph::{Op, Place};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(super) struct Parking {
+    parked: BTreeSet<u64>,
+    /// Those of them that need a place, with the nodes that wait for it.
+    waiting: BTreeMap<u64, Vec<NodeId>>,
+}
+
+impl Parking {
+    /// The item has finished, or starts afresh.
+    pub fn remove(&mut self, number: u64) {
+        self.parked.remove(&number);
+        self.waiting.remove(&number);
+    }
+}
+
+/// What a frame's unfinished steps are doing. The greatest of them counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Activity {
+    Nothing,
+    AwaitingResult,
+    Working,
+}
+
+fn needs_place(op: &Op) -> bool {
+    matches!(op, Op::Command(_) | Op::Scope { .. }) && !matches!(op, Op::Scope { place: Place::Here | Place::Root, .. })
+}
+
+impl Execution {
+    /// The `each`, the number and the frame of every item around a node on this engine, if it may be parked.
+    fn items_around(&self, id: NodeId) -> Vec<(NodeId, u64, FrameId)> {
+        let item = |frame: FrameId| match self.frames[frame].parent {
+            Parent::Item { node, number, .. } if self.frames[frame].plan.has_gates => Some((node, number, frame)),
+            _ => None,
+        };
+        self.ancestry(self.nodes[id].frame).filter_map(item).collect()
+    }
+
+    fn activity(&self, frame: FrameId) -> Activity {
+        let of_node = |&id: &NodeId| {
+            let node = &self.nodes[id];
+            match &node.state {
+                _ if node.done => Activity::Nothing,
+                State::Waiting if node.step().duty == Duty::Gate && node.blocks_ended > 0 => Activity::AwaitingResult,
+                State::Scope(scope) if let Site::Here(inner) = scope.site => self.activity(inner),
+                State::Command(_) | State::Scope(_) if needs_place(&node.step().node.op) => Activity::Working,
+                State::Each(each) if each.running > each.parking.parked.len() as u64 => Activity::Working,
+                State::Each(each) if each.running > 0 => Activity::AwaitingResult,
+                _ => Activity::Nothing,
+            }
+        };
+        self.frames[frame].nodes.iter().map(of_node).max().unwrap_or(Activity::Nothing)
+    }
+
+    /// The node has finished, or has begun to wait for a sink's result.
+    pub(in crate::execution) fn park_if_idle(&mut self, id: NodeId) {
+        for (each, number, frame) in self.items_around(id) {
+            let is_running = matches!(self.nodes[each].state, State::Each(_)) && !self.is_linked(each);
+            if is_running
+                && !self.premises(frame).settled
+                && self.activity(frame) == Activity::AwaitingResult
+                && self.each(each).parking.parked.insert(number)
+            {
+                self.wake(each);
+            }
+        }
+    }
+
+    /// Whether the node may begin. If not, it is woken when its item has a place.
+    pub(in crate::execution) fn has_its_place(&mut self, id: NodeId) -> bool {
+        if !needs_place(&self.nodes[id].step().node.op) {
+            return true;
+        }
+        let is_parked = |&(each, number, _): &(NodeId, u64, FrameId)| matches!(&self.nodes[each].state, State::Each(each) if each.parking.parked.contains(&number));
+        let Some((each, number, _)) = self.items_around(id).into_iter().rfind(is_parked) else { return true };
+        let waiting = self.each(each).parking.waiting.entry(number).or_default();
+        if !waiting.contains(&id) {
+            waiting.push(id);
+            self.wake(each);
+        }
+        false
+    }
+
+    /// How many items have a place.
+    pub(super) fn placed_items(&mut self, id: NodeId) -> u64 {
+        let each = self.each(id);
+        let end = each.head + each.items.len() as u64;
+        while let Some(&dropped) = each.parking.parked.last().filter(|&&last| last >= end) {
+            each.parking.remove(dropped);
+        }
+        each.running.saturating_sub(each.parking.parked.len() as u64)
+    }
+
+    /// Parked items come before new ones, the earliest first.
+    pub(super) fn unpark_items(&mut self, id: NodeId) {
+        while !self.each(id).parking.waiting.is_empty()
+            && self.placed_items(id) + self.duplicates_in(id) < self.each(id).width
+            && let Some((number, nodes)) = self.each(id).parking.waiting.pop_first()
+        {
+            self.each(id).parking.remove(number);
+            nodes.into_iter().for_each(|node| self.wake(node));
+        }
+    }
+
+    pub(super) fn has_items_to_unpark(&mut self, id: NodeId) -> bool {
+        !self.each(id).parking.waiting.is_empty()
+    }
+}
