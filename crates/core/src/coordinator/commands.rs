@@ -28,9 +28,10 @@ impl Coordinator {
         self.commands.insert((engine, id), RunningCommand { name, attempt, log_attempt: attempt, since: self.now });
     }
 
-    /// It isn't the latest attempt if a duplicate has started since.
+    /// It isn't the latest attempt if a duplicate or a replacement has started since.
     pub(super) fn own_log_attempt(&self, engine: EngineId, id: u64) -> Option<u32> {
-        self.commands.get(&(engine, id)).map(|command| command.log_attempt)
+        let running = self.commands.get(&(engine, id)).map(|command| command.log_attempt);
+        running.or_else(|| self.last_words.get(&(engine, id)).copied())
     }
 
     pub(super) fn on_command_finished(
@@ -40,7 +41,12 @@ impl Coordinator {
         outcome: CommandEnding,
         exit_code: Option<i64>,
     ) {
-        let Some(RunningCommand { name, attempt, since, .. }) = self.commands.remove(&(engine, id)) else { return };
+        let Some(RunningCommand { name, attempt, log_attempt, since }) = self.commands.remove(&(engine, id)) else {
+            return;
+        };
+        if self.departing.contains_key(&engine) {
+            self.last_words.insert((engine, id), log_attempt);
+        }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));
     }
@@ -53,6 +59,7 @@ impl Coordinator {
     pub(super) fn finish_commands_on(&mut self, engine: EngineId, outcome: CommandEnding) {
         let ids = Vec::from_iter(self.commands.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, id), _)| id));
         ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None));
+        self.last_words.extract_if((engine, 0)..=(engine, u64::MAX), |_, _| true).for_each(drop);
     }
 
     /// The run is over.

@@ -74,6 +74,8 @@ pub(crate) struct Coordinator {
     log_attempts: BTreeMap<u64, u32>,
     /// By their engine, and its number for them.
     commands: BTreeMap<(EngineId, u64), commands::RunningCommand>,
+    /// The attempts whose logs those of a departing engine still write to, once they have been told to stop.
+    last_words: BTreeMap<(EngineId, u64), u32>,
     arguments: Vec<Value>,
     secrets: Secrets,
     stage: Stage,
@@ -117,6 +119,7 @@ impl Coordinator {
             attempts: BTreeMap::new(),
             log_attempts: BTreeMap::new(),
             commands: BTreeMap::new(),
+            last_words: BTreeMap::new(),
             arguments: run.arguments,
             secrets: run.secrets,
             departing: BTreeMap::new(),

@@ -190,6 +190,9 @@ impl Broker {
             for claim in ended {
                 if !evicted && !self.is_foreseen(&claim) {
                     self.foresee_again(claim.site, &claim.want.needs);
+                } else if !evicted {
+                    // Its replacement may have been queued for long, but only for the place that is now coming free.
+                    self.stock.kind(&claim.want.needs).relief_at = self.now + scarcity::RELEASE_TIME;
                 }
             }
         }

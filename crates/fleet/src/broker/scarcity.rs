@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How soon to look again, when there was nothing to give back.
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 /// How long the place of an unused engine, and of an evicted one, may take to reach the want. Then another goes.
-const RELEASE_TIME: Duration = Duration::from_secs(1);
+pub(super) const RELEASE_TIME: Duration = Duration::from_secs(1);
 const EVICTION_TIME: Duration = Duration::from_secs(7);
 /// How long after a sign of scarcity the run does without extras and spares.
 const CROWDED_TIME: Duration = Duration::from_secs(60);
