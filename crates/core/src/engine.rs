@@ -232,7 +232,7 @@ impl Engine {
             self.execution.placement_mut().beat(busy);
             if let Some(coordinator) = &mut self.coordinator {
                 coordinator.review_shortage();
-                coordinator.review_patience(&self.execution);
+                coordinator.review_patience(self.execution.has_working_command());
             }
         }
         self.execution.placement_mut().expire_leases();

@@ -102,9 +102,9 @@ impl Coordinator {
     }
 
     /// A source that is stored waits for its readers, for as long as any work goes on that may let it be trimmed.
-    pub fn review_patience(&mut self, execution: &Execution) {
+    pub fn review_patience(&mut self, is_root_at_work: bool) {
         if self.plans[&0].steps.iter().any(|step| step.contents.has(Contents::ENDLESS)) {
-            let is_busy = execution.has_working_command() || self.broker.is_busy(self.now);
+            let is_busy = is_root_at_work || self.broker.is_busy(self.now);
             self.journal(JournalOrder::Patience(if is_busy { Time::MAX } else { self.settings.lease }));
         }
     }

@@ -134,6 +134,7 @@ impl Coordinator {
         let checkpoints =
             coordinator.replay(run.records, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()))?;
         while coordinator.follow_broker() {}
+        coordinator.review_patience(false);
         match run.ended {
             Some(outcome) => coordinator.start_ended(outcome),
             None => coordinator.start_main(),
