@@ -71,6 +71,10 @@ These can't. Each run is kept in `crates/cli/tests/service/released/runs-1`:
 
 With the last turned off, 200 upgrades at random points all passed. So the stored runs aren't made redundant by that check.
 
+The meaning check's random programs, stopped under the release, found what the history check's hadn't: 2 of 1,600 were refused
+with the same steps. The release shared a `try` between two copies of its treatment, and so numbered its labels twice. The edition now
+does the same (`two_callers`). Where that sharing also pruned outputs twice, the release ran a wrong graph. Such a run may be refused.
+
 ## Checking the passes
 
 A pass that pruned a shared graph's outputs twice gave a caller its neighbour's stream, with exit code 0. The rule about who

@@ -70,7 +70,7 @@ fn a_program_that_needs_upgrade_steps_is_given_them() {
 
 #[test]
 fn a_run_whose_steps_would_now_be_numbered_otherwise_is_carried_on() {
-    for name in ["caught_argument", "caught_let", "eager", "statement", "whole_file"] {
+    for name in ["caught_argument", "caught_let", "eager", "statement", "two_callers", "whole_file"] {
         resume(name);
     }
 }

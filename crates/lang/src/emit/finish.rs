@@ -22,17 +22,16 @@ pub fn finish(
         verify(graphs, entries, rules).map_err(|rule| format!("after {pass}, it no longer holds that {rule}"))
     };
     check(graphs, entries, false, "checking types")?;
-    let mut graphs = guards::apply(edition, graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
+    let (mut graphs, firsts) =
+        guards::apply(edition, graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
     check(&graphs, &entries, true, "guarding against failures")?;
     plain_bodies::simplify(&mut graphs);
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
     check(&graphs, &entries, true, "dropping unread results")?;
-    let mut labelled = vec![false; graphs.len()];
-    for id in 0..graphs.len() {
-        if !labelled[id] {
-            number_labels(&mut graphs, id, &mut labelled);
-        }
+    match edition {
+        Edition::Second => number_as_if_shared(&mut graphs, &firsts),
+        Edition::Third => number_all_labels(&mut graphs),
     }
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
@@ -67,6 +66,31 @@ fn drop_unread_outputs(graphs: &mut Graphs, id: usize) {
     graph.wires = kept.iter().map(|&wire| graph.wires[wire as usize].clone()).collect();
     graph.nodes.iter_mut().flat_map(walk::wires).chain(&mut graph.outputs).for_each(|wire| *wire = new_ids[wire]);
     graphs[id].0 = graph;
+}
+
+fn number_all_labels(graphs: &mut Graphs) {
+    let mut labelled = vec![false; graphs.len()];
+    for id in 0..graphs.len() {
+        if !labelled[id] {
+            number_labels(graphs, id, &mut labelled);
+        }
+    }
+}
+
+/// The first release made one graph of all copies that are alike, and numbered its labels once for each user. A journal
+/// holds a digest of those labels.
+fn number_as_if_shared(graphs: &mut Graphs, firsts: &[GraphId]) {
+    let mut shared = graphs.to_vec();
+    for ((id, (graph, _)), &first) in (0..).zip(&mut shared).zip(firsts) {
+        graph.nodes.retain(|_| id == first);
+        let bodies = graph.nodes.iter_mut().flat_map(|node| walk::bodies_mut(&mut node.op));
+        bodies.for_each(|body| *body = firsts[*body as usize]);
+    }
+    number_all_labels(&mut shared);
+    for ((graph, _), &first) in graphs.iter_mut().zip(firsts) {
+        let numbered = &shared[first as usize].0.nodes;
+        graph.nodes.iter_mut().zip(numbered).for_each(|(node, like)| node.label.clone_from(&like.label));
+    }
 }
 
 /// Makes labels unique, as `xor`, `xor#2` and so on, among all nodes whose names have the same prefix.

@@ -21,13 +21,14 @@ struct Copier<'a> {
     order: Vec<Variant>,
 }
 
-/// Numbers the copies in the order found, so that a graph with one user comes after it.
+/// Numbers the copies in the order found, so that a graph with one user comes after it. Also gives, for each copy,
+/// the first that is like it.
 pub fn apply(
     edition: Edition,
     originals: &[(Graph, Owner)],
     entries: &[GraphId],
     registry: &Registry,
-) -> Vec<(Graph, Owner)> {
+) -> (Vec<(Graph, Owner)>, Vec<GraphId>) {
     let survey = Survey::new(edition, originals, registry);
     let mut copier = Copier { survey, shared: BTreeMap::new(), order: Vec::new() };
     entries.iter().for_each(|&entry| _ = copier.id((entry, OnFailure::EndRun, false)));
@@ -35,7 +36,8 @@ pub fn apply(
     while let Some(&variant) = copier.order.get(copies.len()) {
         copies.push((copier.copy(variant), copier.survey.owner(variant.0)));
     }
-    copies
+    let mut firsts = BTreeMap::new();
+    (copies, (0..).zip(copier.order).map(|(id, variant)| *firsts.entry(variant).or_insert(id)).collect())
 }
 
 pub fn is_sink(op: &Op, registry: &Registry) -> bool {
