@@ -15,23 +15,32 @@ deleted: a rollback of such a stream already takes every item back, and 60,000 s
 
 `checks/mutants` builds all the mutants of a sample into one binary, behind a switch. One build for each would have taken hours.
 
-Sample 1 drew 215 of 2,002 at commit d6d6c67, and 209 compile. They met the stories and CI's 2,000 seeds, but not the tests
-with real processes.
+Each mutant meets only the tests that reach its line, quickest first: the core's unit tests, the stories, and then CI's seeds.
+It doesn't meet the tests with real processes. `--share` splits a sample among machines.
 
-| | Mutants |
+| Sample | Drawn | Caught | Change nothing | Missed | Share caught |
+|---|---|---|---|---|---|
+| Seed 1 | 209 of 2,002 | 146 | 22 | 41 | 78% |
+| Seed 3 | 225 of 2,525 | 138 | 5 | 82 | 63% |
+
+**The target of 90% is not met.** The first figure flatters: stories were aimed at that sample's survivors, and "changes nothing"
+was judged loosely. The second sample was fresh. Half of it met only six of the tests with seeds, and one mutant that was still
+running counts as missed.
+
+The five that change nothing, judged by reading:
+
+| Mutant | Why |
 |---|---|
-| Caught by a story's failure | 132 |
-| Caught by a story that never ends | 5 |
-| Caught only by the seeds | 9 |
-| Missed, but judged by hand to change nothing that matters | 22 |
-| Missed | 41 |
+| `streams/reading.rs`: `to < cell.end.offset` is false | The loop's next turn ends it anyway |
+| `execution/staging.rs`, line 37 | Only sinks are staged |
+| `streams/repair.rs`, line 213 | Nothing tells `Again` from `Pending` |
+| `execution/groups.rs`, line 178 | It adds a search that finds nothing |
+| `execution/node.rs`, line 471 | It adds a review that changes nothing |
 
-So 146 of 187 are caught, or 78%. **The target of 90% is not met.** With the first 50 stories, about 113 were caught. The
-later stories were aimed at this sample's survivors, so a fresh sample will probably do worse.
+Most of the missed ones seem to cost only time, traffic or memory, which few stories measure. Some matter more: what a group does
+after a refused commit (`execution/groups.rs`), a commit from an engine that is no longer a member (`coordinator/ledger.rs`), and
+the committed position of a staged sink (`execution/staging.rs`). Those need stories first.
 
-Most of the missed ones are in `streams/reading.rs`, `execution/groups.rs`, `execution/each/joining.rs` and
-`execution/recovery.rs`. Many change nothing in the tallies of 2,000 seeds, so each is either redundant or needs a rare order
-of events. Some need what a script can't say yet: a machine on which commands fail, or a repeatable command that fails
-sooner on its second attempt.
+A fingerprint of each seed's trace would catch most of them. It was rejected, since it fails on every change, right or wrong.
 
 A story that fails without any mutant catches them all, so the script first runs the tests with none.
