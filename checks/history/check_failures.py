@@ -1,5 +1,6 @@
 """Checks what docs/failures.md and docs/secrets.md add to the promises."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -63,6 +64,21 @@ def last_lines_are_logged(history: History) -> Iterator[str]:
         for line, count in printed.items():
             if (logged := sum(line in kept for kept in remains.log)) < count:
                 yield f"the log of root {remains.root} has `{line}` {logged} times, not {count}"
+
+
+def logs_keep_attempts_apart(history: History) -> Iterator[str]:
+    """No heading of the log has lines from two attempts at a command, even if they overlapped."""
+    # Some commands go on to use a stamp that isn't their attempt's own.
+    drawn = {(trace.name, trace.stamp) for trace in history.traces if trace.what == "start"}
+    for remains in history.remains:
+        heading, stamps = "", dict[tuple[str, str], str]()
+        for line in (remains.log or []) if history.roots[remains.root].ended < first_rewind(history) else []:
+            if line.startswith("==> "):
+                heading = line
+            elif note := re.fullmatch(r"(\S+) ([0-9a-f]{16}) (start|tick|end|stopped)", line):
+                name, stamp, _ = note.groups()
+                if heading and (name, stamp) in drawn and stamps.setdefault((heading, name), stamp) != stamp:
+                    yield f"`{heading}` has lines of two attempts at {name}"
 
 
 def secrets_stay_hidden(history: History) -> Iterator[str]:

@@ -25,7 +25,7 @@ def replacements_wait(history: History) -> Iterator[str]:
 
 
 def pools_keep_their_size(history: History) -> Iterator[str]:
-    """A pool's commands never run on more than `size` engines at once, nor in all unless one is lost or moved."""
+    """A pool never works on more than `size` engines. Without losses it holds no more, and a named one keeps them."""
     size, names = history.rules.pool, ("work[", *history.rules.pooled)
     if not size:
         return
@@ -39,9 +39,13 @@ def pools_keep_their_size(history: History) -> Iterator[str]:
             if len(busy | {first.engine}) > size:
                 yield f"{first.name} started at {first.time:.3f} beside {sorted(busy)}, in a pool of {size}"
         used = {attempt[0].engine for attempt in own}
+        if not is_calm(history):
+            continue
+        if (held := _most_held(root, used)) > size:
+            yield f"a pool of {size} held {held} engines at once"
         # Where capacity is short, idle engines are given back and asked for again.
-        if len(used) > size and is_calm(history) and not history.settings.capacity:
-            yield f"a pool of {size} used {len(used)} engines"
+        if len(used) > size and history.rules.pooled and not history.settings.capacity:
+            yield f"a named pool of {size} used {len(used)} engines"
 
 
 def engines_are_fresh(history: History) -> Iterator[str]:
@@ -80,3 +84,15 @@ def services_come_first(history: History) -> Iterator[str]:
 
 def _pids(root: Root) -> set[int]:
     return {event["pid"] for event in root.events if event.get("event") == "engine_started"}
+
+
+def _most_held(root: Root, pids: set[int]) -> int:
+    """The most of these engines that had started work and weren't yet released."""
+    held, most = set(), 0
+    for event in root.events:
+        if event.get("event") == "engine_started" and event["pid"] in pids:
+            held.add(event["engine"])
+        elif event.get("event") == "engine_finished":
+            held.discard(event["engine"])
+        most = max(most, len(held))
+    return most

@@ -74,6 +74,7 @@ CLAIMS: list[Callable[[History], Iterator[str]]] = [
     check_failures.others_keep_going,
     check_failures.finally_runs,
     check_failures.last_lines_are_logged,
+    check_failures.logs_keep_attempts_apart,
     check_failures.secrets_stay_hidden,
     check_service.one_run_for_a_key,
     check_service.accepted_runs_stay,

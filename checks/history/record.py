@@ -41,7 +41,7 @@ class Rules:
     # The most of the commands named `work[...]` that may run at once: in all, and on one engine.
     width: int | None = None
     slots: int | None = None
-    # The size of the pool on which those commands run, with any others that `pooled` names.
+    # The size of the pool on which those commands run, with any others that `pooled` names if it has a name.
     pool: int | None = None
     pooled: list[str] = field(default_factory=list)
     # Items whose commands work for long enough to be settled.

@@ -412,6 +412,13 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("finally_runs", [lambda h: _clean_up(h, "succeeded"), lambda h: h.samples.clear()]),
     ("last_lines_are_logged", [_cancel_late, lambda h: (h.remains[0].log or []).pop()]),
     ("last_lines_are_logged", [_cancel_late, lambda h: h.traces.append(h.traces[0])]),
+    (
+        "logs_keep_attempts_apart",
+        [
+            lambda h: setattr(h.remains[0], "log", ["==> build <==", f"build {SAVED} start", f"build {OTHER} stopped"]),
+            lambda h: _note(h, "build", "start"),
+        ],
+    ),
     ("secrets_stay_hidden", [lambda h: h.leaks.append("state/commands.log")]),
     ("outputs_wait_for_commands", [lambda h: setattr(h.traces[1], "time", 8.5)]),
     ("results_follow_outputs", [lambda h: h.premature.append((MASKED, ARTIFACT))]),
@@ -445,6 +452,14 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("replacements_wait", [lambda h: _replace_silent(h, 0.6)]),
     ("pools_keep_their_size", [lambda h: _spread(h, 1, 2.5), lambda h: _strike(h, "kill", 7)]),
     ("pools_keep_their_size", [lambda h: _spread(h, 1, 3.5)]),
+    (
+        "pools_keep_their_size",
+        [
+            lambda h: _spread(h, 1, 3.5),
+            lambda h: h.roots[0].events.insert(2, _event("engine_finished", 0.1, engine=1)),
+            lambda h: h.rules.pooled.append("sum"),
+        ],
+    ),
     ("workers_start_once", [lambda h: _note(h, "worker.1", "start"), lambda h: _note(h, "worker.2", "start")]),
     ("shared_files_come_once", [lambda h: _note(h, "work[0]", "copy:1"), lambda h: _note(h, "work[1]", "copy:2")]),
     ("services_come_first", [lambda h: _note(h, "work[0]", "unserved")]),
