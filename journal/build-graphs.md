@@ -38,6 +38,10 @@ A hand-off starts before its streams do, so `test(files: build.files)` could tak
 | Wait until inputs from the pool have ended | Alone, it ends streaming, and hangs on a search, which ends only when its reader says so |
 | **That, and let a reader in early for a spare slot; share a slot after a lease of standing still** | Kept |
 
+Standing still wasn't enough. A `check: false` command that prints until its reader stops always works, so `... | head` on a pool
+of one never ended, and `yes` had to fill the spool first. Such a reader now waits only until no slot has changed hands for a
+lease. The cost is that the reader of a long unchecked test shares its slot too. Letting it in at once would do that to every short one.
+
 A pool can't be taken into a hand-off. Serving a descendant from an ancestor's pool needs a delegate that isn't the owner's
 child, with its own rules for leases. Handing off only the steps that work gives the same engines.
 

@@ -121,7 +121,10 @@ impl TreeWriter {
 
 /// Why a hard link that has no body can't be made.
 pub fn lost_first_name(first: &[u8]) -> String {
-    format!("it is a hard link to {}, which isn't among the files. Keep that one too", shown(first))
+    format!(
+        "it is a hard link to {}, which isn't among the files before it. Keep that one too, and first",
+        shown(first)
+    )
 }
 
 /// Where there can be no link, or no more of them, it makes a copy. It fails if anything is at `link`.

@@ -51,6 +51,7 @@ impl Execution {
             step: (body, self.frames[self.nodes[id].frame].depth),
             followers: self.items_foreseen(id, usize::MAX).filter(|_| is_on_engine).map(|count| count as u32),
             supply: self.supply_of(id),
+            has_unending_supply: self.has_unending_supply(id),
             may_queue: self.may_queue(id),
             may_race: self.may_race(id),
             kind: (self.frames[self.nodes[id].frame].plan_id, self.nodes[id].index),

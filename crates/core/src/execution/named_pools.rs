@@ -63,10 +63,19 @@ impl Execution {
 
     /// The inputs of such a hand-off whose producers may have to wait for a slot.
     fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
+        self.pooled_inputs_with_risks(id).map(|(stream, _)| stream).collect()
+    }
+
+    fn pooled_inputs_with_risks(&self, id: NodeId) -> impl Iterator<Item = (StreamId, Contents)> {
         let (node, is_unordered) = (&self.nodes[id], self.is_in_unordered_pool(id));
         let wires = node.step().node.inputs.iter().map(|&wire| &node.plan.wires[wire as usize]);
-        let pooled = wires.zip(node.inputs()).filter(|(wire, _)| is_unordered && wire.risks.has(Contents::POOLED));
-        pooled.map(|(_, &reader)| self.streams.stream_of(reader)).collect()
+        let pooled = wires.zip(node.inputs()).filter(move |(wire, _)| is_unordered && wire.risks.has(Contents::POOLED));
+        pooled.map(|(wire, &reader)| (self.streams.stream_of(reader), wire.risks))
+    }
+
+    pub(super) fn has_unending_supply(&self, id: NodeId) -> bool {
+        self.pooled_inputs_with_risks(id)
+            .any(|(_, risks)| risks.has(Contents::UNCHECKED) || risks.has(Contents::ENDLESS))
     }
 
     pub(super) fn supply_of(&self, id: NodeId) -> Supply {

@@ -6,7 +6,7 @@
 
 use super::hand_offs::Site;
 use super::pools::{Pool, Tenure};
-use super::{HandOffId, Home, Placement, PoolId};
+use super::{HandOffId, Home, Placement, PoolId, Subgraph};
 use crate::MoveReason;
 
 /// How far a hand-off's inputs from named pools have come.
@@ -87,20 +87,26 @@ impl Placement {
 
     /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no such pool
     /// does anything, the steps in them are taken to wait for others, and to have freed their slots for one of those.
+    /// A command that prints until it is stopped never stands still, so its reader waits only while no slot changes hands.
     pub(super) fn relieve_still_pools(&mut self) {
         let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.usage.is_unordered).map(|(id, _)| id));
-        if pools.iter().all(|&id| self.stands_still(&self.pools[id])) {
-            pools.into_iter().for_each(|id| self.relieve(id));
+        let are_still = pools.iter().all(|&id| self.stands_still(&self.pools[id]));
+        for id in pools {
+            if are_still {
+                self.relieve(id, |_| true);
+            } else if self.is_long_ago(self.pools[id].placed_at) {
+                self.relieve(id, |user| user.has_unending_supply && user.supply == Supply::Flowing);
+            }
         }
     }
 
     /// Later items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
-    fn relieve(&mut self, id: PoolId) {
+    fn relieve(&mut self, id: PoolId, is_due: impl Fn(&Subgraph) -> bool) {
         let pool = &self.pools[id];
         let could_help = |it: HandOffId| {
             let own = &self.hand_offs[it].subgraph;
             let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
-            !present.any(|holder| holder.step == own.step && holder.items < own.items)
+            is_due(own) && !present.any(|holder| holder.step == own.step && holder.items < own.items)
         };
         let queued = pool.queued().find(|&it| could_help(it));
         if let Some(queued) = queued {

@@ -27,6 +27,8 @@ pub(crate) struct Subgraph {
     /// If it is in a linked item: how many more such items are expected to be running soon.
     pub followers: Option<u32>,
     pub supply: super::Supply,
+    /// Whether one of those inputs may go on until its reader stops it, or for ever.
+    pub has_unending_supply: bool,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
     /// Whether two attempts may run at once.

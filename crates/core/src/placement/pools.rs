@@ -499,7 +499,11 @@ impl Placement {
 
     pub(super) fn stands_still(&self, pool: &Pool) -> bool {
         let worked = pool.members.keys().map(|engine| self.children[engine].worked_at);
-        self.now >= worked.fold(pool.placed_at, Time::max) + PREEMPT_PATIENCE.max(self.lease_length)
+        self.is_long_ago(worked.fold(pool.placed_at, Time::max))
+    }
+
+    pub(super) fn is_long_ago(&self, time: Time) -> bool {
+        self.now >= time + PREEMPT_PATIENCE.max(self.lease_length)
     }
 
     /// Whether items wait for a pool whose engines are all taken, and do nothing.

@@ -85,8 +85,20 @@ impl Checker<'_> {
 
     /// Adds a built-in that the program didn't write, and gives its stream of `item`.
     pub fn helper(&mut self, name: &str, args: Vec<Expr>, inputs: Vec<Symbol>, item: Ty) -> Operand {
+        self.labelled_helper(name.trim_start_matches('_'), name, args, inputs, item)
+    }
+
+    /// One that messages call `label`, since its own name would mean nothing to the program's author.
+    pub fn labelled_helper(
+        &mut self,
+        label: &str,
+        name: &str,
+        args: Vec<Expr>,
+        inputs: Vec<Symbol>,
+        item: Ty,
+    ) -> Operand {
         let op = Op::Builtin { name: name.into(), lambdas: Vec::new() };
-        self.emit(node(name.trim_start_matches('_'), op, args, inputs), &Ty::stream(item))
+        self.emit(node(label, op, args, inputs), &Ty::stream(item))
     }
 
     /// Computes each value once, so that the operand can be copied freely.

@@ -68,8 +68,8 @@ impl Checker<'_> {
         if parcel.is_whole {
             return Some(parcel.files.clone());
         }
-        let rest = self.helper("skip", vec![first], vec![wire], Ty::File).symbol()?;
-        Some(self.helper("take", vec![count], vec![rest], Ty::File))
+        let rest = self.labelled_helper("files", "skip", vec![first], vec![wire], Ty::File).symbol()?;
+        Some(self.labelled_helper("files", "take", vec![count], vec![rest], Ty::File))
     }
 
     /// The few calls that take a list or an option which holds files. `None` for any other.

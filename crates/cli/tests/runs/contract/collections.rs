@@ -94,3 +94,13 @@ fn a_lambda_calls_treatments_over_values() {
         }"#;
     assert_eq!(Folder::new().run(program, "").text(), "[3,3,5,5]\n[3,3,5,5]\n");
 }
+
+#[test]
+fn failures_say_what_the_program_did_with_its_files() {
+    let failure = |body: &str, part: &str| {
+        with_frames(&format!("let tried = try {{ {body} }}\n tried.failures[0].{part} | bytes()"))
+    };
+    assert_eq!(failure("frames | take(1) | batches(2) | each(b => b[5].data)", "name"), "tried/each[0]/files");
+    let link_first = r#"sh("true", files: sh("echo hi > a; ln a b; tar c a b") | untar() | sort_by(f => f.size))"#;
+    assert!(failure(link_first, "message").contains("`a`, which isn't among the files before it"));
+}

@@ -70,3 +70,21 @@ fn the_work_goes_on_after_its_only_engine_is_killed_and_after_the_root_is() {
     folder.resume(&state, "").succeeds();
     assert_eq!(folder.text("lines").trim(), "14");
 }
+
+#[test]
+fn a_command_that_prints_until_it_is_stopped_shares_its_slot_with_its_reader() {
+    let body = r#"
+        let one = pool(size: 1)
+        sh("while echo y; do sleep 0.05; done", check: false) on one | exec(["head", "-2"]) on one | stdout()"#;
+    assert_eq!(printed(body), "y\ny\n");
+}
+
+#[test]
+fn so_does_a_live_one() {
+    let folder = Folder::new();
+    let body = r#"
+        let one = pool(size: 1)
+        sh('''until [ -e "$LC_TEST_FOLDER/seen" ]; do echo y; sleep 0.05; done''', live: true) on one
+            | sh('''read line; touch "$LC_TEST_FOLDER/seen"; echo $line; cat > /dev/null''') on one | stdout()"#;
+    assert_eq!(folder.start_body(body, "").succeeds().text(), "y\n");
+}
