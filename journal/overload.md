@@ -46,7 +46,7 @@ The cost is in the tail: a stream that was slowed to the floor takes seconds to 
 It doesn't show on a free link: 1 GB through 8 levels took 2.7 to 3.9 s, against 4.7 to 7.5 s before, three runs each in a
 changing load.
 
-On separate machines, the 1,100 runs that had collapsed [were all right](../docs/benchmarks.md#many-machines), with no
+On separate machines, the 1,100 runs that had collapsed [were all right](scale.md#the-second-round), with no
 engine lost.
 
 ## What failed on the way

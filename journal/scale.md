@@ -57,7 +57,7 @@ full disk, and an engine leaves when its disk fails it, so that is the likely ca
 ## The second round
 
 The misses ran again at 23e3c59, on 20 hosts with 43 cores and up to four services of 8 cores.
-[The benchmarks](../docs/benchmarks.md#many-machines) have the figures.
+`git show e4f34fd:docs/benchmarks.md` has the figures.
 
 - **The collapse is gone.** The same 1,400 runs lost no engine, and the kernel held at most about 10,000 sockets, with
   hardly any orphans.
@@ -73,6 +73,18 @@ The misses ran again at 23e3c59, on 20 hosts with 43 cores and up to four servic
   700 MB. An `each` of large items gets further ahead than that while one item is stalled, as it is during a lease. Kills
   on one machine had never shown it, since nothing stalls there. Thinning now keeps gaps in proportion to their distance.
   On one machine, a 3 GB stream with a stall of 3 s and then a kill redoes 1.1 GB, against all of it (one run each).
+
+## The third round
+
+The load ran again with 4 services on 8-core machines and 22 hosts of 2 cores: 1,508 runs open at once, and 5 new a second.
+All 2,000 ended as they should. The 400 timed ones took 0.12 s longer than alone at the median, 1.85 s at the slowest 1% and
+5.6 s at worst, so the target of 2 s was met, in one run.
+
+The run before it had about 0.4 s at the median and up to 28 s. The one change to the code between them was to look less often
+at a stream that has long stood still: each engine whose command left its input alone woke fifty times a second. That earlier
+run had other service machines, so the gain can't all be put down to the change.
+
+[The benchmarks](../docs/benchmarks.md#separate-machines) also have the plain shapes on separate machines.
 
 ## Mistakes in the tests
 

@@ -96,6 +96,6 @@ arrived is waited for too. Only the root does this.
 
 ## Left
 
-- An item that only waits for a sink's result keeps its place in `width`.
+- An item that waits for a sink's result inside a hand-off keeps its place in `width`.
 - A `repeatable` command has no copy, since its connections are in no group.
 - `once` and `keep_going` still store outputs by steps of their own (`push_stored`), and not by these copies.
