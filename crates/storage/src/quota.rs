@@ -26,6 +26,8 @@ struct State {
     /// For each sink, the published bytes that share a segment with others and so can't be removed yet.
     excused: HashMap<u64, u64>,
     excused_bytes: u64,
+    /// For the copies that settle commands.
+    allowance: u64,
     /// For each stored stream that is read while it grows, how far that has got, and when.
     followers: HashMap<u64, (u64, Instant)>,
     /// Whether `stdin` is being saved.
@@ -34,6 +36,12 @@ struct State {
     patience: Option<Duration>,
     /// Commits and prints under way.
     freeing: usize,
+}
+
+impl State {
+    fn counted_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_sub(self.excused_bytes + self.allowance)
+    }
 }
 
 impl Quota {
@@ -60,6 +68,11 @@ impl Quota {
         }
     }
 
+    pub fn set_allowance(&self, bytes: u64) {
+        self.state.lock().allowance = bytes;
+        self.freed.notify_all();
+    }
+
     pub fn note_stdin(&self) {
         self.state.lock().has_stdin = true;
     }
@@ -69,8 +82,7 @@ impl Quota {
     pub fn has_room_beside_sources(&self) -> bool {
         let state = self.state.lock();
         (state.has_stdin || !state.followers.is_empty())
-            && state.stored_bytes.saturating_sub(state.excused_bytes)
-                <= state.bytes_max.saturating_add(state.bytes_max / 4)
+            && state.counted_bytes() <= state.bytes_max.saturating_add(state.bytes_max / 4)
     }
 
     /// Waits until the data is within the limit. `purpose` names what is to be written.
@@ -78,7 +90,7 @@ impl Quota {
         let mut stalled = Duration::ZERO;
         loop {
             let mut state = self.state.lock();
-            if state.stored_bytes.saturating_sub(state.excused_bytes) <= state.bytes_max {
+            if state.counted_bytes() <= state.bytes_max {
                 return Ok(());
             }
             if stalled >= state.patience.unwrap_or(STALL_MAX) {
@@ -104,13 +116,21 @@ impl Quota {
     }
 
     /// Keeps a burst from taking the room that its readers need to get through it. `len` is how much is stored.
-    pub fn wait_for_follower(&self, sink: u64, len: u64, still_wanted: impl Fn() -> Result<()>) -> Result<()> {
+    /// They can't get beyond `published`, which moves only if the sink does.
+    pub fn wait_for_follower(
+        &self,
+        sink: u64,
+        (published, len): (u64, u64),
+        still_wanted: impl Fn() -> Result<()>,
+    ) -> Result<()> {
         loop {
             let mut state = self.state.lock();
             let is_behind = |&(offset, moved): &(u64, Instant)| {
-                len.saturating_sub(offset) > state.bytes_max / 8 && moved.elapsed() < FOLLOWER_PATIENCE
+                offset < published
+                    && len.saturating_sub(offset) > state.bytes_max / 8
+                    && moved.elapsed() < FOLLOWER_PATIENCE
             };
-            if state.stored_bytes <= state.bytes_max / 2 || !state.followers.get(&sink).is_some_and(is_behind) {
+            if state.counted_bytes() <= state.bytes_max / 2 || !state.followers.get(&sink).is_some_and(is_behind) {
                 return Ok(());
             }
             self.freed.wait_for(&mut state, POLL_INTERVAL);

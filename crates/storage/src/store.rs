@@ -182,6 +182,11 @@ impl Store {
         self.root().iter().for_each(|root| root.folder.quota.set_patience(length));
     }
 
+    /// How much stream data doesn't count against the quota.
+    pub fn set_allowance(&self, bytes: u64) {
+        self.root().iter().for_each(|root| root.folder.quota.set_allowance(bytes));
+    }
+
     /// Makes a record durable, and then drops what each source has before a saved state. `stdin` has no key.
     pub fn trim<'a>(
         &self,

@@ -1,7 +1,7 @@
 //! Acknowledges output, and keeps the journal from which a run resumes.
 
 use super::{Coordinator, Directive};
-use crate::checkpoints::{Checkpoint, CheckpointStore, End, Staging, Update, digest_of};
+use crate::checkpoints::{Checkpoint, CheckpointStore, End, Path, Pos, Staging, Update, digest_of};
 use crate::execution::Execution;
 use crate::plan::{Contents, bodies};
 use crate::wire::journal::{Entry, decode, encode};
@@ -17,6 +17,8 @@ pub(super) struct Ledger {
     /// The size of the last rewritten journal, and of what has been added since.
     compacted_bytes: usize,
     added_bytes: usize,
+    /// The output that has been copied to settle it, in all incarnations.
+    settled_bytes: u64,
     /// Since the last commit.
     restarts: u32,
 }
@@ -54,6 +56,9 @@ impl Coordinator {
                     Entry::Update(update) => {
                         let sense = self.territory_of(update.path()).validate_update(&update);
                         sense.map_err(|why| format!("the journal is damaged: it holds {why}"))?;
+                        if let Update::Settled { end: Some(end), .. } = update {
+                            self.note_settled(end.offset * u64::from(checkpoints.settled(update.path()).is_none()));
+                        }
                         checkpoints.apply(update);
                     }
                     Entry::Claim(path) => _ = self.once.started.insert(path),
@@ -109,6 +114,25 @@ impl Coordinator {
         }
     }
 
+    /// Copies that settle commands are the engine's own idea, so they get room of their own and never fail a run.
+    pub(super) fn note_settled(&mut self, bytes: u64) {
+        let had_enough = self.has_enough_copies();
+        self.ledger.settled_bytes = self.ledger.settled_bytes.saturating_add(bytes);
+        if bytes > 0 {
+            self.journal(JournalOrder::Allowance(
+                self.ledger.settled_bytes.min(self.settings.limits.spool_bytes.saturating_mul(2)),
+            ));
+        }
+        if self.has_enough_copies() && !had_enough {
+            let peers = Vec::from_iter(self.members.values().map(|member| member.peer));
+            peers.into_iter().for_each(|to| self.tell(to, FromRoot::EnoughCopies));
+        }
+    }
+
+    pub(super) fn has_enough_copies(&self) -> bool {
+        self.ledger.settled_bytes > self.settings.limits.spool_bytes / 2
+    }
+
     fn trim(&mut self, execution: &mut Execution) {
         let (floors, sources) = execution.trim_sources();
         if !sources.is_empty() {
@@ -141,6 +165,9 @@ impl Coordinator {
         }
         let committed = |path| execution.checkpoints().committed(path).map_or(0, |committed| committed.progress());
         let is_progress = commit.cut.iter().any(|(path, checkpoint)| committed(path) < checkpoint.progress());
+        let is_new = |(path, _): &&(Path, Pos)| execution.checkpoints().settled(path).is_none();
+        let newly_settled =
+            commit.settled.iter().filter(is_new).fold(0, |sum, (_, end)| end.offset.saturating_add(sum));
         let Some(commit) = execution.accept_commit(commit) else {
             return self.tell(origin, FromRoot::Committed { id, accepted: false });
         };
@@ -152,6 +179,7 @@ impl Coordinator {
         let sinks = commit.cut.iter().filter(|(_, checkpoint)| checkpoint.sink.is_some());
         let acks = sinks.map(|(_, checkpoint)| checkpoint.state.clone()).collect();
         let entries = commit.updates().map(Entry::Update).collect();
+        self.note_settled(newly_settled);
         self.journal_durably(entries, acks, origin, FromRoot::Committed { id, accepted: true });
         self.trim(execution);
     }

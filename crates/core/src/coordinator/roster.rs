@@ -63,6 +63,9 @@ impl Coordinator {
         if self.broker.arrived(self.now, peer.id) {
             self.members.insert(peer.id, Member::new(peer, pid));
             self.direct(Directive::KeepIdle(peer));
+            if self.has_enough_copies() {
+                self.tell(peer, FromRoot::EnoughCopies);
+            }
             self.outbox.act(Action::Order(Order::Arrived { engine: peer.id }));
         } else {
             self.tell(peer, FromRoot::Shutdown { orphaned: None });

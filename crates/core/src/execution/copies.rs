@@ -88,13 +88,13 @@ impl Execution {
 
     /// The arguments of a copy or a replay, or `None` if a replay must wait for its commit.
     pub(super) fn copy_arguments(&self, frame: FrameId, wire: WireId) -> Option<Vec<Value>> {
-        let end = match self.frames[frame].copies[&wire].stage {
-            Stage::Copying => Pos::START,
+        let detail = match self.frames[frame].copies[&wire].stage {
+            Stage::Copying => (copying(&self.frames[frame].plan, wire).need == Need::None).into(),
             Stage::Committing { .. } => return None,
-            Stage::Settled { end, .. } => end,
+            Stage::Settled { end, .. } => end.end.to_number(),
         };
         let key: Vec<String> = self.replay_path(frame, wire).iter().map(u64::to_string).collect();
-        Some(vec![Value::string(key.join(".")), Value::Int(end.end.to_number())])
+        Some(vec![Value::string(key.join(".")), Value::Int(detail)])
     }
 
     /// Starts a new frame's needed copies, and takes up those that an earlier attempt has had committed.
@@ -212,7 +212,8 @@ impl Execution {
     }
 
     fn is_few_for(&self, bytes: u64, worked: Time) -> bool {
-        bytes as f64 <= worked.as_secs_f64() * self.limits.copy_bytes_a_worked_second as f64
+        (self.may_copy || bytes <= self.limits.whole_bytes_max)
+            && bytes as f64 <= worked.as_secs_f64() * self.limits.copy_bytes_a_worked_second as f64
     }
 
     /// Whether the frame has copies under way, or is about to be looked at for some.

@@ -155,6 +155,8 @@ pub(crate) struct Execution {
     /// Gates whose sinks have staged everything, and when to say what holds them up.
     held_gates: VecDeque<(Time, NodeId)>,
     feeding: feeding::Feeding,
+    /// Whether the run's state has room for more spare copies.
+    may_copy: bool,
     flush: Flush,
     askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
@@ -214,6 +216,7 @@ impl Execution {
             alarms: VecDeque::new(),
             held_gates: VecDeque::new(),
             feeding: feeding::Feeding::default(),
+            may_copy: true,
             flush: Flush::default(),
             askers: demand::Askers::default(),
             has_worked: false,

@@ -186,6 +186,8 @@ pub enum JournalOrder {
     Trim { record: Vec<u8>, sources: Vec<Trim> },
     /// From now on, a state folder that is full may stand still for this long before the run fails.
     Patience(Time),
+    /// From now on, the state folder may hold this much more than its quota.
+    Allowance(u64),
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },
     /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all

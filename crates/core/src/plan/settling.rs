@@ -6,13 +6,16 @@ use super::{Contents, Copying, Duty, Need, Plan, PlanId, Step, reads};
 use offshoot_graph::{Expr, Graph, Node, Op, Place, Shape, Type, WireId};
 use offshoot_treatment::Hidden;
 
-/// The graph that copies a connection to the run's state, or replays it. Its arguments are the copy's key, and how the
-/// connection ended.
+/// The graph that copies a connection to the run's state, or replays it. Its arguments are the copy's key, and for a
+/// copy whether it is spare, or for a replay how the connection ended.
 pub(super) fn copier(shape: &Shape, duty: Duty) -> Graph {
     let keyed = |node| vec![Node { args: vec![Expr::Var(0)], ..node }];
     let (wires, inputs, outputs, nodes) = match duty {
         Duty::Replay(_) => (vec![shape.clone()], 0, vec![0], keyed(node("", Hidden::Stored.op(), &[], &[0]))),
-        _ => (vec![shape.clone(), Shape::Block(Type::Int)], 1, vec![], keyed(node("", Hidden::Store.op(), &[0], &[1]))),
+        _ => {
+            let store = Node { args: vec![Expr::Var(0), Expr::Var(1)], ..node("", Hidden::Store.op(), &[0], &[1]) };
+            (vec![shape.clone(), Shape::Block(Type::Int)], 1, vec![], vec![store])
+        }
     };
     Graph { values: vec![], wires, inputs, outputs, nodes }
 }

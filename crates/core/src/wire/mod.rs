@@ -565,6 +565,8 @@ pub(crate) enum FromRoot {
     StopCommands,
     /// Let go of idle engines: the run needs their places.
     Shed,
+    /// The run's state has no room for more spare copies.
+    EnoughCopies,
     /// This child waits for an engine that is starting, so it doesn't stand still.
     Expectant {
         engine: EngineId,

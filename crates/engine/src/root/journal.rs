@@ -41,6 +41,10 @@ pub fn write(
                 store.set_patience(length);
                 continue;
             }
+            JournalOrder::Allowance(bytes) => {
+                store.set_allowance(bytes);
+                continue;
+            }
             JournalOrder::Conclude { id, succeeded } => {
                 conclude(id, succeeded.then(|| health.clone()));
                 continue;

@@ -115,6 +115,10 @@ pub struct Sink {
 }
 
 impl Sink {
+    pub fn published_len(&self) -> u64 {
+        self.published.log.len
+    }
+
     fn shared(published: SinkState) -> SharedSink {
         let acknowledged = published.clone();
         Arc::new(Mutex::new(Self {

@@ -39,6 +39,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         behind: None,
         was_saved: Cell::new(true),
         asked_at: 0,
+        is_spare: kind == Kind::Stored && start.args.get(1) == Some(&Value::Int(1)),
         is_done: false,
     };
     if let Some(mut sink) = writer.sink.as_ref().map(|sink| sink.lock()) {
@@ -66,6 +67,8 @@ struct Writer {
     was_saved: Cell<bool>,
     /// How much it had received when it last asked the quota.
     asked_at: u64,
+    /// A copy that only saves work is made while the core knows that there is room, and never waits for any.
+    is_spare: bool,
     is_done: bool,
 }
 
@@ -134,11 +137,13 @@ impl Writer {
         let kept = match self.state.kind {
             Kind::Append => "what isn't acknowledged of",
             Kind::Stdout => root.stdout.wait_for_room(root, still_wanted).map(|()| "what isn't yet printed of")?,
+            Kind::Stored if self.is_spare => return Ok(()),
             Kind::Stored => "the output of",
             Kind::File | Kind::Tree | Kind::Uploads => return Ok(()),
         };
         if self.was_saved.get() || self.state.received.len - self.asked_at >= UNASKED_BYTES_MAX {
-            root.folder.quota.wait_for_follower(self.state.id, self.state.log.len, still_wanted)?;
+            let lengths = (sink.lock().published_len(), self.state.log.len);
+            root.folder.quota.wait_for_follower(self.state.id, lengths, still_wanted)?;
             if self.state.kind == Kind::Stored || !root.folder.quota.has_room_beside_sources() {
                 root.folder.quota.wait_for_room(|| format!("{kept} `{}`", self.state.name()), still_wanted)?;
             }
