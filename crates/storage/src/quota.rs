@@ -23,10 +23,11 @@ pub struct Quota {
 struct State {
     bytes_max: u64,
     stored_bytes: u64,
-    /// For each sink, the published bytes that share a segment with others and so can't be removed yet.
+    /// For each sink, the published bytes that share a segment with others and so can't be removed yet. For a
+    /// spare copy, all of it.
     excused: HashMap<u64, u64>,
     excused_bytes: u64,
-    /// For the copies that settle commands.
+    /// For the copies with which earlier roots settled commands.
     allowance: u64,
     /// For each stored stream that is read while it grows, how far that has got, and when.
     followers: HashMap<u64, (u64, Instant)>,
@@ -40,7 +41,7 @@ struct State {
 
 impl State {
     fn counted_bytes(&self) -> u64 {
-        self.stored_bytes.saturating_sub(self.excused_bytes + self.allowance)
+        self.stored_bytes.saturating_sub(self.excused_bytes.saturating_add(self.allowance))
     }
 }
 
@@ -77,20 +78,20 @@ impl Quota {
         self.state.lock().has_stdin = true;
     }
 
-    /// Whether a sink that publishes may write without waiting. A source that fills the quota is trimmed only once its
-    /// sinks get on, so they may pass the limit by a quarter.
-    pub fn has_room_beside_sources(&self) -> bool {
-        let state = self.state.lock();
-        (state.has_stdin || !state.followers.is_empty())
-            && state.counted_bytes() <= state.bytes_max.saturating_add(state.bytes_max / 4)
-    }
-
-    /// Waits until the data is within the limit. `purpose` names what is to be written.
-    pub fn wait_for_room(&self, purpose: impl FnOnce() -> String, still_wanted: impl Fn() -> Result<()>) -> Result<()> {
+    /// Waits until the data is within the limit. `purpose` names what is to be written. A source that fills the quota is
+    /// trimmed only once its sinks get on, so a writer that `publishes` may then pass the limit by a quarter.
+    pub fn wait_for_room(
+        &self,
+        publishes: bool,
+        purpose: impl FnOnce() -> String,
+        still_wanted: impl Fn() -> Result<()>,
+    ) -> Result<()> {
         let mut stalled = Duration::ZERO;
         loop {
             let mut state = self.state.lock();
-            if state.counted_bytes() <= state.bytes_max {
+            let has_source = state.has_stdin || !state.followers.is_empty();
+            let extra = if publishes && has_source { state.bytes_max / 4 } else { 0 };
+            if state.counted_bytes() <= state.bytes_max.saturating_add(extra) {
                 return Ok(());
             }
             if stalled >= state.patience.unwrap_or(STALL_MAX) {

@@ -72,6 +72,9 @@ impl Coordinator {
         // This root has checked no staged data, so a sink that waits for its commit must start, and can't be stood in for.
         let hides_sink = |outer: &Checkpoint| outer.inner.iter().any(|(_, inner)| inner.sink == Some(Staging::OnRoot));
         checkpoints.remove(&[], |checkpoint, committed| !committed && hides_sink(checkpoint));
+        if self.ledger.settled_bytes > 0 {
+            self.journal(JournalOrder::Allowance(self.ledger.settled_bytes));
+        }
         if is_new {
             self.journal(JournalOrder::Append { record: encode([Entry::Layout(layout)]) });
         }
@@ -118,11 +121,6 @@ impl Coordinator {
     pub(super) fn note_settled(&mut self, bytes: u64) {
         let had_enough = self.has_enough_copies();
         self.ledger.settled_bytes = self.ledger.settled_bytes.saturating_add(bytes);
-        if bytes > 0 {
-            self.journal(JournalOrder::Allowance(
-                self.ledger.settled_bytes.min(self.settings.limits.spool_bytes.saturating_mul(2)),
-            ));
-        }
         if self.has_enough_copies() && !had_enough {
             let peers = Vec::from_iter(self.members.values().map(|member| member.peer));
             peers.into_iter().for_each(|to| self.tell(to, FromRoot::EnoughCopies));

@@ -186,7 +186,7 @@ pub enum JournalOrder {
     Trim { record: Vec<u8>, sources: Vec<Trim> },
     /// From now on, a state folder that is full may stand still for this long before the run fails.
     Patience(Time),
-    /// From now on, the state folder may hold this much more than its quota.
+    /// Earlier roots have settled this much output, which doesn't count against the state folder's quota.
     Allowance(u64),
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },

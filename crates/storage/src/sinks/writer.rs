@@ -125,6 +125,9 @@ impl Writer {
         self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
         sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref(), self.form)?;
         drop(sink);
+        if self.is_spare {
+            root.folder.quota.excuse(self.state.id, self.state.log.len);
+        }
         if matches!(piece, Some(Piece::Data(_))) {
             root.report_progress(&self.state);
         }
@@ -144,9 +147,8 @@ impl Writer {
         if self.was_saved.get() || self.state.received.len - self.asked_at >= UNASKED_BYTES_MAX {
             let lengths = (sink.lock().published_len(), self.state.log.len);
             root.folder.quota.wait_for_follower(self.state.id, lengths, still_wanted)?;
-            if self.state.kind == Kind::Stored || !root.folder.quota.has_room_beside_sources() {
-                root.folder.quota.wait_for_room(|| format!("{kept} `{}`", self.state.name()), still_wanted)?;
-            }
+            let purpose = || format!("{kept} `{}`", self.state.name());
+            root.folder.quota.wait_for_room(self.state.kind != Kind::Stored, purpose, still_wanted)?;
             self.asked_at = self.state.received.len;
         }
         Ok(())

@@ -150,7 +150,7 @@ impl Copier {
             }
             is_silent_resume = false;
             let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
-            self.folder.quota.wait_for_room(|| "`stdin`".into(), is_wanted)?;
+            self.folder.quota.wait_for_room(false, || "`stdin`".into(), is_wanted)?;
             self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
             self.log.append(if length == 0 { &[END] } else { &frame[..=length] })?;
             // A reader that has just found nothing is waiting by the time that this lock is free.

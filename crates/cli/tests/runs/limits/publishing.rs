@@ -92,7 +92,7 @@ fn stdin_waits_for_items_that_take_their_time() {
 fn copies_that_only_save_work_never_fill_the_spool() {
     let folder = Folder::new();
     let body = r#"range(24) | each(n => sh("sleep 1; head -c 2097152 /dev/zero") on pool(size: 4, slots: 2), width: 8)
-        | sh("cat >/dev/null; sleep 2; echo done") | write("out")"#;
+        | sh("cat >/dev/null; sleep 5; echo done") | write("out")"#;
     folder.start_body(body, "--spool 16MiB").succeeds();
     assert_eq!(folder.text("out"), "done\n");
 }
