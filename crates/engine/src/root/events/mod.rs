@@ -21,7 +21,15 @@ const GATHER: Duration = Duration::from_millis(2);
 
 /// Takes events from any thread, and never waits for a disk.
 #[derive(Clone, Default)]
-pub struct Events(Arc<(Mutex<Backlog>, Condvar)>);
+pub struct Events(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    backlog: Mutex<Backlog>,
+    added: Condvar,
+    /// Ends the pause after a write, so that a run's end doesn't wait for it.
+    closed: Condvar,
+}
 
 #[derive(Default)]
 struct Backlog {
@@ -45,7 +53,7 @@ impl Backlog {
 
 impl Events {
     pub fn add(&self, line: Line) {
-        let mut backlog = self.0.0.lock();
+        let mut backlog = self.0.backlog.lock();
         match &line {
             Line::OutputProgress { path, bytes } if !backlog.progress.admit(Instant::now(), path, *bytes) => return,
             Line::OutputAcknowledged { path, complete: true, .. } => backlog.progress.complete(path),
@@ -55,26 +63,27 @@ impl Events {
         if !backlog.overflowed && !backlog.closed {
             line.encode(&mut backlog.lines);
         }
-        self.0.1.notify_one();
+        self.0.added.notify_one();
     }
 
     /// Adds the last event.
     pub fn close(&self, outcome: Outcome) {
-        let mut backlog = self.0.0.lock();
+        let mut backlog = self.0.backlog.lock();
         Line::from(outcome).encode(&mut backlog.lines);
         backlog.closed = true;
-        self.0.1.notify_one();
+        self.0.closed.notify_one();
+        self.0.added.notify_one();
     }
 
     /// Writes events until the last. After a failure it carries on, so that the other files learn how the run ended.
     pub fn write_to(&self, mut files: Vec<EventFile>, failed: impl Fn(io::Error)) {
         let mut lines = Vec::new();
         loop {
-            let mut backlog = self.0.0.lock();
+            let mut backlog = self.0.backlog.lock();
             while !backlog.has_lines() {
                 match backlog.progress.next_due() {
-                    Some(due) => _ = self.0.1.wait_until(&mut backlog, due),
-                    None => self.0.1.wait(&mut backlog),
+                    Some(due) => _ = self.0.added.wait_until(&mut backlog, due),
+                    None => self.0.added.wait(&mut backlog),
                 }
             }
             std::mem::swap(&mut lines, &mut backlog.lines);
@@ -88,7 +97,7 @@ impl Events {
                 return;
             }
             lines.clear();
-            std::thread::sleep(GATHER);
+            self.0.closed.wait_while_for(&mut self.0.backlog.lock(), |backlog| !backlog.closed, GATHER);
         }
     }
 }
