@@ -71,6 +71,8 @@ impl Treatments<'_> {
 /// Runs the command line, with whatever treatments `extra` adds. Call it before any thread starts, and return its
 /// result from `main` at once: the program is also started again as each engine and guard.
 pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
+    // The loader's tables, which are megabytes, aren't read again.
+    offshoot_os::release_code_pages();
     offshoot_run::secrets::conceal_credentials();
     offshoot_os::supervise::leave_an_init_behind();
     let result = match parse_command() {

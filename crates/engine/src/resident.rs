@@ -16,6 +16,8 @@ const TRIM_TIME_PARTS: u32 = 5;
 /// An engine whose heap has grown this much is busy with data. What a lavish heap keeps needs a limit of this size.
 const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
 const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
+/// Clearing huge pages only pays in a longer run, and by then a storm has shown itself.
+const LAVISH_AFTER: Duration = Duration::from_millis(100);
 /// With more hand-offs waiting for engines, speed gains nothing, and the engine is meant to stay small.
 const LAVISH_BACKLOG_MAX: u64 = 8;
 
@@ -25,6 +27,7 @@ pub struct Resident {
     size: ResidentSize,
     memory_bytes: u64,
     read_at: Time,
+    busy_since: Option<Time>,
     has_released_code: Once,
     /// While the allocator is frugal: the lowest size since it last gave memory back, and when it may again.
     frugal: Option<(u64, Time)>,
@@ -38,6 +41,7 @@ impl Resident {
             size: ResidentSize::new(),
             memory_bytes,
             read_at: Time::ZERO,
+            busy_since: None,
             has_released_code: Once::new(),
             frugal: None,
         }
@@ -51,7 +55,7 @@ impl Resident {
         self.read_at = now;
         let mut bytes = self.size.bytes()?;
         let is_near = bytes > self.memory_bytes / 8 * if self.frugal.is_some() { 4 } else { 5 };
-        self.choose_thrift(is_near, core.backlog());
+        self.choose_thrift(now, is_near, core.backlog());
         if is_near != self.frugal.is_some() {
             self.has_released_code.call_once(offshoot_os::release_code_pages);
             self.frugal = is_near.then_some((0, now));
@@ -70,13 +74,14 @@ impl Resident {
         Some(Input::Resident { bytes: if is_near { bytes } else { 0 } })
     }
 
-    fn choose_thrift(&mut self, is_near: bool, backlog: u64) {
+    fn choose_thrift(&mut self, now: Time, is_near: bool, backlog: u64) {
         let is_busy = self.memory_bytes >= LAVISH_MEMORY_BYTES_MIN && self.heap.bytes() >= LAVISH_HEAP_BYTES_MIN;
         // Huge pages stay once they are made, so any backlog may be the start of a storm.
         let backlog_max = if self.thrift == Thrift::Lavish { LAVISH_BACKLOG_MAX } else { 0 };
+        self.busy_since = (is_busy && backlog <= backlog_max).then(|| self.busy_since.unwrap_or(now));
         let thrift = match () {
             () if is_near => Thrift::Frugal,
-            () if is_busy && backlog <= backlog_max => Thrift::Lavish,
+            () if self.busy_since.is_some_and(|since| now >= since + LAVISH_AFTER) => Thrift::Lavish,
             () => Thrift::Usual,
         };
         if std::mem::replace(&mut self.thrift, thrift) != thrift {
