@@ -3,7 +3,7 @@
 //! The spool is a cache. A page that is lost, damaged or evicted leaves a gap, and a reader that reaches a gap has
 //! the data made again. Pages that every reader has passed are evicted first.
 
-use super::stream::Deposit;
+use super::stream::{Deposit, Stream};
 use super::{Mode, StreamId, Streams};
 use crate::{Action, Time};
 use offshoot_graph::Piece;
@@ -12,6 +12,9 @@ use std::time::Duration;
 
 const PAGE_BYTES_MIN: u64 = 32 << 10;
 const BUFFER_BYTES_A_PAGE: u64 = 4 << 10;
+/// Each page's entries take a few hundred bytes, and hundreds of streams can only write small pages. An engine keeps one
+/// such page for this much of its memory.
+const MEMORY_BYTES_A_SMALL_PAGE: u64 = 8 << 10;
 const WRITES_MAX: usize = 4;
 /// After a failed write the quota is what was in use, until it is worth trying for more.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
@@ -166,10 +169,11 @@ impl Streams {
                 || self.shelf.unload_one(LOADED_PATIENCE)
                 || self.shelf.drop_spent()
                 || self.write_shelf_page(false)
+                || self.evict_for_index()
                 || self.write_page(pressed)
                 || self.write_shelf_page(true)
                 || (self.is_at_quota() && self.shelf.evict(false))
-                || self.evict()
+                || (self.is_at_quota() && self.evict(|_| true))
                 || (self.is_at_quota() && self.shelf.evict(true));
             self.shelf.drop_pages(&mut self.outbox);
             self.follow_shelf();
@@ -219,14 +223,19 @@ impl Streams {
         true
     }
 
-    /// At the quota: drops the oldest data of the stream that retains the most behind its readers.
-    fn evict(&mut self) -> bool {
-        if !self.is_at_quota() {
-            return false;
-        }
+    /// Keeps the index of pages small, at the cost of what is only retained in case an engine is lost.
+    fn evict_for_index(&mut self) -> bool {
+        let limits = &self.limits;
+        let pages_max = self.spool.bytes / limits.page_bytes + limits.resident_bytes / MEMORY_BYTES_A_SMALL_PAGE;
+        self.spool.pages.len() as u64 > pages_max
+            && self.evict(|stream| stream.deposit == Deposit::None && !stream.buffer.pages.is_empty())
+    }
+
+    /// Drops the oldest data of the stream that retains the most behind its readers.
+    fn evict(&mut self, may_lose: impl Fn(&Stream) -> bool) -> bool {
         let limits = &self.limits;
         let passed = |id: StreamId| {
-            let stream = &self.streams[id];
+            let stream = Some(&self.streams[id]).filter(|stream| may_lose(stream))?;
             let oldest = stream
                 .buffer
                 .oldest_end()

@@ -146,6 +146,10 @@ impl<'a> Scene<'a> {
         self.world.history.values().map(Vec::len).max().unwrap_or(0)
     }
 
+    pub fn peak_spooled_bytes(&self) -> u64 {
+        self.world.record.peak_spooled_bytes
+    }
+
     pub fn engines_lost(&self) -> u32 {
         self.world.record.engines_lost
     }

@@ -2,7 +2,8 @@
 
 use crate::story;
 use offshoot_core::Limits;
-use offshoot_sim::Hazard;
+use offshoot_sim::{Hazard, Story};
+use std::cell::Cell;
 use std::time::Duration;
 
 #[test]
@@ -96,4 +97,36 @@ fn an_item_does_not_wait_for_memory_behind_one_of_a_later_each() {
         run.until(|run| !run.outcomes().is_empty());
         assert!(run.now() < Duration::from_secs(1), "{:?}", run.now());
     });
+}
+
+/// What a command has sent is retained, in pages that are far smaller than they could be.
+fn small_pages(resident_bytes: u64) -> Story {
+    story(r#"random_bytes(20000) | exec(["copy", "differs_from=100"]) | sha256() on engine() | bytes() | write("sum")"#)
+        .with(move |it| {
+            it.settings.limits = Limits {
+                resident_bytes,
+                buffer_bytes: 400,
+                window_bytes_max: 100,
+                window_bytes_min: 50,
+                chunk_bytes_max: 50,
+                page_bytes: 1 << 20,
+                whole_bytes_max: 16,
+                ..it.settings.limits.clone()
+            };
+        })
+}
+
+#[test]
+fn small_pages_that_are_only_retained_make_way_for_new_ones() {
+    let spooled_most = |resident_bytes| {
+        let most = Cell::new(0);
+        small_pages(resident_bytes).tell_once(|scene| {
+            scene.finish();
+            most.set(scene.peak_spooled_bytes());
+        });
+        most.get()
+    };
+    let (unbounded, bounded) = (spooled_most(u64::MAX), spooled_most(32 << 10));
+    assert!(unbounded > 15000 && bounded < 5000, "{unbounded} and {bounded}");
+    small_pages(32 << 10).weathers(&[Hazard::Drain, Hazard::Partition, Hazard::Wave], 40);
 }
