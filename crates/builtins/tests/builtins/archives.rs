@@ -62,6 +62,24 @@ fn hard_links_have_no_data_and_special_files_fail() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn hard_links_in_any_order_can_be_unpacked_and_one_without_its_file_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = "mkdir d; echo x > a; ln a b; ln a d/c; tar -cf - a b d";
+    let files = untar(&shell(folder.path(), script, b"")).run().files();
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let (empty, archive) = (tempfile::tempdir().unwrap(), tar(&order.map(|at| files[at].clone())));
+        assert_eq!(shell(empty.path(), "tar -xf - && cat a b d/c && stat -c %h a", &archive), b"x\nx\nx\n3\n");
+    }
+    let packing = |files: &[File]| builtin("tar", [&Stream::of_files(files)], BYTES);
+    packing(&files[1..]).fails_with("`b` can't be packed: it is a hard link to `a`");
+    packing(&files[1..]).limit(10).is_over_limit("hard links that came before their files");
+
+    let replaced = [files[1].clone(), files[0].clone(), file("b", Plain, 0o644, "new")];
+    assert_eq!(shell(folder.path(), "rm a b; tar -xf - && cat b", &tar(&replaced)), b"new");
+}
+
+#[test]
 fn archives_come_back_whole_also_when_joined() {
     assert!(bare(untar(&[tar(&tree()), tar(&[]), tar(&tree())].concat()).run().files()) == [tree(), tree()].concat());
     assert_eq!(untar(&tar(&[])).run().files(), []);

@@ -1,12 +1,14 @@
 //! Writes tar archives, in the GNU form, which takes any size and any bytes in a name.
 
+mod bare_links;
 mod blocks;
 
 use super::paths::{PATH_BYTES_MAX, refuse};
 use super::{BLOCK_BYTES, padding};
 use crate::Entry;
 use crate::support::state::Added;
-use crate::support::{Pile, Stage, drive, room};
+use crate::support::{Limit, Pile, Stage, drive, room};
+use bare_links::BareLinks;
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, FileKind, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
@@ -24,20 +26,23 @@ pub const TAR: Entry = Entry {
     doc: "A tar archive of the files, links and folders, in their order and with their modes, hard links and holes. Owners\n\
           are fixed, and so are times unless `times` is set, so the bytes are the same on every run. A folder that holds\n\
           something gets an entry only with `times`, or if its mode isn't 755. A file whose size isn't known ahead, as from\n\
-          `file`, waits on the engine's disk until it is complete.",
+          `file`, waits on the engine's disk until it is complete. A hard link from `untar` that comes before its file\n\
+          goes at the end, and the run fails if that file never comes.",
     cost: Cost::Blocking,
     fails: Fails::Never,
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
-        drive(start, Tar { keeps_times, scratch, state: State::default(), held: None, outgoing: VecDeque::new() })
+        let (limit, state) = (Limit::of(start), State::default());
+        drive(start, Tar { keeps_times, scratch, limit, state, held: None, outgoing: VecDeque::new() })
     },
 };
 
 struct Tar {
     keeps_times: bool,
     scratch: PathBuf,
+    limit: Limit,
     state: State,
     held: Option<Held>,
     /// What has yet to be emitted of the last entry.
@@ -52,6 +57,7 @@ struct State {
     passing: Option<(u64, u64)>,
     /// The latest files that have other names: a hash of each one's path, and one of its content and mode.
     linked: VecDeque<(Hash, Hash)>,
+    bare_links: BareLinks,
 }
 
 type Hash = [u8; 16];
@@ -124,6 +130,9 @@ impl Stage for Tar {
     const TAKES_BODIES: bool = true;
 
     fn start_file(&mut self, file: FileHeader, out: &mut Output) -> Result<(), Fault> {
+        if !self.state.bare_links.admit(&file, self.limit)? {
+            return Ok(());
+        }
         if !self.state.linked.is_empty() {
             let replaced = short(blake3::hash(&file.path));
             self.state.linked.retain(|(path, _)| *path != replaced);
@@ -169,7 +178,11 @@ impl Stage for Tar {
     }
 
     fn finish(&mut self, _: &mut Output) -> Result<(), Fault> {
-        self.send(vec![0; 2 * BLOCK_BYTES], Pile::default());
+        let mut end = Pile::default();
+        for link in self.state.bare_links.finish(self.limit)? {
+            end.add_to_body(&self.head(&link, link.layout.same_as.as_deref(), 0), &self.scratch)?;
+        }
+        self.outgoing.extend([end, vec![0; 2 * BLOCK_BYTES].into()]);
         Ok(())
     }
 
@@ -190,7 +203,8 @@ impl Stage for Tar {
 
     fn memory(&self, input_bytes: usize) -> Memory {
         let held = self.held.iter().map(|held| held.body.memory(input_bytes));
-        held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(Memory::default(), |all, one| all + one)
+        let links = Memory::held(self.state.bare_links.bytes());
+        held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(links, |all, one| all + one)
     }
 
     fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
@@ -199,7 +213,7 @@ impl Stage for Tar {
     }
 
     fn save(&self) -> Option<Self::State> {
-        self.held.is_none().then(|| Added(self.state.clone()))
+        (self.held.is_none() && self.state.bare_links.fits_in_a_state()).then(|| Added(self.state.clone()))
     }
 
     fn restore(&mut self, Added(state): Self::State) {

@@ -7,7 +7,7 @@ mod folders;
 mod sparse;
 
 use super::paths::{self, refuse};
-use super::{BLOCK_BYTES, padding};
+use super::{BLOCK_BYTES, UNPACKED_ORIGIN, padding};
 use crate::Entry;
 use crate::support::state::Added;
 use crate::support::{Limit, Stage, drive, state, zeros};
@@ -337,7 +337,7 @@ impl Untar {
 
     fn start_entry(&self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
-        header.notes.body_bytes = Some(body_bytes);
+        (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), UNPACKED_ORIGIN);
         let target = if self.is_first_form { header.to_first_form() } else { Bytes::new() };
         out.piece(header.to_piece());
         out.data(target);
