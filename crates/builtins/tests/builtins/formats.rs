@@ -274,10 +274,11 @@ fn a_thousands_mark_in_csv_is_not_taken_for_a_decimal_one() {
     assert_eq!(values("3.0 1e+05 -2,00 1234.000", Type::Int), "3 100000 -2 1234 ");
     assert_eq!(values("1,234 1,5", Type::Float), "1.234 1.5 ");
     assert_eq!(values("0.125 1,5", Type::Float), "0.125 1.5 ");
+    assert_eq!(values("1.5 1.234", Type::Float), "1.5 1.234 ");
     for cell in ["1.000", "-12,000", "1.5", "9007199254740993.0"] {
         column(cell, Type::Int).fails_with("a whole number");
     }
-    for cells in ["1.234 1,5", "1.5 1,234"] {
+    for cells in ["1.234 1,5", "1.5 1,234", "1.234", "12 -1.000 7", "1.5 1.234 1,5"] {
         column(cells, Type::Float).fails_with("may mark thousands");
     }
 }

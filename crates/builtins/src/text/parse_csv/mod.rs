@@ -25,7 +25,8 @@ pub const PARSE_CSV: Entry = Entry {
           empty cells. Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
           case. With `;` between cells, `1,5` is a `Float`. `3.0` and `1e+05` are `Int`s. Anything else fails the run, and the\n\
           message gives the row. So do a name that differs from a field's only in case or encoding, and a number such as `1.000`\n\
-          that may have a thousands mark, if it is an `Int` or other numbers have the other mark.",
+          that may have a thousands mark, if it is an `Int` or other numbers have the other mark. With `;` between cells, a\n\
+          `Float` such as `1.234` is read only after one such as `1.5` has shown that `.` marks decimals.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,

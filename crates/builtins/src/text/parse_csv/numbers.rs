@@ -27,6 +27,11 @@ impl Numbers {
     pub fn float(&mut self, word: &str) -> Result<f64, &'static str> {
         let number = self.parse(word).ok_or("a number")?;
         if self.allows_comma {
+            // Where `;` parts the cells, `,` is the usual decimal mark, so `.` has to be shown to be one.
+            if !self.has_point && word.contains('.') && may_be_thousands(word) {
+                return Err("safe to read: with `;` between cells, the `.` may mark thousands. Save numbers without \
+                            that mark, or with `,` before their decimals");
+            }
             self.has_point |= word.contains('.');
             self.has_comma |= word.contains(',');
             self.has_doubt |= may_be_thousands(word);
