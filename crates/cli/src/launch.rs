@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::progress::Progress;
 use offshoot_core::{Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root};
-use offshoot_graph::{Program, Value};
+use offshoot_graph::{Op, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
 use offshoot_run::turn::Turn;
@@ -83,6 +83,11 @@ impl Prepared {
     }
 }
 
+fn has_cached_command(program: &Program) -> bool {
+    let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
+    nodes.any(|node| matches!(&node.op, Op::Command(command) if command.is_cached()))
+}
+
 impl Ready {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
@@ -94,6 +99,11 @@ impl Ready {
         }
         if options.reuse.is_some() {
             program.reuse();
+            if options.no_cache && has_cached_command(&program) {
+                say!(
+                    "commands with `cache: true` run again: only the cache has their results, and --no-cache is given"
+                );
+            }
         }
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
         let progress = (!options.quiet).then(|| Progress::start(&root, state));

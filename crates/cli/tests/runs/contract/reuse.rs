@@ -197,3 +197,18 @@ fn a_failed_run_prints_a_command_that_works() {
     follow(&folder, &folder.resume(&first.state, "").exits().stderr);
     assert_eq!(tallies(&folder), [1, 1, 1]);
 }
+
+#[test]
+fn without_the_cache_a_cached_command_runs_again_and_the_run_says_why() {
+    const CACHED: &str = r#"treatment main() {
+    read("src") | sh('''cat; tally it''', cache: true) | write("out")
+}"#;
+    let folder = Folder::new();
+    folder.write("src", "one");
+    let first = folder.run(CACHED, "");
+    let with = folder.run(CACHED, &format!("--reuse {}", first.state));
+    assert_eq!((folder.tally("it"), with.stderr.contains("run again")), (1, false));
+    let without = folder.run(CACHED, &format!("--reuse {} --no-cache", first.state));
+    assert_eq!(folder.tally("it"), 2);
+    assert!(without.stderr.contains("commands with `cache: true` run again"), "{}", without.stderr);
+}
