@@ -53,7 +53,18 @@ class Workshop:
     def _compile(self) -> set[tuple[str, int]]:
         """Gives the lines that errors name."""
         environment = os.environ | {f"CARGO_PROFILE_RELEASE_{name}": value for name, value in _PROFILE.items()}
-        command = ["cargo", "test", "--release", "--no-run", "-p", "offshoot-sim", "-p", "offshoot-core", "--tests", "--message-format=json"]
+        command = [
+            "cargo",
+            "test",
+            "--release",
+            "--no-run",
+            "-p",
+            "offshoot-sim",
+            "-p",
+            "offshoot-core",
+            "--tests",
+            "--message-format=json",
+        ]
         environment["CARGO_TARGET_DIR"] = str(self.folder / "target")
         done = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True, text=True, check=False)
         places = set()
