@@ -55,10 +55,12 @@ impl Effort {
         // A pool takes an engine on which items keep failing for a faulty one.
         let is_drain = |event: &Event| matches!(event, Event::SubgraphMoved { reason: MoveReason::Drain, .. });
         let has_struck_out = self.rejections.len() >= 3 && self.events.iter().any(is_drain);
-        if self.disturbed || self.is_resumed || has_struck_out {
+        if self.disturbed || self.is_resumed {
             return Ok(());
         }
-        self.check_commands(reference)?;
+        if !has_struck_out {
+            self.check_commands(reference)?;
+        }
         self.check_engines()?;
         if self.has_setbacks(reference) {
             return Ok(());

@@ -51,8 +51,7 @@ pub struct Reference {
     pub abandoned: Vec<String>,
     /// Whether it reaches a `fail` that nothing catches.
     pub refused: bool,
-    /// Whether a caught command's input fails, or a command that had ended is made again. Either takes back what it
-    /// printed, which restarts its readers as a retry does.
+    /// Whether a caught command's input fails. It takes back what it printed, which restarts its readers as a retry does.
     pub takes_back: bool,
     /// Checked commands that had to run, and have no accepted attempt on their input.
     pub untested: Vec<String>,
@@ -348,7 +347,6 @@ impl Interpreter<'_> {
         self.reference.unaffected_by_retries.extend((!self.retried).then(|| script.name.clone()));
         let has_ended = |it: &Ending| matches!(it, Ending::Accepted { .. } | Ending::Salvaged { .. });
         let is_remade = attempts.iter().rev().skip(1).any(has_ended);
-        self.reference.takes_back |= is_remade;
         self.retried |= is_remade || attempts.contains(&Ending::Rejected);
         let newest_first = |ending| (1..=attempts.len()).rev().filter(move |nonce| attempts[nonce - 1] == ending);
         let mut candidates: Vec<usize> = newest_first(passed).collect();
