@@ -95,6 +95,29 @@ fn a_moved_command_restarts() {
 }
 
 #[test]
+fn what_a_moved_command_prints_as_it_stops_stays_in_its_own_log() {
+    let folder = Folder::new();
+    let body = r#"let work = sh('''
+        if [ "$(tally step)" = 2 ]; then echo second >&2; hold go; exit; fi
+        trap 'hold stopping; echo "first stops" >&2; exit 1' TERM
+        hold never & wait
+    ''') on engine()"#;
+    let mut run = folder.start_body(body, "--lease 30s --grace 30s");
+    run.until_held("never", 1);
+    folder.ask(&format!("hand-off {} work", run.state));
+    run.until_held("stopping", 1);
+    run.until_held("go", 1);
+    let line = format!("logs {} work", run.state);
+    wait_until("the second attempt has logged", || folder.ask(&line).contains("second"));
+    folder.release("stopping");
+    wait_until("the first attempt has logged", || folder.ask(&line).contains("first stops"));
+    folder.release("go");
+    run.succeeds();
+    let log = folder.ask(&line);
+    assert!(log.contains("attempt 1 <==\nfirst stops\n") && log.ends_with("attempt 2 <==\nsecond\n"), "{log}");
+}
+
+#[test]
 fn a_drained_pool_engine_gives_up_its_items() {
     let folder = Folder::new();
     let body = r#"
