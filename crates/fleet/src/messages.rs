@@ -57,8 +57,9 @@ pub enum Priority {
 pub enum Order {
     /// Repeated for a queued engine when its priority changes.
     Start { engine: EngineId, needs: Needs, priority: Priority },
-    /// Cancels the request, or ends the engine: at once if it is `unused`, and otherwise after time to stop by itself.
-    Release { engine: EngineId, unused: bool },
+    /// Cancels the request, or ends the engine: at once if it is `unused` or `silent`, and otherwise after time to stop
+    /// by itself.
+    Release { engine: EngineId, unused: bool, silent: bool },
     /// It has reached the root, so its machine works.
     Arrived { engine: EngineId },
     /// The wants of each kind that have no engine on its way, since only a few are kept in the queue.

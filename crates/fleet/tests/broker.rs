@@ -81,7 +81,7 @@ fn the_first_engine_to_arrive_goes_to_the_earliest_item() {
     assert!(story.broker.arrived(story.now, first));
     assert_eq!(story.decisions(), [Decision::Assign { want: 2, engine: first }]);
     story.broker.unwant(story.now, 1);
-    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine: second, unused: true })]);
+    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine: second, unused: true, silent: false })]);
     assert!(!story.broker.arrived(story.now, second));
     assert_eq!(story.broker.poll_timeout(), None);
 }
@@ -267,7 +267,7 @@ fn with_no_estimate_an_idle_engine_goes_within_a_minute_and_another_comes_with_t
     assert!(story.now < Duration::from_secs(60));
     story.broker.finished(story.now, engine);
     story.broker.want(story.now, Want { subgraph: "test/exec".into(), ..step(3) });
-    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine, unused: false })]);
+    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine, unused: false, silent: false })]);
     assert_eq!(story.work(build), []);
     story.broker.command(story.now, build, "build/exec", Milestone::Delivered);
     assert!(matches!(story.decisions()[..], [Decision::Order(Order::Start { priority: Priority::Essential, .. })]));

@@ -60,7 +60,7 @@ async fn run(url: String, token: String, number: u64) -> Vec<Duration> {
     for engine in 0..ENGINES_PER_RUN + REPLACEMENTS {
         if let Some(oldest) = engine.checked_sub(ENGINES_PER_RUN) {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            client.order(Order::Release { engine: oldest, unused: true });
+            client.order(Order::Release { engine: oldest, unused: true, silent: false });
         }
         let (asked, needs) = (Instant::now(), Needs { cpus: Some(1 + engine % 4), ..Needs::default() });
         client.order(Order::Start { engine, needs, priority: Priority::Wanted });

@@ -222,9 +222,9 @@ impl Task {
                 self.engines.insert(engine, Claim { engine, needs: needs.clone(), machine: None });
                 Request::Start { engine, needs, priority }
             }
-            Some(Order::Release { engine, unused }) => {
+            Some(Order::Release { engine, unused, silent }) => {
                 self.engines.remove(&engine);
-                Request::Release { engine, unused }
+                Request::Release { engine, unused, silent }
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
             Some(Order::Unmet { engines }) => Request::Unmet { engines },

@@ -90,6 +90,9 @@ pub enum Request {
     Release {
         engine: EngineId,
         unused: bool,
+        /// It no longer answers, so it needs no time to exit. It may have run something.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        silent: bool,
     },
     /// The engine has reached the root. It is sent only if the welcome asks for it.
     Arrived {

@@ -150,6 +150,9 @@ impl Coordinator {
         if outcome.status != Status::Succeeded {
             let at_work = self.members.iter().filter(|(_, member)| member.parent.is_some());
             self.departing.extend(at_work.map(|(&engine, _)| (engine, Time::MAX)));
+        } else {
+            let silent = self.members.iter().filter(|(_, member)| member.is_silent);
+            Vec::from_iter(silent.map(|(&engine, _)| engine)).into_iter().for_each(|engine| self.on_release(engine));
         }
         self.departing.values_mut().for_each(|until| *until = (*until).min(self.now + patience));
         self.direct(Directive::StopCommands);
@@ -186,9 +189,14 @@ impl Coordinator {
         }
     }
 
-    /// A silent engine isn't waited for only to hear the end of a log.
-    pub(super) fn expect_no_last_words(&mut self, engine: EngineId) {
-        if !self.awaits_finally() {
+    /// A silent engine is ended at once: it isn't waited for only to hear the end of a log.
+    pub(super) fn on_release(&mut self, engine: EngineId) {
+        let is_written_off = !self.awaits_finally() && self.members.get(&engine).is_some_and(|it| it.is_silent);
+        if is_written_off {
+            self.broker.write_off(engine);
+        }
+        self.release_engine(engine);
+        if is_written_off {
             self.on_commands_stopped(engine);
         }
     }

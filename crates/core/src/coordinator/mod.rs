@@ -200,12 +200,10 @@ impl Coordinator {
                 self.on_started_on(engine, subgraph, losses, is_duplicate);
             }
             ToRoot::Advanced { engine, items, path } => self.broker.working_on(engine, items, path),
-            ToRoot::Release { engine, is_silent } => {
-                self.release_engine(engine);
-                if is_silent {
-                    self.expect_no_last_words(engine);
-                }
+            ToRoot::Silence { engine, is_silent } => {
+                self.members.entry(engine).and_modify(|member| member.is_silent = is_silent);
             }
+            ToRoot::Release { engine } => self.on_release(engine),
             ToRoot::Lost { engine, reason, subgraphs, charged } => self.on_lost(engine, &reason, subgraphs, charged),
             ToRoot::Faulty { engine, reason } => self.revoke(engine, reason, true),
             ToRoot::Moved { subgraph, from: engine, reason } => {

@@ -17,6 +17,8 @@ pub(super) struct Member {
     /// `None` for the root, and until it is given to a parent.
     pub parent: Option<EngineId>,
     pub depth: u32,
+    /// By its parent's word.
+    pub is_silent: bool,
     children: BTreeSet<EngineId>,
     /// The last that it took.
     subgraph: Option<String>,
@@ -24,7 +26,7 @@ pub(super) struct Member {
 
 impl Member {
     pub fn new(peer: Peer, pid: u32) -> Self {
-        Self { peer, pid, parent: None, depth: 0, children: BTreeSet::new(), subgraph: None }
+        Self { peer, pid, parent: None, depth: 0, is_silent: false, children: BTreeSet::new(), subgraph: None }
     }
 }
 

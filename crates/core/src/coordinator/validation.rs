@@ -22,7 +22,8 @@ impl Coordinator {
             }
             ToRoot::Started { engine, .. }
             | ToRoot::Advanced { engine, .. }
-            | ToRoot::Release { engine, .. }
+            | ToRoot::Silence { engine, .. }
+            | ToRoot::Release { engine }
             | ToRoot::Lost { engine, .. } => require(is_own_or_gone(engine), "word of another engine's child"),
             ToRoot::Faulty { engine, .. } => require(*engine != self.outbox.me.id, "a request to give up the root"),
             ToRoot::Claim { path, .. } => {

@@ -194,7 +194,7 @@ impl Placement {
 
     pub fn on_assigned(&mut self, want: u64, engine: Peer) {
         let Some(purpose) = self.wants.remove(&want) else {
-            return self.outbox.tell_root(ToRoot::Release { engine: engine.id, is_silent: false });
+            return self.outbox.tell_root(ToRoot::Release { engine: engine.id });
         };
         self.add_child(engine, purpose);
         self.outbox.send(engine, Body::Lease(Lease::Adopt));

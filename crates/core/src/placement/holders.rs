@@ -28,8 +28,8 @@ impl Placement {
     }
 
     fn remove_child(&mut self, engine: EngineId) {
-        let is_silent = self.children.remove(&engine).is_some_and(|child| child.is_silent);
-        self.outbox.tell_root(ToRoot::Release { engine, is_silent });
+        self.children.remove(&engine);
+        self.outbox.tell_root(ToRoot::Release { engine });
         self.events.push_back(Event::Gone(engine));
     }
 

@@ -1,6 +1,7 @@
 //! Prepares for the loss of a child while its lease runs out. If it is heard again, all of that is undone.
 
 use super::{Placement, Purpose};
+use crate::wire::ToRoot;
 use crate::{EngineId, Time};
 
 /// A child is *silent* once its ask is late by this share of the lease, and by this much at least.
@@ -43,6 +44,7 @@ impl Placement {
             child.is_silent = due <= now;
             if child.is_silent { silent.push(engine) } else { self.vigil.due = self.vigil.due.min(due) }
         }
+        silent.iter().for_each(|&engine| self.outbox.tell_root(ToRoot::Silence { engine, is_silent: true }));
         silent.into_iter().for_each(|engine| self.cover_if_silent(engine));
     }
 
@@ -61,6 +63,7 @@ impl Placement {
         if !std::mem::take(&mut child.is_silent) {
             return;
         }
+        self.outbox.tell_root(ToRoot::Silence { engine, is_silent: false });
         if let Purpose::Pool(pool) = child.purpose {
             self.pools[pool].members.get_mut(&engine).expect("it is a member").is_silent = false;
             self.review_pool(pool);

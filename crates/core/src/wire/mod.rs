@@ -414,10 +414,13 @@ pub(crate) enum ToRoot {
         items: Vec<u64>,
         path: Path,
     },
+    /// A child has stopped answering, or has been heard again.
+    Silence {
+        engine: EngineId,
+        is_silent: bool,
+    },
     Release {
         engine: EngineId,
-        /// Whether it has stopped answering.
-        is_silent: bool,
     },
     /// `subgraphs` were running there. The loss counts against them if `charged`.
     Lost {

@@ -172,6 +172,11 @@ impl Broker {
         self.claims.pin(self.now, engine);
     }
 
+    /// The engine is silent and about to be released. It would never use its time to stop, so it gets none.
+    pub fn write_off(&mut self, engine: EngineId) {
+        self.stock.write_off(engine);
+    }
+
     /// The engine is no longer needed. Its own wants are dropped.
     pub fn finished(&mut self, now: Duration, engine: EngineId) {
         self.tick(now);

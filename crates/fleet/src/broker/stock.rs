@@ -35,6 +35,7 @@ pub(super) struct Engine {
     pub priority: Priority,
     /// When its lateness is next looked at.
     check_at: Option<Duration>,
+    is_silent: bool,
 }
 
 /// The orchestrator's word that it has no room.
@@ -162,8 +163,17 @@ impl Stock {
     pub fn ask(&mut self, now: Duration, needs: &Needs, priority: Priority) {
         self.last += 1;
         let engine = self.last;
-        self.engines
-            .insert(engine, Engine { needs: needs.clone(), stage: Stage::Asked, since: now, priority, check_at: None });
+        self.engines.insert(
+            engine,
+            Engine {
+                needs: needs.clone(),
+                stage: Stage::Asked,
+                since: now,
+                priority,
+                check_at: None,
+                is_silent: false,
+            },
+        );
         self.kind(needs).engines[Stage::Asked as usize].insert(engine);
         self.check_at(engine, Some(now + SLOW_START));
         self.decisions.push_back(Decision::Order(Order::Start { engine, needs: needs.clone(), priority }));
@@ -208,7 +218,12 @@ impl Stock {
         let Some(record) = self.engines.remove(&engine) else { return };
         self.kind(&record.needs).engines[record.stage as usize].remove(&engine);
         self.spent += record.cost(now);
-        self.decisions.push_back(Decision::Order(Order::Release { engine, unused: record.stage < Stage::Working }));
+        let (unused, silent) = (record.stage < Stage::Working, record.is_silent);
+        self.decisions.push_back(Decision::Order(Order::Release { engine, unused, silent }));
+    }
+
+    pub fn write_off(&mut self, engine: EngineId) {
+        self.engines.entry(engine).and_modify(|record| record.is_silent = true);
     }
 
     pub fn release_all(&mut self, now: Duration) {

@@ -201,7 +201,7 @@ impl<B: Backend> Scheduler<B> {
                     }
                 });
             }
-            Request::Release { engine, unused } => self.release(Key { session, engine }, unused),
+            Request::Release { engine, unused, silent } => self.release(Key { session, engine }, unused || silent),
             Request::Arrived { engine } => {
                 let key = Key { session, engine };
                 if let Some((at, needs)) =

@@ -241,7 +241,7 @@ impl World {
                 Order::Start { engine, priority, .. } => Request::Prioritize { engine, priority },
                 Order::Unmet { engines } => Request::Unmet { engines },
                 Order::Arrived { engine } => Request::Arrived { engine },
-                Order::Release { engine, unused } => Request::Release { engine, unused },
+                Order::Release { engine, unused, silent } => Request::Release { engine, unused, silent },
             };
             self.cloud().after(LATENCY, Event::Request(session, request));
         }

@@ -51,7 +51,7 @@ async fn a_released_engine_has_its_runs_whole_grace() {
     let mut run = Run::with_grace(local.url(), local.token(), Duration::from_secs(3600));
     run.start(1, Needs::default()).await;
     let engine = stage.started(1).await;
-    run.client.order(Order::Release { engine: 1, unused: false });
+    run.client.order(Order::Release { engine: 1, unused: false, silent: false });
     // Longer than the default.
     tokio::time::sleep(Duration::from_secs(7)).await;
     assert!(engine.is_alive());
@@ -77,7 +77,7 @@ async fn a_place_is_given_on_once_its_engine_is_gone() {
     run.start(1, Needs::default()).await;
     let first = stage.started(1).await;
     assert!(matches!(run.start(2, Needs::default()).await, Notice::Queued { engine: 2, .. }));
-    run.client.order(Order::Release { engine: 1, unused: false });
+    run.client.order(Order::Release { engine: 1, unused: false, silent: false });
     stage.finish(1);
     assert_eq!(run.next().await, Notice::Accepted { engine: 2 });
     assert!(!first.is_alive());

@@ -102,7 +102,7 @@ impl Run {
     }
 
     pub fn release(&self, engine: EngineId) {
-        self.client.order(Order::Release { engine, unused: true });
+        self.client.order(Order::Release { engine, unused: true, silent: false });
     }
 
     pub async fn next(&mut self) -> Notice {

@@ -52,12 +52,12 @@ impl World<'_> {
                 self.orchestrator.queued.entry(engine).and_modify(|queued| *queued = priority);
             }
             Order::Arrived { .. } | Order::Unmet { .. } => {}
-            Order::Release { engine, unused } => {
+            Order::Release { engine, unused, silent } => {
                 self.orchestrator.seen.insert(engine);
                 self.orchestrator.queued.remove(&engine);
                 self.orchestrator.placed.remove(&engine);
                 if self.scenario.timing.release_kills {
-                    let grace = if unused { Time::ZERO } else { self.scenario.settings.lease / 2 };
+                    let grace = if unused || silent { Time::ZERO } else { self.scenario.settings.lease / 2 };
                     self.at(self.now + grace, Due::Terminate(engine));
                 }
                 self.admit();

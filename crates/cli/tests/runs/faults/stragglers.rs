@@ -46,6 +46,23 @@ fn a_frozen_engine_is_not_waited_for_if_its_command_may_be_duplicated() {
 }
 
 #[test]
+fn a_frozen_engine_that_has_lost_a_race_gets_no_time_to_exit() {
+    for place in ["pool(size: 1)", "engine()"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"range(2) | each(n => sh('''[ "$(tally work)" != 2 ] || hold never; echo done''', duplicate: true) on {place},
+                width: 1) | write("out")"#
+        );
+        let mut run = folder.start_body(&body, "--lease 30s --grace 1h");
+        run.until_held("never", 1);
+        let frozen = run.engine_where("the second item has an engine", |it| it.subgraph.contains("[1]"));
+        folder.signal(frozen.pid, Signal::STOP);
+        run.succeeds();
+        assert_eq!((folder.text("out").as_str(), folder.is_alive(frozen.pid)), ("done\ndone\n", false));
+    }
+}
+
+#[test]
 fn a_replacement_is_asked_for_before_the_lease_ends_and_starts_after_it() {
     let folder = Folder::new();
     let body = r#"sh('''[ "$(tally work)" = 2 ] || hold never; echo done''') on engine() | write("out")"#;
