@@ -35,7 +35,12 @@ impl Tap {
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let tap = Arc::new(Self { endpoint, root: Traffic::default(), others: Traffic::default(), others_bytes_max });
         let own = tap.clone();
-        thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = own.connect(client)));
+        // Finding a connection's owner is slow on a busy machine, and an engine waits only 5 s for its first answer.
+        let serve = move |client| {
+            let tap = own.clone();
+            thread::spawn(move || tap.connect(client));
+        };
+        thread::spawn(move || listener.incoming().flatten().for_each(serve));
         tap
     }
 
