@@ -9,24 +9,34 @@ const FIRST_ENCODER: &str = "segments[0]/ladder/each[0]/encode";
 #[test]
 #[ignore = "needs ffmpeg"]
 fn every_rendition_plays_whole_after_the_cutter_and_an_encoder_die() {
-    check_with("libx264");
+    let restarted = check_with("libx264", "hold cut; real");
+    // Three encoders share an engine.
+    assert!(restarted.len() == 4 && restarted[2..].iter().all(|it| it.ends_with("/encode")), "{restarted:?}");
+}
+
+#[test]
+#[ignore = "needs ffmpeg"]
+fn every_rendition_plays_whole_after_the_cutter_dies_with_its_pieces_on_their_way() {
+    check_with("libx264", "real; hold cut");
 }
 
 #[test]
 #[ignore = "needs ffmpeg"]
 fn a_source_whose_codec_mpeg_ts_cannot_hold_keeps_its_video() {
-    check_with("prores");
+    assert_eq!(check_with("prores", "hold cut; real").len(), 4);
 }
 
-fn check_with(codec: &str) {
+/// Gives the steps that were restarted.
+fn check_with(codec: &str, cutter: &str) -> Vec<String> {
     let folder = Folder::new();
     let sources =
         format!("-f lavfi -i testsrc2=s=640x360:r={FRAMES_PER_SECOND}:d={SECONDS} -f lavfi -i sine=d={SECONDS}");
     shell(&folder, &format!("ffmpeg -v error {sources} -c:v {codec} -g {FRAMES_PER_SECOND} film.mov"));
-    // The real ffmpeg. The cutter is held before it starts, and an encoder when its output is already on its way.
+    // The real ffmpeg. An encoder is held when its output is already on its way.
     let real = shell(&folder, "command -v ffmpeg");
     let real = format!(r#"{} "$@""#, real.trim());
-    let held = format!(r#"case "$*" in *segment_time*) hold cut; {real} ;; *) {real}; hold encode ;; esac"#);
+    let held =
+        format!(r#"case "$*" in *segment_time*) {} ;; *) {real}; hold encode ;; esac"#, cutter.replace("real", &real));
     folder.write("bin/ffmpeg", format!("#!/bin/sh -e\n{held}\n"));
     shell(&folder, "chmod +x bin/ffmpeg");
 
@@ -39,9 +49,8 @@ fn check_with(codec: &str) {
         run.lose(&engine);
         folder.release(step);
     }
-    // Three encoders share an engine.
     let restarted = run.succeeds().events.restarted();
-    assert!(restarted.len() == 4 && restarted[..2] == ["pieces/cut", FIRST_ENCODER], "{restarted:?}");
+    assert!(restarted.iter().any(|it| it == FIRST_ENCODER) && restarted[0] == "pieces/cut", "{restarted:?}");
 
     assert_eq!(folder.files("out").len(), 1 + HEIGHTS.len() * (1 + SECONDS / 2));
     shell(&folder, "ffmpeg -v warning -xerror -i out/master.m3u8 -map 0 -f null -");
@@ -63,4 +72,5 @@ fn check_with(codec: &str) {
             frames.split_whitespace().filter_map(|word| word.strip_prefix("psnr_y:")?.parse().ok()).collect();
         assert!(scores.len() == SECONDS * FRAMES_PER_SECOND && scores.iter().all(|&score| score > 28.0), "{scores:?}");
     }
+    restarted
 }
