@@ -237,6 +237,10 @@ impl Coordinator {
         if self.subtree(engine).into_iter().skip(1).any(|below| self.has_commands_on(below)) {
             self.expect_orphans();
         }
+        // Otherwise it would keep its place for a grace, and a sound engine would be given back instead.
+        if self.members.get(&engine).is_some_and(|member| member.is_silent) && self.broker.is_place_wanted(engine) {
+            self.broker.write_off(engine);
+        }
         self.give_up(engine, reason);
         for subgraph in subgraphs {
             let most = self.settings.attempts;

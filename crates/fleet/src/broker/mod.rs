@@ -177,6 +177,11 @@ impl Broker {
         self.stock.write_off(engine);
     }
 
+    /// Whether others wait for a place like this engine's.
+    pub fn is_place_wanted(&self, engine: EngineId) -> bool {
+        self.stock.get(engine).is_some_and(|record| self.is_crowded(&record.needs))
+    }
+
     /// The engine is no longer needed. Its own wants are dropped.
     pub fn finished(&mut self, now: Duration, engine: EngineId) {
         self.tick(now);

@@ -63,6 +63,23 @@ fn a_frozen_engine_that_has_lost_a_race_gets_no_time_to_exit() {
 }
 
 #[test]
+fn at_full_capacity_a_frozen_readers_replacement_gets_its_place_at_once() {
+    let folder = Folder::new();
+    let body = r#"
+        let made = sh('''tally make > /dev/null; echo one; hold go; echo two''', live: true) on engine()
+        let block = { made | xor(32) | xor(32) } on engine()
+        block | stdout()"#;
+    let mut run = folder.start_body(body, "--capacity 2 --grace 1h");
+    run.read_to(4);
+    let frozen = run.engine("block", 1);
+    folder.signal(frozen.pid, Signal::STOP);
+    run.engine("block", 2);
+    folder.release("go");
+    let ended = run.succeeds();
+    assert_eq!((ended.text(), folder.tally("make"), ended.events.lost()), ("one\ntwo\n", 1, vec![frozen.engine]));
+}
+
+#[test]
 fn a_replacement_is_asked_for_before_the_lease_ends_and_starts_after_it() {
     let folder = Folder::new();
     let body = r#"sh('''[ "$(tally work)" = 2 ] || hold never; echo done''') on engine() | write("out")"#;
