@@ -180,7 +180,7 @@ impl Execution {
 
     /// A reader needs one of the node's outputs again from `offset`.
     pub(super) fn rewind_node(&mut self, id: NodeId, out: StreamId, offset: u64) {
-        if self.rejoin_from(id, out, offset) {
+        if self.rejoin_from(id, out, offset) || self.replay_inline(id) {
             return;
         }
         let node = &self.nodes[id];

@@ -249,3 +249,13 @@ fn what_waits_for_the_result_of_a_failed_commands_output_is_skipped() {
         });
     }
 }
+
+#[test]
+fn small_settled_output_whose_page_is_lost_is_given_again_from_its_checkpoint() {
+    story(
+        r#"let small = { exec(["small", "prelude=8", "differs_from=0", "works_ms=200"]) | xor(1) } on engine()
+        let slow = exec(["slow", "prelude=8", "differs_from=0", "works_ms=5000"]).stdout
+        concat(slow, small) | write("data")"#,
+    )
+    .weathers(&[Hazard::PageLoss, Hazard::Kill], 500);
+}
