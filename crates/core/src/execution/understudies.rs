@@ -2,6 +2,7 @@
 
 use super::agenda::Errand;
 use super::{Consumer, Execution, NodeId, Parent};
+use crate::checkpoints::End;
 use crate::placement::HandOffId;
 use crate::plan::Contents;
 use crate::streams::ReaderId;
@@ -119,7 +120,10 @@ impl Execution {
         let node = &self.nodes[id];
         let lacks_input = |&sender: &ReaderId| self.streams.has_sent_all(sender) || !self.streams.can_reread(sender);
         let is_held_back = |&out| !node.step().contents.has(Contents::UNREPEATABLE) && self.streams.may_be_full(out);
+        // A second attempt would stop somewhere else, which takes every reader back.
+        let is_stopped = |&out| self.streams.head(out).end == End::Short;
         node.inputs().iter().any(lacks_input)
+            || node.outs.iter().any(is_stopped)
             || node.outs.iter().any(is_held_back)
             || self.each_around(id).is_some_and(|each| self.width_of(each) == 1)
     }

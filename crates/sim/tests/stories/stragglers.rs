@@ -198,3 +198,17 @@ fn duplicated_items_survive_any_fault() {
         }
     }
 }
+
+#[test]
+fn a_duplicate_that_makes_more_than_a_stopped_first_attempt_takes_no_reader_back() {
+    story(
+        r#"let data = random_bytes(600, seed: 1) | exec(["make", "differs_from=0"])
+        let made = range(8) | each(n => {
+            let argv = ["work-{n}", "straggles_ms={if n == 1 { 900 } else { 0 }}", "duplicate=1"]
+            data.stdout | take(300) | exec(argv, duplicate: true, repeatable: true) | xor(1)
+        } on engine(), width: 4)
+        let packed = try { made | exec(["pack", "head=500", "differs_from=0", "failures=1"]) }
+        packed.stdout | write("data")"#,
+    )
+    .weathers(&[], 40);
+}
