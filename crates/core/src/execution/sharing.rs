@@ -185,7 +185,10 @@ impl Execution {
     }
 
     pub(super) fn receive_names(&mut self, inputs: &[StreamId], names: Vec<Option<SharedName>>) {
-        self.sharing.names.extend(inputs.iter().zip(names).filter_map(|(&stream, name)| Some((stream, name?))));
+        for (stream, name) in inputs.iter().zip(names).filter_map(|(&stream, name)| Some((stream, name?))) {
+            self.sharing.names.insert(stream, name);
+            self.streams.set_skippable(stream);
+        }
     }
 
     /// The node is done, and may have been the last that could need one of this engine's own streams.

@@ -78,7 +78,9 @@ impl Streams {
         (reader.fetched_to, reader.read_back_to, reader.is_new) = (0, 0, false);
         reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
         (reader.rolled_back, reader.news_from) = (None, Some(stream.served));
-        stream.furthest = stream.furthest.max(pos.offset);
+        if !(stream.is_skippable && pos.ended()) {
+            stream.furthest = stream.furthest.max(pos.offset);
+        }
         self.set_mode(id, Mode::Active);
     }
 

@@ -39,6 +39,11 @@ impl Streams {
         self.streams[id].shared = true;
     }
 
+    /// Says that what an earlier item made of the stream may stand in for reading it.
+    pub fn set_skippable(&mut self, id: StreamId) {
+        self.streams[id].is_skippable = true;
+    }
+
     /// How a step that passes data on from `reader` to `out` should read.
     pub fn passing(&self, reader: ReaderId, out: StreamId) -> Reading {
         let is_shared = self.streams[self.readers[reader].stream].shared;

@@ -97,6 +97,8 @@ pub(super) struct Stream {
     /// The highest offset that it is known ever to have reached, and how much it has carried again below that.
     pub furthest: u64,
     pub redone: u64,
+    /// A reader may have all of it from another item, so being at its end says nothing of earlier work.
+    pub is_skippable: bool,
     /// How often a reader has had nondeterministic data made again.
     pub remakes: u32,
     /// Since when a reader has wanted more of it, although it was stopped short.
@@ -224,6 +226,7 @@ impl Stream {
             served: 0,
             furthest: 0,
             redone: 0,
+            is_skippable: false,
             remakes: 0,
             missed_since: None,
             loaded: Vec::new(),

@@ -34,3 +34,14 @@ fn cached_items_weather_faults() {
     let hazards = [Hazard::Kill, Hazard::LostCommand, Hazard::RootCrash];
     shards(DIFFERS, ", cache: true", "on pool(size: 2)").weathers(&hazards, 40);
 }
+
+#[test]
+fn a_build_that_an_inner_pool_has_already_is_not_counted_as_redone() {
+    story(
+        r#"let build = random_bytes(3000, seed: 1) | exec(["build", "differs_from=0"], keep: ["kept*"]) on engine()
+        range(4) | each(n => {
+            range(2) | each(m => exec(["shard-{n}-{m}"], shared: build.files, repeatable: true) on pool(size: 2), width: 2)
+        } on pool(size: 3, slots: 2), width: 2) | write("data")"#,
+    )
+    .weathers(&[], 8);
+}
