@@ -115,6 +115,11 @@ impl Command {
         was_not_fed && trees.contains_key(&tree.id)
     }
 
+    /// The tree of `shared` files that it has yet to lay out.
+    pub fn unmade_tree(&self) -> Option<u64> {
+        self.shared.filter(|(tree, _)| tree.is_new).map(|(tree, _)| tree.id)
+    }
+
     /// Whether it has a process.
     pub fn is_running(&self) -> bool {
         self.hold.is_none() && self.outcome.is_none()

@@ -49,6 +49,10 @@ impl World<'_> {
         self.history.entry(script.name.clone()).or_default();
         let command = Command::new(spec, script, &mut self.dice);
         self.machine(engine).commands.insert(id, command);
+        if spec.shared_tree.is_some_and(|tree| self.machine(engine).unmade.contains(&tree.id)) {
+            self.lose_command(engine, id);
+            return Ok(());
+        }
         if spec.held || spec.files || spec.shared { Ok(()) } else { self.start_process(engine, id) }
     }
 
@@ -161,6 +165,7 @@ impl World<'_> {
 
     pub(super) fn lose_command(&mut self, engine: EngineId, id: u64) {
         let mut command = self.machine(engine).commands.remove(&id).expect("it is running");
+        self.machine(engine).unmade.extend(command.unmade_tree());
         self.report(engine, id, &mut command, CommandEvent::Finished(CommandOutcome::Lost));
     }
 }

@@ -50,6 +50,8 @@ pub struct Machine {
     /// The `shared` files that are laid out, and the ids of those that no later command may use.
     pub trees: BTreeMap<u64, Vec<offshoot_graph::Piece>>,
     pub unshared: std::collections::BTreeSet<u64>,
+    /// The trees whose makers were lost before they had laid them out.
+    pub unmade: std::collections::BTreeSet<u64>,
     pub errands: BTreeMap<u64, super::cache::Errand>,
     pub spool: Spool,
 }
@@ -109,6 +111,7 @@ impl World<'_> {
             commands: BTreeMap::new(),
             trees: BTreeMap::new(),
             unshared: Default::default(),
+            unmade: Default::default(),
             errands: BTreeMap::new(),
             spool: Spool::new(self.settings().limits.spool_bytes),
         };
