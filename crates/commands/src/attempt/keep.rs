@@ -90,10 +90,20 @@ fn unmatched(required: &[(Bytes, Glob)], work: &Path) -> io::Result<Option<Strin
             hint = "It never goes through a link: name the folder that the link leads to, or copy that with `cp -rL`";
         } else if text.contains(&b'{') {
             hint = "A glob has no `{a,b}`: list both";
+        } else if passes_over_folders(text, work) {
+            hint = "A wildcard leaves out what is in the folders that it matches: end the glob with `/**` to keep that";
         }
     }
     Ok((!names.is_empty())
         .then(|| format!("it left no file that matches {} of its `keep`. {hint}", names.join(" or "))))
+}
+
+fn passes_over_folders(glob: &[u8], work: &Path) -> bool {
+    let name = glob.rsplit(|&byte| byte == b'/').next().unwrap_or(glob);
+    let has_contents = |below: Glob| below.walk(work, None).next().is_some_and(|found| found.is_ok());
+    name != b"**"
+        && name.iter().any(|byte| b"*?[".contains(byte))
+        && Glob::confined([[glob, b"/*/**"].concat()]).is_ok_and(has_contents)
 }
 
 /// `out/**` and `out/` also match `out` itself. But the first asks for something in it, and the second for a folder.

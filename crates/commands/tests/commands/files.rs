@@ -97,6 +97,10 @@ fn a_glob_for_what_is_in_a_folder_is_not_content_with_the_folders_name() {
     }
     let globs = ["empty", "empty/", "link", "real/", "*/**", "**/real/**"];
     assert_eq!(bench.run(keeping(&globs, sh(script)), vec![]).0, Accepted(0));
+    for glob in ["*", "ou?", "out/*"] {
+        let message = bench.failure(keeping(&[glob], sh("mkdir -p out/deep; touch out/deep/a")), vec![]);
+        assert!(message.contains("end the glob with `/**`"), "{message}");
+    }
 }
 
 #[test]
