@@ -13,7 +13,10 @@ pub fn run(treatments: Treatments<'_>) -> Result {
     let store = offshoot_storage::Store::detached();
     match offshoot_engine::run_child(&ticket, store.clone(), treatments.on(store)) {
         Ok(None) => Ok(()),
-        Ok(Some(reason)) => Err(Error::failed(format!("engine {} stopped: {reason}", ticket.engine))),
+        Ok(Some(reason)) => {
+            // This may appear among the lines of a run that goes on to succeed, so it isn't called an error.
+            Err(Error { text: format!("offshoot: engine {} stopped: {reason}", ticket.engine), ..Error::failed("") })
+        }
         Err(error) => Err(Error::failed(format!("engine {} cannot start: {error}", ticket.engine))),
     }
 }
