@@ -73,7 +73,7 @@ impl Execution {
             Event::PoolDue(pool) => self.agenda.defer(Errand::Pool(pool)),
             Event::Room { each } => self.wake(KeyData::from_ffi(each).into()),
             Event::Gone(engine) => self.streams.on_gone(engine),
-            Event::Dismissed => self.streams.close(),
+            Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
             Event::Recalled => self.streams.recall(),
             Event::Unplaced(it)
             | Event::Placed(it)

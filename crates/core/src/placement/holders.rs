@@ -20,7 +20,8 @@ impl Placement {
         match self.children.get_mut(&engine) {
             Some(child) if child.may_hold => {
                 child.purpose = Purpose::Holder;
-                self.outbox.send(child.peer, Body::Lease(Lease::Dismiss));
+                let is_place_wanted = self.now < self.places_wanted_until;
+                self.outbox.send(child.peer, Body::Lease(Lease::Dismiss { is_place_wanted }));
             }
             Some(_) => self.remove_child(engine),
             None => {}
@@ -54,10 +55,10 @@ impl Placement {
         holders.map(|(&engine, _)| engine).collect::<Vec<_>>().into_iter().for_each(|it| self.recall_holder(it));
     }
 
-    pub(super) fn on_dismissed(&mut self) {
+    pub(super) fn on_dismissed(&mut self, is_place_wanted: bool) {
         self.service = Service::Holding;
         self.pools.keys().collect::<Vec<_>>().into_iter().for_each(|pool| self.remove_pool(pool));
-        self.events.push_back(Event::Dismissed);
+        self.events.push_back(Event::Dismissed { is_place_wanted });
         self.events.extend(self.leaving.then_some(Event::Recalled));
     }
 

@@ -126,7 +126,7 @@ impl Placement {
                     self.children.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.answer(id));
                 }
             }
-            Lease::Dismiss => self.on_dismissed(),
+            Lease::Dismiss { is_place_wanted } => self.on_dismissed(is_place_wanted),
             Lease::Recall => {
                 self.recall_holders();
                 self.events.push_back(super::Event::Recalled);

@@ -62,7 +62,9 @@ pub(crate) enum Event {
     /// A child has been let go, with whatever it held.
     Gone(EngineId),
     /// This engine will be given no more work.
-    Dismissed,
+    Dismissed {
+        is_place_wanted: bool,
+    },
     /// Its chunks are to be taken off it now.
     Recalled,
     /// The pool of this `each` could queue another item.
@@ -111,6 +113,8 @@ pub(crate) struct Placement {
     lease: Option<Held>,
     /// When to ask for the lease again, and do the other chores of that rhythm.
     next_beat: Time,
+    /// Until when the root's last word that capacity is short holds. It says so again with each beat.
+    places_wanted_until: Time,
     children: BTreeMap<EngineId, Child>,
     /// No child's lease runs out before this.
     next_expiry: Time,
@@ -145,6 +149,7 @@ impl Placement {
             outbox,
             events: VecDeque::new(),
             next_beat: now,
+            places_wanted_until: now,
             children: BTreeMap::new(),
             next_expiry: Time::MAX,
             next_watch: Time::MAX,

@@ -248,6 +248,7 @@ impl Placement {
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
         idle.into_iter().for_each(|engine| self.release_child(engine));
         self.recall_holders();
+        self.places_wanted_until = self.now + self.beat_interval();
     }
 
     pub(super) fn review_pool(&mut self, id: PoolId) {

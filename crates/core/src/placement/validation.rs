@@ -50,7 +50,7 @@ impl Placement {
                 require(is_free && !self.outbox.is_root(), "the adoption of an engine that has a parent")
             }
             Lease::Grant { length, .. } => require(*length <= self.lease_length, "a lease that is too long"),
-            Lease::Dismiss => {
+            Lease::Dismiss { .. } => {
                 let is_idle = self.guests.is_empty() && !self.outbox.is_root();
                 require(from.id == self.parent.id && is_idle, "the dismissal of an engine that is at work")
             }

@@ -131,8 +131,8 @@ impl Streams {
         self.shelf.expect_items();
     }
 
-    pub fn close(&mut self) {
-        self.shelf.close();
+    pub fn close(&mut self, is_place_wanted: bool) {
+        self.shelf.close(is_place_wanted);
     }
 
     pub fn recall(&mut self) {

@@ -378,7 +378,9 @@ pub(crate) enum Lease {
     /// Move it, if it hasn't run short elsewhere too.
     ShortOfDisk,
     /// There is no more work for you. Say when nobody needs your chunks.
-    Dismiss,
+    Dismiss {
+        is_place_wanted: bool,
+    },
     /// Have them taken off you now.
     Recall,
     Empty,

@@ -108,6 +108,25 @@ fn a_step_that_is_put_off_for_a_command_finds_its_input_when_it_returns() {
 }
 
 #[test]
+fn producers_that_take_turns_at_one_place_do_not_each_wait_for_a_beat() {
+    const LEASE: Duration = Duration::from_secs(400);
+    story(
+        r#"
+        let parts = range(12) | each(n => random_bytes(40, seed: n) on engine(), width: 12)
+        parts | xor(1) on engine() | write("data")
+        "#,
+    )
+    .with(|it| (it.weather.capacity, it.settings.lease) = (Some(1), LEASE))
+    .tell(|run| {
+        run.host("parts[1]/random_bytes");
+        let began = run.now();
+        run.host("parts[11]/random_bytes");
+        assert!(run.now() - began < LEASE / 2, "ten turns took {:?}", run.now() - began);
+        run.finish();
+    });
+}
+
+#[test]
 fn steps_that_can_neither_run_together_nor_take_turns_end_the_run() {
     story(
         r#"

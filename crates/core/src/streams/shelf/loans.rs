@@ -7,6 +7,9 @@ use crate::wire::{ChunkName, Loan, Note};
 use crate::{EngineId, Peer, Time};
 use bytes::Bytes;
 
+/// How long a holder whose place is wanted waits for a reader. One that is reading still gets its bytes the short way.
+const HURRIED_PATIENCE: Time = Time::from_millis(100);
+
 impl Shelf {
     /// Takes in bytes of this engine's own, unless it has them already.
     pub fn shelve(&mut self, name: ChunkName, span: Span, bytes: &Bytes, shared: bool) -> Reference {
@@ -144,19 +147,21 @@ impl Shelf {
     }
 
     /// This engine has no more work. It stays only for what others have borrowed or asked for.
-    pub fn close(&mut self) {
+    pub fn close(&mut self, is_place_wanted: bool) {
+        self.is_hurried = is_place_wanted;
         (self.is_closing, self.active_at) = (true, self.now);
         self.withdraw();
         self.entries.keys().for_each(|&name| self.touch(name));
     }
 
     pub(super) fn recall_due(&self) -> Option<Time> {
-        (self.is_closing && self.lent > 0).then(|| self.active_at + self.patience)
+        let patience = if self.is_hurried { HURRIED_PATIENCE.min(self.patience) } else { self.patience };
+        (self.is_closing && self.lent > 0).then(|| self.active_at + patience)
     }
 
     /// Asks every borrower to take its own copy, so that this engine can go. It `insists` if its place is wanted.
     pub fn recall(&mut self, insists: bool) {
-        self.active_at = self.now;
+        (self.active_at, self.is_hurried) = (self.now, false);
         let mut borrowers: Vec<Peer> = self.entries.values().flat_map(|it| &it.borrowers).map(|it| it.peer).collect();
         borrowers.sort_unstable();
         borrowers.dedup();

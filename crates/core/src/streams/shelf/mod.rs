@@ -144,6 +144,8 @@ pub(super) struct Shelf {
     active_at: Time,
     /// How long after that an engine with no more work has its chunks taken off it.
     patience: Time,
+    /// Whether its place is wanted, and it has yet to ask for that.
+    is_hurried: bool,
     /// Whether this engine has no more work, and only waits to be rid of its chunks.
     is_closing: bool,
     fetches: Fetches,
@@ -168,6 +170,7 @@ impl Shelf {
             lent,
             active_at,
             patience,
+            is_hurried: false,
             is_closing,
             fetches,
             detours: Default::default(),
