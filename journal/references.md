@@ -62,6 +62,11 @@ In 62d7366 an engine that has finished hands its chunks to its parent at once. S
 Copying was meant to save engine time when readers are late, and lost even there: eight producers wait for the parent's one
 link, and then so do the readers. So a holder stays until nothing has been fetched for one and a half leases.
 
+When capacity is short, the root has holders recalled at each of its beats. That alone made producers which shared one place
+take 2.5 s each: a shuffle of 6 by 6 on two engines took 15.7 to 16.5 s, against about 1 s with room. So a parent remembers the
+shortage for a beat, and a holder that it dismisses meanwhile hands over after 0.1 s without a fetch: 5.6 to 6.2 s. It doesn't
+hand over at once, since a reader that is fetching would then be sent through the parent. The first holder still waits for a beat.
+
 ## What failed
 
 - Earliest first for shared chunks too: the shuffle went from 2.1 to 2.5. Shared chunks now go in turn.
