@@ -51,3 +51,13 @@ A connection that had fallen back to the root's relay stayed there. While one is
 other every 2 s. The newer connection outranks the older, as after any break, so nothing else was needed.
 
 The figures are in [the benchmarks](../docs/benchmarks.md#faults-and-stragglers).
+
+## Ending a silent engine
+
+A released engine has 6 s to exit, which a frozen one uses up. So a parent tells the root who is silent, and the root has
+such an engine ended at once when it is let go, or when the run succeeds. With one of four engines frozen among 24 items of
+1 s, at four moments, the time added until exit fell from 3.9, 4.0, 6.4 and 8.9 s to 1.0, 1.0, 1.1 and 3.0 s.
+
+A lost engine kept its place for those 6 s too. At full capacity its producer was then given back instead, and a `live`
+one failed the run. Waiting a second for the place only put that off. It is now ended at once if others wait for its place.
+Otherwise it keeps its grace, as does any engine that a `finally` or a failed run's log waits for.
