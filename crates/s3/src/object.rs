@@ -118,9 +118,10 @@ impl Object {
     }
 
     /// The refusal of a `HEAD` has no body, so only another request tells expired keys from a missing right.
+    /// If that one is granted, its answer serves.
     pub async fn head_or_reason(&self) -> Result<Option<Head>> {
         match self.head().await {
-            Err(error) if error.message.contains(NO_REASON) => self.read_range(0..1, None).await.and(Err(error)),
+            Err(error) if error.message.contains(NO_REASON) => Ok(Some(self.read_range(0..1, None).await?.0)),
             head => head,
         }
     }

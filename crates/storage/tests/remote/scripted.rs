@@ -100,6 +100,13 @@ fn the_marker_of_a_folder_does_not_empty_an_object_of_the_same_name() {
 }
 
 #[test]
+fn a_server_that_refuses_only_head_can_be_read() {
+    with_replies([("HEAD", reply(501, "")), ("GET", reply(206, "x")), ("GET", reply(206, "x"))], || {
+        assert_eq!(bytes_of(&Engine::detached().read("read", &["s3://test/a"]).unwrap()), b"x");
+    });
+}
+
+#[test]
 fn the_marker_of_a_folder_may_follow_any_number_of_keys_that_start_with_its_name() {
     let answer = |request: &str, _| match request {
         _ if request.contains("list-type") => {
