@@ -80,6 +80,8 @@ What failed:
 
 - mimalloc's `no_thp` turns huge pages off for the whole process, and its commands inherit that. It was found in `strace`.
 - A lavish heap took 20 MiB more while 300 pieces waited for engines. It is now off in such a storm, which came after the timings.
+- Huge pages from the first 2 MiB on were cleared for runs that ended at once, and stayed when a storm followed. A heap now
+  turns lavish after 100 ms without a backlog.
 - A larger thread cache in glibc made small items 10% slower, and no fast bins changed nothing.
 - Vector copies in place of `rep movsb`: copying went from 9% of the profile to 14%.
 - Chunks of 256 KiB cost the tree 24% more CPU, since each has its own loans and releases. Not yielding, more unsent data and
