@@ -89,7 +89,7 @@ Doing it by messages would have made every look-up of a checkpoint a wait.
 | A step can ask once it has seen its input | While it waited, its page went back to the spool, for ever. 18 of 400 simulated seeds failed | It asks first, and keeps the answer while the page is read |
 | Steps should take turns in the order of asking | 1,572 items were all half done at once, in steps of 4 KiB: 90 s, against 8 s with ample memory | Older items go first, and a busy, crowded engine starts no more: 6 s |
 | A message is as large as its contents | A growing vector had twice the room, and was kept until it was confirmed: 36 MiB for ten values of 1.8 MiB | Large ones are cut to size, and a hand-off's own values count twice |
-| Pages grow with the spool, so their index stays small | 300 commands sharing 8 MiB of buffer wrote pages of 12 KiB. The heap grew for as long as data flowed, and with the guard one run took 64 MiB of 64 | Past a number of small pages, those that are only retained are dropped. With 16 MiB a command it stays at 47 MiB |
+| Pages grow with the spool, so their index stays small | 300 commands sharing 8 MiB of buffer wrote pages of 12 KiB. The heap grew for as long as data flowed, and with the guard one run took 64 MiB of 64 | Past a number of small pages, those that are only retained are dropped. The storm went from 54 MiB and 90 s to 49 MiB and 76 s. With 16 MiB a command it stays at 47 MiB |
 | The guard is small | It mapped the loader's tables too: 10 MiB in the development build | Every process drops them as it starts: 7.4 MiB |
 | Aiming 4 MiB lower leaves more room | The peak fell by 1 MiB at most, and the storm took over a quarter longer | Unchanged |
 | Letting go of code five times a second lowers the peak | The usual 22 MiB became 15, but bursts still reached 23 | Once only |
