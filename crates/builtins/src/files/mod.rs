@@ -25,7 +25,7 @@ pub(crate) const ALL: &[crate::Entry] = &[
 ];
 
 /// The [`offshoot_graph::FileNotes::origin`] of every file from `untar`.
-const UNPACKED_ORIGIN: u64 = 1;
+pub(crate) const UNPACKED_ORIGIN: u64 = 1;
 
 /// A tar archive is made of blocks of this size.
 const BLOCK_BYTES: usize = 512;

@@ -3,6 +3,7 @@
 //! Each file goes into a [`Stock`]. The treatment sees only its record, whose number says where it is. Each item that the
 //! treatment gives is then followed by the files that it names, as an [`offshoot_graph::file::Parcel`].
 
+use super::linked_bodies::LinkedBodies;
 use super::{Pile, Started, room};
 use bytes::Bytes;
 use offshoot_graph::file::{FilePlaces, Parcel};
@@ -40,6 +41,7 @@ pub fn keeping_files(start: &Start<'_>, keeps: Keeps, start_inner: impl FnOnce(&
         inputs: start.inputs.iter().zip(places).map(|(shape, places)| (*shape == FILES).then_some(places)).collect(),
         output,
         stock: Stock { scratch: start.scratch.into(), pile: Pile::default(), window: (0, Bytes::new()) },
+        links: LinkedBodies::default(),
         arriving: None,
         parcel: None,
         is_holding: false,
@@ -56,6 +58,7 @@ struct Keeping {
     inputs: Vec<Option<FilePlaces>>,
     output: FilePlaces,
     stock: Stock,
+    links: LinkedBodies,
     /// The file that has started, its place in the stock, and how much of its body has come.
     arriving: Option<(FileHeader, u64, u64)>,
     /// The parcel that has started, and the places of its files so far.
@@ -75,7 +78,15 @@ impl Keeping {
         if let Piece::FileStart(header) = &piece {
             match FileHeader::decode(header) {
                 header if header.layout.parcel.is_some() => self.parcel = Some((header, Vec::new())),
-                header => self.arriving = Some((header, self.stock.pile.len() as u64, 0)),
+                header => {
+                    let (place, may_share) =
+                        (self.stock.pile.len() as u64, self.keeps == Keeps::All && self.parcel.is_none());
+                    if may_share && let Some(first) = self.links.meet(input, &header, place) {
+                        self.arriving = Some((self.stock.add_link(header, first)?, place, 0));
+                        return Ok(());
+                    }
+                    self.arriving = Some((header, place, 0));
+                }
             }
         }
         if let Some((.., body_bytes)) = &mut self.arriving {
@@ -134,7 +145,13 @@ impl Keeping {
             let emitted = out.pieces.len();
             match self.leaving.pop_front() {
                 Some(mut place) => {
-                    let piece = self.stock.next_piece(&mut place)?;
+                    let has_other_names = self.links.has_other_names(place);
+                    let mut piece = self.stock.next_piece(&mut place)?;
+                    if let (Piece::FileStart(header), true) = (&piece, has_other_names) {
+                        let mut header = FileHeader::decode(header);
+                        header.notes.has_other_names = true;
+                        piece = header.to_piece();
+                    }
                     if piece != Piece::FileEnd {
                         self.leaving.push_front(place);
                     }
@@ -173,7 +190,9 @@ impl Treatment for Keeping {
         let given_bytes: usize = self.items.iter().map(Bytes::len).sum();
         let held = given_bytes + self.stock.window.1.len() + self.leaving.capacity() * 8 + parcel_files * RECORD_BYTES;
         let own = Memory { held, working: 8 * given_bytes + 2 * parcel_files * RECORD_BYTES, ..Memory::default() };
-        own + self.stock.pile.memory(2 * input_bytes) + self.inner.memory(input_bytes)
+        own + Memory::held(self.links.bytes())
+            + self.stock.pile.memory(2 * input_bytes)
+            + self.inner.memory(input_bytes)
     }
 
     fn shed(&mut self, scratch: &Path) -> Result<(), Fault> {
@@ -197,9 +216,24 @@ struct Stock {
 impl Stock {
     const HEAD_BYTES: usize = 5;
     const WINDOW_BYTES: usize = 2 << 10;
+    /// The kind of what is no piece, but the place at which a file goes on.
+    const JUMP: u8 = u8::MAX;
 
     fn add(&mut self, piece: &Piece) -> Result<(), Fault> {
         let (kind, content) = piece.parts();
+        self.add_parts(kind, content)
+    }
+
+    /// Starts a hard link whose body is that of the file at `first`, and gives its new header.
+    fn add_link(&mut self, mut link: FileHeader, mut first: u64) -> Result<FileHeader, Fault> {
+        let file = FileHeader::decode(self.next_piece(&mut first)?.parts().1);
+        (link.layout.has_content, link.layout.holes) = (true, file.layout.holes);
+        link.notes.body_bytes = file.notes.body_bytes;
+        self.add(&link.to_piece())?;
+        self.add_parts(Self::JUMP, &first.to_le_bytes()).map(|()| link)
+    }
+
+    fn add_parts(&mut self, kind: u8, content: &[u8]) -> Result<(), Fault> {
         self.pile.end().push(kind);
         self.pile.end().extend((content.len() as u32).to_le_bytes());
         self.pile.add_to_body(content, &self.scratch)
@@ -211,6 +245,10 @@ impl Stock {
         let content = self.read(*place as usize + Self::HEAD_BYTES, length)?;
         *place += (Self::HEAD_BYTES + length) as u64;
         let damaged = || Fault::Trouble("a temporary file in the engine's scratch folder is damaged".into());
+        if head[0] == Self::JUMP {
+            *place = u64::from_le_bytes(content[..].try_into().map_err(|_| damaged())?);
+            return self.next_piece(place);
+        }
         Piece::from_parts(head[0], content).ok_or_else(damaged)
     }
 

@@ -3,6 +3,7 @@
 mod encoding;
 mod headers;
 mod keeping;
+mod linked_bodies;
 mod per_item;
 mod pile;
 mod source;

@@ -65,6 +65,36 @@ fn inside_takes_a_folder_off_and_leaves_the_rest_out() {
 }
 
 #[test]
+fn hard_links_from_an_archive_can_be_sorted_grouped_and_joined() {
+    const FILES: &str = r#"sh('''echo hi >z; ln z a; ln z m; echo other >o; truncate -s 1M s; echo end >>s; ln s b
+        tar -cS z a m o s b''') | untar()"#;
+    let steps = [
+        "sort_by(f => f.size)",
+        "sort_by(f => f.path)",
+        r#"sort_by(f => f.path) | filter(f => f.path != "z")"#,
+        "group_by(f => f.path) | each(group => group.items)",
+        r#"join_by(items(["a", "b", "m"]), f => f.path, name => name) | each(pair => pair.left)"#,
+    ];
+    for step in steps {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let files = {FILES} | {step}
+            files | write_files("out")
+            sh("cat a m b", files: files) | write("laid")
+            files | tar() | sh("tar -x; cat a m b") | write("packed")"#
+        );
+        folder.start_body(&body, "").succeeds();
+        let expected = [b"hi\nhi\n", &vec![0; 1 << 20][..], b"end\n"].concat();
+        assert_same(&["out/a", "out/m", "out/b"].map(|name| folder.read(name)).concat(), &expected);
+        assert_same(&folder.read("laid"), &expected);
+        assert_same(&folder.read("packed"), &expected);
+    }
+    let body =
+        r#"sh("echo hi >a; ln a b; tar -c a b") | untar() | sort_by(f => f.path) | tar() | sh("tar -x; stat -c %h b")"#;
+    assert_eq!(printed(&format!("{body} | stdout()")), "2\n");
+}
+
+#[test]
 fn more_files_than_fit_in_memory_are_sorted() {
     let folder = Folder::new();
     let data = folder.input("in", 96 << 20);
@@ -101,6 +131,6 @@ fn failures_say_what_the_program_did_with_its_files() {
         with_frames(&format!("let tried = try {{ {body} }}\n tried.failures[0].{part} | bytes()"))
     };
     assert_eq!(failure("frames | take(1) | batches(2) | each(b => b[5].data)", "name"), "tried/each[0]/files");
-    let link_first = r#"sh("true", files: sh("echo hi > a; ln a b; tar c a b") | untar() | sort_by(f => f.size))"#;
-    assert!(failure(link_first, "message").contains("`a`, which isn't among the files before it"));
+    let link_alone = r#"sh("true", files: sh("echo hi > a; ln a b; tar c a b") | untar() | filter(f => f.path == "b"))"#;
+    assert!(failure(link_alone, "message").contains("`a`, which isn't among the files before it"));
 }
