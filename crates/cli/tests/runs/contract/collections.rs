@@ -131,6 +131,7 @@ fn failures_say_what_the_program_did_with_its_files() {
         with_frames(&format!("let tried = try {{ {body} }}\n tried.failures[0].{part} | bytes()"))
     };
     assert_eq!(failure("frames | take(1) | batches(2) | each(b => b[5].data)", "name"), "tried/each[0]/files");
-    let link_alone = r#"sh("true", files: sh("echo hi > a; ln a b; tar c a b") | untar() | filter(f => f.path == "b"))"#;
+    let link_alone =
+        r#"sh("true", files: sh("echo hi > a; ln a b; tar c a b") | untar() | filter(f => f.path == "b"))"#;
     assert!(failure(link_alone, "message").contains("`a`, which isn't among the files before it"));
 }
