@@ -99,3 +99,15 @@ arrived is waited for too. Only the root does this.
 - An item that waits for a sink's result inside a hand-off keeps its place in `width`.
 - A `repeatable` command has no copy, since its connections are in no group.
 - `once` and `keep_going` still store outputs by steps of their own (`push_stored`), and not by these copies.
+
+## Copies that failed the run
+
+Copies went through the same sink as a `once` command's output, so they counted against the spool and waited for room. But
+they stay until the run ends, and a run whose costly items gave more than `--spool` in all ended as `over_limit`, for copies that it
+had never asked for. A test of `stdin()` with a small spool met it in 1 run of 12.
+
+A copy that is refused can't simply be dropped, since its sink is on the root and its owner may be anywhere. So a spare copy never
+waits and isn't counted, and the root tells all engines to begin no more once the settled ones come to half of the spool. Copies
+under way still finish. The price is that late in a very large run, a loss redoes more.
+
+Counting only committed copies apart wasn't enough: those under way took the room of the `append` that they were waiting behind.
