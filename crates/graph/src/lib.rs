@@ -4,6 +4,7 @@
 //! order of their fields and variants is part of both formats.
 
 mod command;
+mod edition;
 mod eval;
 mod expr;
 mod failure;
@@ -22,6 +23,7 @@ pub use command::{
     CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
     OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, platform, waits_for_miss,
 };
+pub use edition::Edition;
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
 pub use expr::{BinaryOp, Expr};
 pub use failure::Failure;

@@ -19,24 +19,11 @@ pub use arguments::bind_arguments;
 pub use diagnostics::Diagnostics;
 pub use emit::fit_to_arguments;
 pub use format::format_named;
+pub use offshoot_graph::Edition;
 use offshoot_graph::Program;
 use offshoot_treatment::Registry;
 use std::io;
 pub use units::{parse_duration, parse_size};
-
-/// How a program's steps are laid out. A stored run keeps its own, since its marks are kept by the numbers of steps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub enum Edition {
-    /// That of the first release. A `try` has no steps for expressions, nor has a statement that could fail, the right
-    /// side of `&&` has no branch, and files are of [`offshoot_graph::FileForm::First`].
-    #[default]
-    Second,
-    Third,
-}
-
-impl Edition {
-    pub const LATEST: Self = Self::Third;
-}
 
 /// Compiles the program at `path`. `load` is asked for it, and for each file that a `use` names, with that name
 /// joined to the folder of the file that uses it. It needn't read more than one byte past

@@ -16,7 +16,7 @@ pub struct Sources {
     pub main: String,
     /// By the names that the compiler asks for.
     pub files: BTreeMap<String, String>,
-    #[serde(default)]
+    #[serde(default = "Edition::unrecorded")]
     edition: Edition,
 }
 

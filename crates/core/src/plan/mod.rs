@@ -30,6 +30,7 @@ pub(crate) type PlanId = u32;
 /// its own and no reader inside, and each input has a reader.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plan {
+    pub edition: offshoot_graph::Edition,
     pub values: Vec<Expr>,
     pub wires: Vec<Wire>,
     pub inputs: u32,
@@ -175,7 +176,7 @@ impl Step {
 impl Plan {
     pub fn compute_digest(&self, id: PlanId) -> u64 {
         let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, .. } = self;
-        let traits = (self.standing, self.blanket, self.has_gates, self.is_copier, self.is_optional);
+        let traits = (self.edition, self.standing, self.blanket, self.has_gates, self.is_copier, self.is_optional);
         digest_of(&(id, values, wires, inputs, outputs, steps, traits, groups, input_readers, output_producers))
     }
 

@@ -64,7 +64,7 @@ struct Planner<'a> {
     first_wrapper: usize,
     /// Those among the wrappers that stand for parts of a cached command. They are planned like the program's own.
     cache_graphs: BTreeSet<GraphId>,
-    file_form: offshoot_graph::FileForm,
+    edition: offshoot_graph::Edition,
     inventory: Inventory<'a>,
     family: Family,
     ids: BTreeMap<(GraphId, Context), PlanId>,
@@ -76,7 +76,7 @@ struct Planner<'a> {
 /// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
 pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
-    let (first_wrapper, file_form) = (program.graphs.len(), program.file_form);
+    let (first_wrapper, edition) = (program.graphs.len(), program.edition);
     let (ids, wanted, copiers, cache_graphs) = Default::default();
     let family = Family::new(&program.graphs);
     let mut planner = Planner {
@@ -84,7 +84,7 @@ pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<A
         family,
         first_wrapper,
         cache_graphs,
-        file_form,
+        edition,
         inventory,
         ids,
         wanted,
@@ -127,7 +127,7 @@ impl Planner<'_> {
         let draft = self.draft(id, context);
         let demands = self.demands(&draft, context);
         let Graph { values, wires, inputs, outputs, nodes } = draft.graph;
-        let file_form = self.file_form;
+        let file_form = self.edition.file_form();
         let wire = |(shape, demand): (Shape, &Demand)| {
             let (read, direct) = (demand.readers > 0, matches!(shape, Shape::Stream(_)));
             let shape = Arc::new(shape);
@@ -160,6 +160,7 @@ impl Planner<'_> {
         draft.gates.iter().for_each(|&(gate, member)| steps[gate].after = Some(member as u32));
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
+            edition: self.edition,
             values,
             wires,
             inputs,
@@ -184,7 +185,7 @@ impl Planner<'_> {
 
     fn add_settling(&mut self, plan: &mut Plan, demands: &[Demand], variables: u32) {
         // A run that began with no gates has no copies of what it has acknowledged so far, so it can't wait for them.
-        for at in (0..plan.steps.len()).filter(|_| self.file_form != offshoot_graph::FileForm::First) {
+        for at in (0..plan.steps.len()).filter(|_| self.edition > offshoot_graph::Edition::Second) {
             let step = &plan.steps[at];
             let is_provisional = plan.blanket || reads(&step.node).any(|it| plan.wires[it as usize].nondeterministic);
             let is_heeded = step.node.outputs.first().is_some_and(|&result| demands[result as usize].heeded);

@@ -10,7 +10,7 @@ pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{OptionKind, Service, ServiceProgram};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};
 
-use crate::{EvalError, Expr, FileForm, Value};
+use crate::{Edition, EvalError, Expr, FileForm, Value};
 use kinds::held::FromValue;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -31,6 +31,7 @@ pub struct Command {
     pub on_failure: OnFailure,
     /// Of the files that it keeps.
     pub kept_form: FileForm,
+    pub edition: Edition,
     /// Never written by the compiler: it only asks the cache about the command that the rest describes.
     pub errand: Option<CacheErrand>,
     /// Nor is this: see [`crate::Program::reuse`].
@@ -99,6 +100,7 @@ impl Command {
             later_steps,
             scripts: self.scripts.clone(),
             kept_form: self.kept_form,
+            edition: self.edition,
             errand: self.errand.clone().map(Box::new),
             ..CommandSpec::default()
         };
@@ -153,6 +155,7 @@ mod tests {
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,
             kept_form: FileForm::default(),
+            edition: Edition::LATEST,
             errand: None,
             is_reused: false,
         };

@@ -40,6 +40,7 @@ impl Checker<'_> {
             secrets,
             on_failure: OnFailure::EndRun,
             kept_form: Default::default(),
+            edition: self.edition,
             errand: None,
             is_reused: false,
         };

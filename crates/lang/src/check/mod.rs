@@ -36,7 +36,7 @@ use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
 use names::Names;
-use offshoot_graph::{FileForm, GraphId, Program};
+use offshoot_graph::{GraphId, Program};
 use offshoot_treatment::Registry;
 use treatments::Instances;
 pub use types::Ty;
@@ -124,10 +124,8 @@ pub fn check(
         return None;
     }
     let entries = [Some((main, parameters.len())), finally.map(|finally| (finally, parameters.len() + 1))];
-    let file_form = if edition < Edition::Third { FileForm::First } else { FileForm::default() };
-    match finish(edition, &checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), file_form, registry)
-    {
-        Ok(graphs) => Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, file_form }),
+    match finish(edition, &checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), registry) {
+        Ok(graphs) => Some(Program { graphs, finally: finally.map(|_| 1), main: 0, parameters, edition }),
         Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
     }
 }

@@ -72,7 +72,7 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], of_run: FileFo
 /// which has no hard links. It also lets bodies travel as [`super::locators`]. The same
 /// arguments must be given whenever the run is resumed.
 pub fn fit_to_arguments(program: &mut Program, arguments: &[Value]) {
-    if program.file_form != FileForm::First {
+    if program.edition.file_form() != FileForm::First {
         let entries =
             [(program.main, arguments.len())].into_iter().chain(program.finally.map(|id| (id, arguments.len() + 1)));
         let entries: Vec<_> = entries.collect();

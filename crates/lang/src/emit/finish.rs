@@ -3,7 +3,7 @@
 use super::verify::{Rules, verify};
 use super::{Owner, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
 use crate::Edition;
-use offshoot_graph::{FileForm, Graph, GraphId, Node, Op};
+use offshoot_graph::{Graph, GraphId, Node, Op};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
 
@@ -14,7 +14,6 @@ pub fn finish(
     edition: Edition,
     graphs: &Graphs,
     entries: &[(GraphId, usize)],
-    file_form: FileForm,
     registry: &Registry,
 ) -> Result<Vec<Graph>, String> {
     let check = |graphs: &Graphs, entries: &[_], guarded, pass: &str| {
@@ -31,14 +30,14 @@ pub fn finish(
     check(&graphs, &entries, true, "dropping unread results")?;
     match edition {
         Edition::Second => number_as_if_shared(&mut graphs, &firsts),
-        Edition::Third => number_all_labels(&mut graphs),
+        Edition::Third | Edition::Fourth => number_all_labels(&mut graphs),
     }
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
-    if file_form != FileForm::First {
+    if edition > Edition::Second {
         file_sizes::provide(&mut graphs, registry);
     }
-    file_forms::choose(&mut graphs, &entries, file_form);
+    file_forms::choose(&mut graphs, &entries, edition.file_form());
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;
     Ok(graphs.into_iter().map(|(graph, _)| graph).collect())

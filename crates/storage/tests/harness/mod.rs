@@ -79,6 +79,7 @@ impl Engine {
         }
         let start = Start {
             name,
+            edition: Default::default(),
             path: &[place],
             args: &values,
             lambdas: &[],
