@@ -25,7 +25,7 @@ pub fn run_child(ticket: &Ticket, store: Arc<Store>, registry: Registry) -> io::
     offshoot_filetree::mark_own(&ticket.scratch)?;
     let _sole = occupy(&ticket.scratch)?;
     let orphaned = serve(&mut process, ticket, bootstrap, store, registry);
-    _ = std::fs::remove_dir_all(&ticket.scratch);
+    _ = offshoot_filetree::remove_tree(&ticket.scratch);
     orphaned
 }
 

@@ -1,41 +1,79 @@
-//! Removes a tree, whatever its depth and whatever modes were left on it.
+//! Removes a tree, whatever its depth and whatever modes were left on it, but never what is mounted in it.
 
+use crate::about;
+use offshoot_os::path_bytes;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
-/// The standard library takes a stack frame and a descriptor for each level, so deeper folders are moved up first.
+/// Each level takes a stack frame, so deeper folders are moved up first.
 const DEPTH_MAX: usize = 128;
 /// So are those with a path this much longer than the root's, since the system takes none of over 4 KiB.
 const PATH_BYTES_MAX: usize = 2048;
 
-/// A tree that isn't there counts as removed.
+/// Removes a folder, a file or a link. One that isn't there counts as removed. All that can go does, and the error
+/// names the first thing that is left, such as a mount point.
 pub fn remove_tree(root: &Path) -> io::Result<()> {
-    if fs::symlink_metadata(root).is_ok_and(|root| root.is_dir()) {
-        let mut moved = Vec::new();
-        prepare(root, root, 0, &mut moved)?;
-        while let Some(folder) = moved.pop() {
-            prepare(root, &folder, 1, &mut moved)?;
-        }
-    }
-    match fs::remove_dir_all(root) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
+    match fs::symlink_metadata(root) {
+        Ok(found) if found.is_dir() => Removal { root, moved: Vec::new() }.remove(root, 0),
+        Ok(found) if !found.is_symlink() => gone(root, fs::remove_file(root)),
+        _ => gone(root, fs::remove_dir_all(root)),
     }
 }
 
-/// Opens `folder` and all below it to their owner, since some tools make their caches read-only, and moves those that
-/// lie too deep into `root`. What can't be opened or listed is left for the removal to report.
-fn prepare(root: &Path, folder: &Path, depth: usize, moved: &mut Vec<PathBuf>) -> io::Result<()> {
-    let _ = offshoot_os::set_file_mode(folder, 0o700);
-    if depth > DEPTH_MAX || folder.as_os_str().len() > root.as_os_str().len() + PATH_BYTES_MAX {
-        let place = root.join(format!("{:016x}", fastrand::u64(..)));
-        fs::rename(folder, &place)?;
-        moved.push(place);
-        return Ok(());
+struct Removal<'a> {
+    root: &'a Path,
+    /// Folders that lay too deep, and are now in the root.
+    moved: Vec<PathBuf>,
+}
+
+impl Removal<'_> {
+    fn remove(&mut self, folder: &Path, depth: usize) -> io::Result<()> {
+        // A mount point is "busy" before it is "not empty". Its device would tell nothing: a bind mount may have ours.
+        match fs::remove_dir(folder) {
+            Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists) => {}
+            result => return gone(folder, result),
+        }
+        // Some tools make their caches read-only.
+        let _ = offshoot_os::set_file_mode(folder, 0o700);
+        if depth > DEPTH_MAX || folder.as_os_str().len() > self.root.as_os_str().len() + PATH_BYTES_MAX {
+            let place = self.root.join(format!("{:016x}", fastrand::u64(..)));
+            fs::rename(folder, &place)?;
+            self.moved.push(place);
+            return Ok(());
+        }
+        // Listed first, so that only one folder is open at a time, and none that was moved here is met twice.
+        let mut names = Vec::new();
+        let entries = match fs::read_dir(folder) {
+            Ok(entries) => entries,
+            Err(error) => return gone(folder, Err(error)),
+        };
+        for entry in entries {
+            let entry = entry?;
+            names.extend(entry.file_type().is_ok_and(|kind| kind.is_dir()).then(|| entry.file_name()));
+        }
+        let mut result = Ok(());
+        for name in names {
+            result = result.and(self.remove(&folder.join(name), depth + 1));
+        }
+        while depth == 0
+            && let Some(moved) = self.moved.pop()
+        {
+            result = result.and(self.remove(&moved, 1));
+        }
+        result.and_then(|()| gone(folder, fs::remove_dir_all(folder))).inspect_err(|_| {
+            fs::read_dir(folder)
+                .into_iter()
+                .flatten()
+                .map_while(Result::ok)
+                .for_each(|it| _ = fs::remove_file(it.path()));
+        })
     }
-    // Listed first, so that only one folder is open at a time, and none that was moved here is met twice.
-    let entries = fs::read_dir(folder).into_iter().flatten().map_while(Result::ok);
-    let names: Vec<_> =
-        entries.filter(|it| it.file_type().is_ok_and(|kind| kind.is_dir())).map(|it| it.file_name()).collect();
-    names.iter().try_for_each(|name| prepare(root, &folder.join(name), depth + 1, moved))
+}
+
+fn gone(path: &Path, removal: io::Result<()>) -> io::Result<()> {
+    match removal {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(about(path_bytes(path), error)),
+        _ => Ok(()),
+    }
 }

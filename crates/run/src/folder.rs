@@ -1,7 +1,6 @@
 //! Where runs are kept on this machine, and the names in a state folder.
 
 pub use offshoot_storage::{LOCAL_STATE_VARIABLE, local_folder as local};
-use std::fs;
 use std::path::Path;
 
 /// Where a run keeps its record if it isn't told.
@@ -30,8 +29,7 @@ pub fn taken_name(state: &Path) -> Option<&'static str> {
 pub fn remove_run(state: &Path) {
     let is_gone = |name| {
         let path = local(state).join(name);
-        let removed = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
-        removed.map_or_else(|error| error.kind() == std::io::ErrorKind::NotFound, |()| true)
+        offshoot_filetree::remove_tree(&path).is_ok()
     };
     _ = [EVENTS].into_iter().chain(NAMES.into_iter().rev()).all(is_gone);
 }
