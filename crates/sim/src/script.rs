@@ -34,6 +34,8 @@ pub struct Script {
     pub needs: Option<String>,
     /// An output that is made from all of its `stdout`. Once that is acknowledged, it must never start again.
     pub saved_at: Option<String>,
+    /// A command whose effects on the world outside it looks at. It must start after the attempt at that which counts.
+    pub follows: Option<String>,
 }
 
 impl Script {
@@ -51,7 +53,8 @@ impl Script {
             ("straggles_ms", Some(self.straggles_ms).filter(|time| *time > 0)),
             ("duplicate", self.duplicate.then_some(1)),
         ];
-        let paths = [("needs", self.needs.clone()), ("saved_at", self.saved_at.clone())];
+        let paths =
+            [("needs", self.needs.clone()), ("saved_at", self.saved_at.clone()), ("follows", self.follows.clone())];
         let settings = settings.into_iter().map(|(key, value)| (key, value.map(|it| it.to_string()))).chain(paths);
         let settings = settings.filter_map(|(key, value)| Some(format!(", \"{key}={}\"", value?)));
         format!("[\"{}\"{}]", self.name, settings.collect::<String>())
@@ -75,6 +78,7 @@ impl Script {
             duplicate: get("duplicate").is_some(),
             needs: text("needs").map(Into::into),
             saved_at: text("saved_at").map(Into::into),
+            follows: text("follows").map(Into::into),
         }
     }
 }

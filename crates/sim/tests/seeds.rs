@@ -68,6 +68,15 @@ fn they_hold_when_runs_reuse_earlier_ones() {
 }
 
 #[test]
+fn they_hold_when_commands_share_a_world_outside() {
+    let mut options = Options::default();
+    options.recipe.has_followers = true;
+    for seed in 0..SEEDS {
+        assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --followers");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
         let lines = RefCell::new(Vec::new());

@@ -96,12 +96,21 @@ pub struct Recipe {
     pub steps_max: u64,
     /// How many of the commands have `cache: true`. A seed's program is otherwise the same.
     pub cached_percent: u64,
+    /// Whether some commands look at what those that they wait for have done to the world outside.
+    pub has_followers: bool,
 }
 
 impl Default for Recipe {
     fn default() -> Self {
         let features = Feature::value_variants().iter().copied().collect();
-        Self { features, real_commands: false, input_bytes_max: 4096, steps_max: 40, cached_percent: 0 }
+        Self {
+            features,
+            real_commands: false,
+            input_bytes_max: 4096,
+            steps_max: 40,
+            cached_percent: 0,
+            has_followers: false,
+        }
     }
 }
 
@@ -149,6 +158,7 @@ pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut generator = Generator {
         features,
         real_commands: recipe.real_commands,
+        has_followers: recipe.has_followers,
         input_bytes_max: recipe.input_bytes_max.max(8),
         steps_left: dice.magnitude(recipe.steps_max.min(3)..=recipe.steps_max),
         cut_percent: dice.one_of([15, 35, 70]),
@@ -166,6 +176,7 @@ struct Generator {
     dice: Dice,
     features: BTreeSet<Feature>,
     real_commands: bool,
+    has_followers: bool,
     input_bytes_max: u64,
     steps_left: u64,
     cut_percent: u64,

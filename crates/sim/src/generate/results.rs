@@ -63,7 +63,28 @@ impl Generator {
         let name = self.write_let(scope, &format!("{piped}exec({}){place}", script.argv()));
         let stdout = Var { read: true, ..Var::new(format!("{name}.stdout"), Kind::Bytes, size + script.prelude) };
         scope.vars.push(stdout.clone());
+        if self.has_followers {
+            self.follower(scope, &name, script.name);
+        }
         stdout
+    }
+
+    /// A command that waits for the one that is bound to `name`, by a value that is the same for all of its attempts.
+    fn follower(&mut self, scope: &mut Scope, name: &str, follows: String) {
+        let awaited = match self.dice.range(0..=4) {
+            0 => format!("{name}.stdout | filter(byte => false) | count(){}", self.place(scope)),
+            1 => format!("{{ {name}.status + 1 }}{}", self.place(scope)),
+            2 => format!("range(2) | each(x => x + {name}.status) | count(){}", self.place(scope)),
+            _ => format!("{name}.status"),
+        };
+        let awaited = self.write_let(scope, &awaited);
+        let script = Script { prelude: 8, follows: Some(follows), ..self.plain_script(scope) };
+        let (argv, place) = (script.argv(), self.place(scope));
+        let call = match self.dice.percent(70) {
+            true => format!("(exec({argv}, after: [{awaited}]){place}).stdout"),
+            false => format!("if {awaited} >= 0 {{ (exec({argv}){place}).stdout }} else {{ \"\" | bytes() }}"),
+        };
+        self.bind(scope, Kind::Bytes, script.prelude + TAIL_BYTES_MAX, &call);
     }
 
     fn plain_script(&mut self, scope: &Scope) -> Script {

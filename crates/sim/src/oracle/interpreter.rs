@@ -70,7 +70,14 @@ pub struct Reference {
 }
 
 pub(super) fn interpret(scenario: &Scenario, history: &History, choice: &Choice) -> Result<Reference, String> {
-    let mut interpreter = Interpreter { scenario, history, choice, retried: false, reference: Reference::default() };
+    let mut interpreter = Interpreter {
+        scenario,
+        history,
+        choice,
+        chosen: BTreeMap::new(),
+        retried: false,
+        reference: Reference::default(),
+    };
     interpreter.graph(scenario.program.main, scenario.arguments.clone(), Vec::new(), true)?;
     Ok(interpreter.reference)
 }
@@ -79,6 +86,8 @@ struct Interpreter<'a> {
     scenario: &'a Scenario,
     history: &'a History,
     choice: &'a Choice,
+    /// The nonce of the attempt that stands for each command so far.
+    chosen: BTreeMap<String, usize>,
     /// Whether what the present node starts with depends on a command that had an attempt rejected.
     retried: bool,
     reference: Reference,
@@ -343,14 +352,16 @@ impl Interpreter<'_> {
         };
         // No attempt has the nonce 0, so a command that never ran matches only if its output doesn't matter.
         let mut process = run(0);
-        let passed = Ending::Accepted { input_digest: process.input_digest };
+        let awaited = script.follows.as_ref().and_then(|name| self.chosen.get(name)).copied().unwrap_or(0);
+        let has_passed = |ending: Ending| matches!(ending, Ending::Accepted { input_digest, followed } if input_digest == process.input_digest && followed >= awaited);
         let attempts = self.history.get(&script.name).map_or(&[][..], Vec::as_slice);
         self.reference.unaffected_by_retries.extend((!self.retried).then(|| script.name.clone()));
         let has_ended = |it: &Ending| matches!(it, Ending::Accepted { .. } | Ending::Salvaged { .. });
         let is_remade = attempts.iter().rev().skip(1).any(has_ended);
         self.retried |= is_remade || attempts.contains(&Ending::Rejected);
         let newest_first = |ending| (1..=attempts.len()).rev().filter(move |nonce| attempts[nonce - 1] == ending);
-        let mut candidates: Vec<usize> = newest_first(passed).collect();
+        let mut candidates: Vec<usize> =
+            (1..=attempts.len()).rev().filter(|nonce| has_passed(attempts[nonce - 1])).collect();
         let salvaged = Ending::Salvaged { input_digest: process.input_digest };
         candidates.extend(newest_first(salvaged));
         if candidates.is_empty() && certain && !script.unchecked {
@@ -364,6 +375,7 @@ impl Interpreter<'_> {
             let place = self.choice.get(&script.name).copied().unwrap_or(0).min(candidates.len() - 1);
             self.reference.alternatives.extend((place + 1 < candidates.len()).then(|| script.name.clone()));
             process = run(candidates[place] as u64);
+            self.chosen.insert(script.name.clone(), candidates[place]);
             if attempts[candidates[place] - 1] == salvaged {
                 failures = block(&Failure::new(&script.name, "", Some(1)).to_value());
             }

@@ -27,6 +27,8 @@ pub enum Ending {
     },
     Accepted {
         input_digest: u64,
+        /// How many attempts at the command that it follows had started before it.
+        followed: usize,
     },
 }
 

@@ -39,8 +39,10 @@ fn outputs_must_come_from_one_attempt_that_was_tested() {
         process.exit();
         process.stdout
     };
-    let passed =
-        |input: &[u8]| Ending::Accepted { input_digest: crate::dice::digest(crate::dice::DIGEST_START, input) };
+    let passed = |input: &[u8]| Ending::Accepted {
+        input_digest: crate::dice::digest(crate::dice::DIGEST_START, input),
+        followed: 0,
+    };
     let (one, two, three) = (build(1), build(2), build(3));
     let history = [("build".into(), vec![passed(b""); 3]), ("test".into(), vec![passed(&one), passed(&two)])].into();
 

@@ -31,6 +31,8 @@ pub struct Command {
     pub process: Process,
     /// Its place among the attempts of its name.
     pub attempt: usize,
+    /// As in [`crate::oracle::Ending`].
+    pub followed: usize,
     /// Whether a step is scheduled.
     pub busy: bool,
     /// The soonest that it may exit, and whether that or a story keeps it from doing so.
@@ -67,6 +69,7 @@ impl Command {
         Self {
             process: Process::start(script, 0),
             attempt: 0,
+            followed: 0,
             laid_out: Vec::new(),
             busy: false,
             ends_at: Time::ZERO,

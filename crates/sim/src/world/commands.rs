@@ -65,7 +65,10 @@ impl World<'_> {
         if ends_at > self.now {
             self.at(ends_at, Due::On(engine, Task::Command(id)));
         }
-        self.machine(engine).commands.get_mut(&id).expect("it is spawned").start(attempt, ends_at);
+        let followed = script.follows.and_then(|name| self.history.get(&name)).map_or(0, Vec::len);
+        let command = self.machine(engine).commands.get_mut(&id).expect("it is spawned");
+        command.followed = followed;
+        command.start(attempt, ends_at);
         Ok(())
     }
 
@@ -129,7 +132,8 @@ impl World<'_> {
         } else if command.is_rejected() {
             attempts[command.attempt] = Ending::Rejected;
         } else if let Some(CommandEvent::Finished(_)) = events.last() {
-            attempts[command.attempt] = Ending::Accepted { input_digest: command.process.input_digest };
+            attempts[command.attempt] =
+                Ending::Accepted { input_digest: command.process.input_digest, followed: command.followed };
         }
         let finished = matches!(events.last(), Some(CommandEvent::Finished(_)));
         if finished && command.is_rejected() && command.salvage {

@@ -7,6 +7,7 @@ mod costs;
 mod endings;
 mod engines;
 mod feeding;
+mod following;
 mod linking;
 mod links;
 mod moving;

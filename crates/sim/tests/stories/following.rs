@@ -1,0 +1,72 @@
+//! Whatever waited for an attempt at a command is taken back with it, although it was given the same value.
+
+use crate::story;
+
+/// `deploy` prints too much for a checkpoint, and its reader stays, so a root's death makes it run again.
+fn is_taken_back(waiting: &str) {
+    story(&format!(
+        r#"
+        let deploy = exec(["deploy", "prelude=400", "differs_from=0"])
+        {waiting}
+        concat(deploy.stdout | exec(["pack"]), smoke) | write("released")
+        "#
+    ))
+    .tell(|run| {
+        run.keep_running("pack");
+        run.until(|run| run.successes("smoke") == 1);
+        run.wait_ms(400);
+        run.kill(run.root());
+        run.finish();
+        assert_eq!((run.starts("deploy"), run.starts("smoke")), (2, 2));
+    });
+}
+
+const SMOKE: &str = r#"["smoke", "prelude=4", "follows=deploy"]"#;
+
+#[test]
+fn a_command_is_taken_back_with_the_one_that_it_is_after() {
+    for place in ["", "on engine()"] {
+        is_taken_back(&format!("let smoke = (exec({SMOKE}, after: [deploy]) {place}).stdout"));
+    }
+}
+
+#[test]
+fn so_is_a_branch_that_its_status_chose() {
+    is_taken_back(&format!(r#"let smoke = if deploy.status == 0 {{ exec({SMOKE}).stdout }} else {{ "" | bytes() }}"#));
+}
+
+#[test]
+fn so_is_what_waits_for_it_by_way_of_other_steps() {
+    let ways = [
+        "deploy.stdout | filter(byte => false) | count()",
+        "{ deploy.status + 1 } on engine()",
+        "range(2) | each(n => n + deploy.status) | count()",
+        "(try { deploy.stdout | sha256() }).ok",
+    ];
+    for way in ways {
+        is_taken_back(&format!("let way = {way}\nlet smoke = (exec({SMOKE}, after: [way]) on engine()).stdout"));
+    }
+}
+
+#[test]
+fn so_is_an_item_whose_dependency_gave_the_same_files_again() {
+    story(
+        r#"
+        let built = items(["deploy", "smoke"]) | each((name, earlier) => {
+            let follows = if name == "smoke" { "follows=deploy" } else { "" }
+            let prelude = if name == "smoke" { 4 } else { 400 }
+            let step = exec([name, "prelude={prelude}", "differs_from=0", follows], keep: ["kept*"])
+            (files: step.files | filter(file => false), log: step.stdout)
+        }, label: name => name, after: name => if name == "smoke" { ["deploy"] } else { [] })
+        built.log | exec(["pack"]) | write("released")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("pack");
+        run.until(|run| run.successes("smoke") == 1);
+        run.wait_ms(400);
+        run.kill(run.root());
+        run.finish();
+        assert_eq!((run.starts("deploy"), run.starts("smoke")), (2, 2));
+    });
+}
