@@ -16,7 +16,7 @@ mod validation;
 pub use digests::Digests;
 pub(crate) use digests::SPAN_BYTES_MIN;
 pub(crate) use frontier::Frontier;
-pub(crate) use position::{End, OFFSET_MAX, Pos, digest_of};
+pub(crate) use position::{End, OFFSET_MAX, Pos, Stamp, digest_of};
 pub(crate) use span::Span;
 pub(crate) use store::{CheckpointStore, Update};
 pub(crate) use uncaught::Uncaught;

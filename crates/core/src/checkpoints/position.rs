@@ -25,7 +25,7 @@ pub(super) fn crc(state: u64, bytes: &[u8]) -> u64 {
     digest.get_state()
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum End {
     #[default]
     NotYet,
@@ -50,33 +50,92 @@ impl End {
     pub fn is_final(self) -> bool {
         self == Self::Full || self.is_failure()
     }
+}
 
-    /// For an end that can be settled, as a replay is told it.
-    pub fn to_number(self) -> i64 {
-        match self {
-            Self::Caught(level) => level.into(),
-            Self::Refused => -1,
-            _ => -2,
-        }
+/// Tells apart the attempts at commands that the end of a nondeterministic connection rests on, since two attempts may
+/// give the same bytes and leave the world outside different. The default rests on none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp(u32);
+
+impl Stamp {
+    pub fn of(attempt: &impl Serialize) -> Self {
+        Self((digest_of(attempt) as u32).max(1))
     }
 
-    pub fn from_number(number: i64) -> Self {
-        u16::try_from(number).map_or(if number == -1 { Self::Refused } else { Self::Full }, Self::Caught)
+    /// Of what rests on both.
+    pub fn and(self, other: Self) -> Self {
+        if other == Self::default() { self } else { Self::of(&(self.0.wrapping_mul(0x9E37_79B1), other)) }
+    }
+
+    /// Changes a digest, unless it is the default.
+    pub fn mark(self, digest: u64) -> u64 {
+        digest ^ u64::from(self.0)
     }
 }
 
 /// Equal positions have the same data before them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredPos", into = "StoredPos")]
 pub(crate) struct Pos {
     pub offset: u64,
     /// The state of CRC-64/NVME.
     pub digest: u64,
     /// Whether it is past the connection's end, which is at `offset`.
     pub end: End,
+    /// Only a full end has one.
+    pub stamp: Stamp,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPos(u64, u64, StoredEnd);
+
+#[derive(Serialize, Deserialize)]
+enum StoredEnd {
+    NotYet,
+    Full,
+    Short,
+    Caught(u16),
+    Refused,
+    Failed,
+    Stamped(Stamp),
+}
+
+impl From<Pos> for StoredPos {
+    fn from(pos: Pos) -> Self {
+        let end = match pos.end {
+            End::NotYet => StoredEnd::NotYet,
+            End::Full if pos.stamp == Stamp::default() => StoredEnd::Full,
+            End::Full => StoredEnd::Stamped(pos.stamp),
+            End::Short => StoredEnd::Short,
+            End::Caught(level) => StoredEnd::Caught(level),
+            End::Refused => StoredEnd::Refused,
+            End::Failed => StoredEnd::Failed,
+        };
+        Self(pos.offset, pos.digest, end)
+    }
+}
+
+impl From<StoredPos> for Pos {
+    fn from(StoredPos(offset, digest, end): StoredPos) -> Self {
+        let pos = Self::at(offset, digest);
+        match end {
+            StoredEnd::NotYet => pos,
+            StoredEnd::Full => pos.with_end(End::Full),
+            StoredEnd::Stamped(stamp) => pos.ending(End::Full, stamp),
+            StoredEnd::Short => pos.with_end(End::Short),
+            StoredEnd::Caught(level) => pos.with_end(End::Caught(level)),
+            StoredEnd::Refused => pos.with_end(End::Refused),
+            StoredEnd::Failed => pos.with_end(End::Failed),
+        }
+    }
 }
 
 impl Pos {
-    pub const START: Self = Self { offset: 0, digest: u64::MAX, end: End::NotYet };
+    pub const START: Self = Self::at(0, u64::MAX);
+
+    pub const fn at(offset: u64, digest: u64) -> Self {
+        Self { offset, digest, end: End::NotYet, stamp: Stamp(0) }
+    }
 
     /// Each unit of offset is one byte to the CRC, and no piece counts its own offset. So a [`super::Span`] works.
     pub fn after(self, piece: &Piece) -> Self {
@@ -85,7 +144,7 @@ impl Pos {
             Piece::FileStart(header) => crc(crc(self.digest, digested_part(header)), &[0; FILE_WEIGHT as usize]),
             Piece::FileEnd => crc(self.digest, &[0]) ^ FILE_END_SEAL,
         };
-        Self { offset: self.offset + Self::length_of(piece), digest, end: End::NotYet }
+        Self::at(self.offset + Self::length_of(piece), digest)
     }
 
     /// Like [`Self::after`], but in the first form with the digests that such a run has stored, which don't combine.
@@ -95,7 +154,7 @@ impl Pos {
             (FileForm::First, Piece::FileEnd) => crc(self.digest, &self.offset.to_le_bytes()),
             _ => return self.after(piece),
         };
-        Self { offset: self.offset + Self::length_of(piece), digest, end: End::NotYet }
+        Self::at(self.offset + Self::length_of(piece), digest)
     }
 
     /// How far a piece moves the offset.
@@ -113,7 +172,28 @@ impl Pos {
     }
 
     pub fn with_end(self, end: End) -> Self {
-        Self { end, ..self }
+        self.ending(end, Stamp::default())
+    }
+
+    pub fn ending(self, end: End, stamp: Stamp) -> Self {
+        Self { end, stamp: if end == End::Full { stamp } else { Stamp::default() }, ..self }
+    }
+
+    /// For an end that can be settled, as a replay is told it.
+    pub fn end_to_number(self) -> i64 {
+        match self.end {
+            End::Caught(level) => level.into(),
+            End::Refused => -1,
+            _ => -2 - i64::from(self.stamp.0),
+        }
+    }
+
+    pub fn end_from_number(number: i64) -> (End, Stamp) {
+        match u16::try_from(number) {
+            Ok(level) => (End::Caught(level), Stamp::default()),
+            Err(_) if number == -1 => (End::Refused, Stamp::default()),
+            Err(_) => (End::Full, Stamp((-2_i64).wrapping_sub(number) as u32)),
+        }
     }
 
     pub fn ended(self) -> bool {

@@ -1,7 +1,7 @@
 //! What a run of bytes does to a position, whatever comes before it. So positions can be followed without the bytes.
 
+use super::Pos;
 use super::position::crc;
-use super::{End, Pos};
 use serde::{Deserialize, Serialize};
 
 /// CRC-64/NVME's polynomial, with the lowest power in the highest bit, as the CRC's state has it.
@@ -51,7 +51,7 @@ impl Span {
 
     pub fn end_from(self, start: Pos) -> Pos {
         let digest = shift(start.digest, self.length) ^ self.digest;
-        Pos { offset: start.offset + self.length, digest, end: End::NotYet }
+        Pos::at(start.offset + self.length, digest)
     }
 }
 

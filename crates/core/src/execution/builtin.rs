@@ -325,7 +325,7 @@ impl Execution {
                 let end = self.nodes[id].inputs().first().map(|&reader| self.streams.pos(reader).end);
                 let frame = &self.frames[self.nodes[id].frame];
                 let replayed =
-                    (frame.plan.is_copier && !is_sink).then(|| End::from_number(frame.variables[1].as_int()));
+                    (frame.plan.is_copier && !is_sink).then(|| Pos::end_from_number(frame.variables[1].as_int()).0);
                 let end = end.filter(|end| is_sink && end.is_failure()).or(replayed).unwrap_or(End::Full);
                 self.finish(id, end, state.unwrap_or_default().into(), Cut::new());
             }

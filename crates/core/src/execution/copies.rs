@@ -91,7 +91,7 @@ impl Execution {
         let detail = match self.frames[frame].copies[&wire].stage {
             Stage::Copying => (copying(&self.frames[frame].plan, wire).need == Need::None).into(),
             Stage::Committing { .. } => return None,
-            Stage::Settled { end, .. } => end.end.to_number(),
+            Stage::Settled { end, .. } => end.end_to_number(),
         };
         let key: Vec<String> = self.replay_path(frame, wire).iter().map(u64::to_string).collect();
         Some(vec![Value::string(key.join(".")), Value::Int(detail)])

@@ -15,7 +15,7 @@ mod splitting;
 mod stopping;
 
 use super::{FrameId, NodeId, State};
-use crate::checkpoints::{Checkpoint, Cut, End, Pos, Uncaught, Update};
+use crate::checkpoints::{Checkpoint, Cut, End, Pos, Stamp, Uncaught, Update};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::plan::{Contents, PlanId};
@@ -78,6 +78,8 @@ pub(crate) struct Each {
     /// With `stop_early`: whether a reader needs the head item, and how that has failed.
     head_is_needed: bool,
     head_failure: Option<Failure>,
+    /// If its items hold commands: for its outputs. It is new whenever an item has to run again.
+    stamp: Option<Stamp>,
     /// If its items wait for one another.
     links: Option<Box<linking::Links>>,
 }
@@ -138,6 +140,7 @@ impl Execution {
             keeper
         });
         let keepers = keepers.collect();
+        let stamp = self.nodes[id].step().contents.has(Contents::COMMAND).then(|| self.new_stamp());
         let node = &mut self.nodes[id];
         let head = node.checkpoints.last().map_or(0, |checkpoint| head_of(checkpoint));
         node.state = State::Each(Box::new(Each {
@@ -169,6 +172,7 @@ impl Execution {
             cut_short: false,
             head_is_needed: false,
             head_failure: None,
+            stamp,
             links: node.step().node.output_for_items().map(|_| Box::default()),
         }));
         self.run_each(id);
@@ -233,6 +237,9 @@ impl Execution {
         if number < self.each(id).head {
             self.rejoin(id, number);
         }
+        if done.is_none() {
+            self.renew_stamp(id);
+        }
         let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let each = self.each(id);
         let item = &mut each.items[(number - each.head) as usize];
@@ -252,6 +259,15 @@ impl Execution {
         }
         self.move_front(id, number);
         self.wake(id);
+    }
+
+    fn renew_stamp(&mut self, id: NodeId) {
+        let stamp = self.new_stamp();
+        self.each(id).stamp.iter_mut().for_each(|old| *old = stamp);
+    }
+
+    pub(super) fn stamp_of_items(&self, id: NodeId) -> Option<Stamp> {
+        if let State::Each(each) = &self.nodes[id].state { each.stamp } else { None }
     }
 
     /// Finds the first item that isn't done, after a change to this one.
@@ -417,6 +433,7 @@ impl Execution {
 
     /// Drops the items from this one on, to read and run them again.
     fn redo_items(&mut self, id: NodeId, number: u64) {
+        self.renew_stamp(id);
         self.flush_checkpoints();
         let reader = self.items_reader(id);
         let read = self.streams.pos(reader).with_end(End::NotYet);

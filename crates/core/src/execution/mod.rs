@@ -38,6 +38,7 @@ mod settled;
 mod sharing;
 mod staging;
 mod stalls;
+mod stamping;
 mod status;
 mod trimming;
 mod turns;

@@ -92,7 +92,8 @@ impl Execution {
     pub(super) fn body_path(&self, id: NodeId) -> Path {
         let (node, mut path) = (&self.nodes[id], self.node_path(id));
         if node.step().nondeterministic_blocks {
-            let digests = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader).digest);
+            let ends = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader));
+            let digests = ends.map(|end| end.stamp.mark(end.digest));
             path.push(checkpoints::key(digests.fold(0, |all, digest| all.rotate_left(23).wrapping_mul(31) ^ digest)));
         }
         path
@@ -118,6 +119,7 @@ impl Execution {
             name: self.node_name(id),
             items: self.item_numbers(id),
             needs: self.needs_around(id),
+            stamp: self.body_stamp(id),
         }
     }
 

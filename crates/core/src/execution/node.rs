@@ -359,9 +359,10 @@ impl Execution {
     }
 
     pub(super) fn finish_ports(&mut self, id: NodeId, end: impl Fn(usize) -> End, state: Bytes, sinks: Cut) {
+        let stamp = self.last_stamp(id);
         self.halt(id);
         self.release_pools(id);
-        (0..self.nodes[id].outs.len()).for_each(|port| self.streams.end_stream(self.nodes[id].outs[port], end(port)));
+        (0..self.nodes[id].outs.len()).for_each(|port| self.end_output(id, port, end(port), stamp));
         (0..self.nodes[id].readers.len()).for_each(|at| self.streams.stop(self.nodes[id].readers[at]));
         self.nodes[id].drop_values();
         self.nodes[id].state = State::Finished { state, sinks };

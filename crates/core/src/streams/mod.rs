@@ -32,7 +32,7 @@ pub(crate) use references::Reading;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 
-use crate::checkpoints::{Digests, End, Ending, Pos, SPAN_BYTES_MIN, Span};
+use crate::checkpoints::{Digests, End, Ending, Pos, SPAN_BYTES_MIN, Span, Stamp};
 use crate::outbox::Outbox;
 use crate::plan::Wire;
 use crate::{Action, Limits, Peer, Settings, Time};
@@ -348,8 +348,12 @@ impl Streams {
     }
 
     pub fn end_stream(&mut self, id: StreamId, end: End) {
+        self.end_stamped(id, end, Stamp::default());
+    }
+
+    pub fn end_stamped(&mut self, id: StreamId, end: End, stamp: Stamp) {
         let stream = &mut self.streams[id];
-        (stream.head.end, stream.presumed) = (end, false);
+        (stream.head, stream.presumed) = (stream.head.ending(end, stamp), false);
         stream.produced = stream.produced.max(stream.head.rank());
         self.touch(id);
     }
@@ -377,7 +381,7 @@ impl Streams {
             return;
         }
         if stream.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
-            return self.end_stream(id, ending.pos.end);
+            return self.end_stamped(id, ending.pos.end, ending.pos.stamp);
         }
         self.restart_at(id, Pos::START);
         let stream = &mut self.streams[id];

@@ -248,7 +248,7 @@ impl Streams {
             require(is_here || (skipping && end.offset > stream.head.offset), "an end that doesn't match its data")?;
             stream.head = end;
         }
-        self.end_stream(id, end.end);
+        self.end_stamped(id, end.end, end.stamp);
         Ok(())
     }
 

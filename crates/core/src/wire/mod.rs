@@ -276,6 +276,8 @@ pub(crate) struct Place {
     pub items: Vec<u64>,
     /// What the nearest hand-off asks for, if the graph holds a command.
     pub needs: Option<Needs>,
+    /// Of the blocks that the graph and those around it have waited for.
+    pub stamp: crate::checkpoints::Stamp,
 }
 
 /// An attempt at a command that has just started.

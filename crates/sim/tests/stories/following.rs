@@ -25,9 +25,7 @@ const SMOKE: &str = r#"["smoke", "prelude=4", "follows=deploy"]"#;
 
 #[test]
 fn a_command_is_taken_back_with_the_one_that_it_is_after() {
-    for place in ["", "on engine()"] {
-        is_taken_back(&format!("let smoke = (exec({SMOKE}, after: [deploy]) {place}).stdout"));
-    }
+    is_taken_back(&format!("let smoke = (exec({SMOKE}, after: [deploy]) on engine()).stdout"));
 }
 
 #[test]

@@ -89,8 +89,8 @@ impl Execution {
         }
         self.each(id).ended_until = Some(now + LAST_ITEMS_PATIENCE);
         self.set_alarm(now + LAST_ITEMS_PATIENCE, id);
-        let ends = self.each(id).ends.clone();
-        self.nodes[id].outs.iter().zip(ends).for_each(|(&out, end)| self.streams.end_stream(out, end));
+        let (ends, stamp) = (self.each(id).ends.clone(), self.last_stamp(id));
+        ends.into_iter().enumerate().for_each(|(port, end)| self.end_output(id, port, end, stamp));
         self.release_pools(id);
         true
     }

@@ -9,7 +9,7 @@
 
 use super::gathering::Gathering;
 use super::{Each, Item};
-use crate::checkpoints::{Checkpoint, End, Pos};
+use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::streams::{Next, ReaderId, Reading, StreamId};
 use crate::wire::Premises;
@@ -56,6 +56,8 @@ pub(super) struct Link {
     is_settled: bool,
     /// Whether it has had to start again after its frame was dropped.
     is_revived: bool,
+    /// Of the results that it started with.
+    stamp: Stamp,
     /// How many of `after` have yet to end, and to be settled.
     awaited: usize,
     pub unsettled: usize,
@@ -130,6 +132,7 @@ impl Execution {
             has_ended,
             is_settled,
             is_revived,
+            stamp: Stamp::default(),
             awaited,
             unsettled,
         });
@@ -345,6 +348,7 @@ impl Execution {
         links.due.insert(number);
         let watchers: Vec<_> =
             links.all[number as usize].after.iter().map(|&it| links.all[it as usize].watcher).collect();
+        self.link(id, number).stamp = self.stamp_of(Stamp::default(), &watchers);
         match watchers.into_iter().map(|watcher| self.streams.pos(watcher).end).max().filter(|end| end.is_failure()) {
             Some(end) => self.skip_item(id, number, end),
             None => self.start_linked_item(id, number),
@@ -355,8 +359,10 @@ impl Execution {
     fn start_linked_item(&mut self, id: NodeId, number: u64) {
         let (plan_id, outputs) = (self.each(id).body, self.outputs_of(id, number));
         let gathered = self.add_stream(Producer::Item(id, number), &self.plans[&plan_id].clone().wires[0]);
-        let Link { key, read, ref value, .. } = *self.link(id, number);
+        let Link { key, read, stamp, ref value, .. } = *self.link(id, number);
         let value = value.clone();
+        let key =
+            if stamp == Stamp::default() { key } else { Some(crate::checkpoints::key(stamp.mark(key.unwrap_or(0)))) };
         let frame =
             self.start_item_frame(id, Parent::Item { node: id, number, key, read }, value, Some(gathered), &outputs);
         let item = self.each(id).item(number);
@@ -385,6 +391,10 @@ impl Execution {
         let Some(link) = each.links.as_ref().map(|links| &links.all[each.head as usize]) else { return true };
         let (has_ended, watcher) = (link.has_ended, link.watcher);
         has_ended && self.streams.finish_reading(watcher)
+    }
+
+    pub(in crate::execution) fn stamp_of_named_results(&self, id: NodeId, number: u64) -> Stamp {
+        self.links_of(id).map_or(Stamp::default(), |links| links.all[number as usize].stamp)
     }
 
     /// Whether the results that an item started with are settled.
