@@ -122,6 +122,7 @@ impl Ready {
             arguments,
             registry: treatments.on(root.store()),
             base: record.working_directory,
+            locale: record.locale.unwrap_or_else(offshoot_os::own_locale),
             settings: options.settings(),
             memory_bytes: options.memory,
             log_bytes_max: options.log_limit,

@@ -31,6 +31,7 @@ pub struct Resources {
     pub workers: IdleWorkers,
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
+    pub locale: OnceLock<offshoot_os::Locale>,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -39,8 +40,8 @@ pub struct Resources {
 impl Resources {
     pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
-        let (workplace, activity, workers, folders) = Default::default();
-        Self { scratch, workplace, grace, activity, workers, folders, disk_jobs, removals, grown_pipes }
+        let (workplace, activity, workers, folders, locale) = Default::default();
+        Self { scratch, workplace, grace, activity, workers, folders, locale, disk_jobs, removals, grown_pipes }
     }
 
     /// The folder for attempts under this guard. It blocks.

@@ -66,6 +66,11 @@ impl Runner {
         _ = self.resources.folders.set((host, line));
     }
 
+    /// Without this, commands get this process's own.
+    pub fn set_locale(&self, locale: offshoot_os::Locale) {
+        _ = self.resources.locale.set(locale);
+    }
+
     pub fn spawn(&self, id: u64, spec: CommandSpec) {
         let mut state = lock(&self.state);
         if state.shut_down {

@@ -45,7 +45,7 @@ fn serve(
     store: Arc<Store>,
     registry: Registry,
 ) -> io::Result<Option<String>> {
-    let Bootstrap { root, membership, commands, slots } = bootstrap;
+    let Bootstrap { root, membership, commands, slots, locale } = bootstrap;
     let driver = Driver::new(&ticket.scratch, store.clone(), membership.memory_bytes);
     let sender = driver.clone();
     store.connect_to_root(move |message| sender.send_to_store(root, message));
@@ -55,6 +55,7 @@ fn serve(
         commands.as_ref().unwrap_or(&ticket.scratch),
         membership.settings.grace,
     )?;
+    runner.set_locale(locale);
     let above = ticket.scratch.parent().filter(|above| above.parent().is_some()).map(Path::to_owned);
     let bases = slots.or(above).into_iter().chain([ticket.scratch.clone()]).collect();
     runner.keep_folders(Host { bases, memory_bytes: membership.memory_bytes }, folders::line(&driver, Some(root)));

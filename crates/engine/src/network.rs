@@ -40,6 +40,7 @@ pub struct Bootstrap {
     pub commands: Option<PathBuf>,
     /// Where they keep `cache_folders`. Other engines use the folder that holds their own.
     pub slots: Option<PathBuf>,
+    pub locale: offshoot_os::Locale,
 }
 
 impl Membership {

@@ -27,3 +27,12 @@ pub fn os_str_bytes(name: &OsStr) -> &[u8] {
 pub fn path_bytes(path: &Path) -> &[u8] {
     os_str_bytes(path.as_os_str())
 }
+
+/// The environment variables that set the time zone and the locale, with their values.
+pub type Locale = std::collections::BTreeMap<String, String>;
+
+/// This process's.
+pub fn own_locale() -> Locale {
+    let all = std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+    all.filter(|(name, _)| name.starts_with("LC_") || ["TZ", "LANG", "LANGUAGE"].contains(&name.as_str())).collect()
+}

@@ -24,6 +24,8 @@ pub struct Record {
     pub arguments: Vec<String>,
     pub options: GivenOptions,
     pub working_directory: PathBuf,
+    /// The first root's, which every command gets. Releases before 0.2.0 stored none.
+    pub locale: Option<offshoot_os::Locale>,
 }
 
 #[derive(Serialize, Deserialize)]

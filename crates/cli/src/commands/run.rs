@@ -54,7 +54,8 @@ fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
-    let record = Record { id, sources, arguments, options: args.options.clone(), working_directory };
+    let locale = Some(offshoot_os::own_locale());
+    let record = Record { id, sources, arguments, options: args.options.clone(), working_directory, locale };
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }
 

@@ -1,6 +1,7 @@
 //! Whole runs of the `offshoot` binary on real processes. They are watched from outside, through `/proc`.
 #![cfg(target_os = "linux")]
 
+mod attempts;
 mod examples;
 #[path = "../../../storage/tests/remote/own_process.rs"]
 mod own_process;

@@ -10,7 +10,7 @@ use crate::guard::{Launch, Process};
 use crate::script;
 use crate::shortage::Shortage;
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec};
+use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, Edition};
 use offshoot_os::supervise::{MESSAGE_ENDS_MAX, NamedPipe, PipeEnd, PipeReader, PipeWriter, is_shortage};
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
@@ -21,12 +21,9 @@ const _: () = assert!(NAMED_PIPES_MAX + 4 <= MESSAGE_ENDS_MAX);
 /// More than any system accepts. It keeps what the guard is sent small.
 const ARGUMENT_BYTES_MAX: usize = 8 << 20;
 
-/// All that a command inherits from its engine, in either case, together with every `LC_*`.
+/// All that a command inherits from its engine, in either case.
 const INHERITED: &[&str] = &[
     "PATH",
-    "LANG",
-    "LANGUAGE",
-    "TZ",
     "USER",
     "LOGNAME",
     "CUDA_VISIBLE_DEVICES",
@@ -60,8 +57,12 @@ pub struct Launched {
 /// Each step's arguments. It refuses what could never start, before any files are laid out for it.
 pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
     let steps = std::iter::once(&spec.argv).chain(&spec.later_steps).enumerate();
-    let argvs =
-        steps.map(|(step, argv)| if spec.scripts.contains(&step) { script::argv(&argv[0]) } else { Ok(argv.clone()) });
+    let argvs = steps.map(|(step, argv)| match spec.scripts.contains(&step) {
+        // Such a run may have acknowledged what its earlier scripts gave under that shell.
+        true if spec.edition == Edition::Second => Ok(vec!["sh".into(), "-e".into(), "-c".into(), argv[0].clone()]),
+        true => script::argv(&argv[0]),
+        false => Ok(argv.clone()),
+    });
     let argvs: Vec<_> = argvs.collect::<Result<_, _>>()?;
     let texts = || argvs.iter().flatten().chain(spec.env.iter().map(|(_, value)| value));
     if argvs.iter().any(|argv| argv.first().is_none_or(Bytes::is_empty)) {
@@ -134,7 +135,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
-    let process = Arc::new(attempt.guard.launch(describe(attempt, argv, folder), ends));
+    let process = Arc::new(attempt.guard.launch(describe(attempt, step, argv, folder), ends));
     Ok(process.started().await?.map(|pid| Launched { process, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
@@ -171,12 +172,14 @@ impl Pipes {
     }
 }
 
-fn describe(attempt: &Attempt, argv: &[Bytes], folder: &Folder) -> Launch {
+fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
     let inherited = std::env::vars_os().filter_map(|(name, value)| {
         let name = name.into_string().ok()?;
-        let passes = name.starts_with("LC_") || INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name));
+        let passes = INHERITED.iter().any(|known| known.eq_ignore_ascii_case(&name));
         passes.then(|| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))))
     });
+    let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();
+    let inherited = inherited.chain(locale.into_iter().map(|(name, value)| (name.into(), value.into())));
     let own = offshoot_os::HOME_VARIABLES.iter().map(|name| (name, folder.home()));
     let own = own
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
@@ -188,5 +191,6 @@ fn describe(attempt: &Attempt, argv: &[Bytes], folder: &Folder) -> Launch {
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), inherited.chain(own).chain(given).collect());
-    Launch { program, arguments, env, folder: path_bytes(&folder.work()).to_vec(), grace: attempt.resources.grace }
+    let (folder, has_stdin) = (path_bytes(&folder.work()).to_vec(), attempt.spec.stdin && step == 0);
+    Launch { program, arguments, env, folder, has_stdin, grace: attempt.resources.grace }
 }

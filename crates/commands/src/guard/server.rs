@@ -7,7 +7,7 @@ use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 /// Waits don't count a suspend and the lease does, so the clock is read at least this often.
@@ -131,7 +131,7 @@ impl Server {
             .env_clear()
             .envs(launch.env.iter().map(|(name, value)| (os_string_from_bytes(name), os_string_from_bytes(value))))
             .current_dir(path_from_bytes(&launch.folder))
-            .stdin(next_end()?)
+            .stdin(Some(next_end()?).filter(|_| launch.has_stdin).map_or_else(Stdio::null, Stdio::from))
             .stdout(next_end()?)
             .stderr(next_end()?);
         let pid = self.trees.spawn(tag, command)?;

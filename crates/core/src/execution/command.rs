@@ -150,7 +150,9 @@ impl Execution {
         if let Some(errand) = &mut spec.errand {
             (errand.name, errand.needs) = (self.node_name(id), self.needs_around(id));
         } else if spec.same_path || !spec.cache_folders.is_empty() {
-            spec.step = Some((self.node_name(id), self.needs_around(id)).into());
+            // Items may have one label.
+            let name = format!("{} {:?}", self.node_name(id), self.item_numbers(id));
+            spec.step = Some((name, self.needs_around(id)).into());
         }
         let places: Vec<Bytes> = secret_values(command, &mut spec).map(|place| place.clone()).collect();
         let piped = (0..).zip(spec.inputs()).filter(|(_, option)| option.row().kind != OptionKind::FileStream);

@@ -61,6 +61,7 @@ impl Live {
         let driver = Driver::new(&folder, root.store(), memory_bytes);
         let runner = commands::runner(runtime, &driver, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
             .map_err(cannot("find this program's file"))?;
+        runner.set_locale(launch.locale.clone());
         let host = offshoot_folders::Host { bases: vec![scratch.slots(), folder.clone()], memory_bytes };
         runner.keep_folders(host, crate::folders::line(&driver, None));
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
@@ -69,7 +70,7 @@ impl Live {
             .map_err(cannot(&format!("listen on {listen}")))?;
         let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
-        let bootstrap = Bootstrap { root: me, membership, commands, slots };
+        let bootstrap = Bootstrap { root: me, membership, commands, slots, locale: launch.locale.clone() };
         let (client, local) = connect(runtime, &driver, launch.orchestrator, name, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
 

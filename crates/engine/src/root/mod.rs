@@ -53,6 +53,8 @@ pub struct Launch {
     pub registry: Registry,
     /// Where relative paths start.
     pub base: PathBuf,
+    /// What every command gets, on any engine.
+    pub locale: offshoot_os::Locale,
     pub settings: Settings,
     pub memory_bytes: u64,
     pub log_bytes_max: u64,

@@ -114,7 +114,7 @@ macro_rules! options {
 // Arguments may be given by position, so a new row goes last.
 options! {
     Stdin stdin: ByteStream, keyed: true,
-        "Its standard input, which is what is piped into the call. Without it, the command reads an empty pipe."
+        "Its standard input, which is what is piped into the call. Without it, the command reads the null device."
     Files files: FileStream, keyed: true,
         "Laid out in the folder first."
     Pipes pipes: Pipes, keyed: true,

@@ -1,0 +1,42 @@
+//! A command finds the same things on any engine, and after any `resume`.
+
+use crate::support::*;
+
+#[test]
+fn commands_keep_the_first_roots_zone_and_locale() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        let tell = ["sh", "-c", "test -e \"$LC_TEST_FOLDER/go\" && echo $TZ $LANG $LC_TIME $LC_PAPER"]
+        concat(exec(tell).stdout, (exec(tell) on engine()).stdout) | write("out")
+    }"#;
+    folder.write("p.flow", program);
+    let offshoot = |line: &str, variables: [(&str, &str); 3]| {
+        let mut command = folder.command(&crate::places::binary());
+        command.args(line.split(' ')).env_remove("LC_TIME").env_remove("LC_PAPER").envs(variables);
+        command.output().unwrap().status.code()
+    };
+    assert_eq!(offshoot("run p.flow --state s", [("TZ", "UTC0"), ("LANG", "C"), ("LC_TIME", "POSIX")]), Some(1));
+    folder.write("go", "");
+    assert_eq!(offshoot("resume s", [("TZ", "PST8"), ("LANG", "C.UTF-8"), ("LC_PAPER", "C")]), Some(0));
+    assert_eq!(folder.text("out"), "UTC0 C POSIX\n".repeat(2));
+}
+
+#[test]
+fn a_command_with_no_stdin_reads_the_null_device() {
+    let body = r#"
+        let look = ["stat", "-Lc", "%F", "/dev/stdin"]
+        concat(exec(look).stdout, ("in" | bytes() | steps((first: look, second: look))).stdout) | stdout()"#;
+    assert_eq!(printed(body), "character special file\nfifo\ncharacter special file\n");
+}
+
+#[test]
+fn items_with_one_label_have_their_own_cache_folders() {
+    let body = r#"
+        items(["a", "b"]) | each(kind => sh('''
+            mkdir -p env; echo $KIND >> env/kinds; xargs < env/kinds
+        ''', env: { KIND: kind }, cache_folders: ["env"]), label: kind => "same") | stdout()"#;
+    let folder = Folder::new();
+    folder.write("p.flow", format!("treatment main() {{{body}\n}}"));
+    let run = || folder.start_file("p.flow", "--scratch scratch").succeeds().text().to_owned();
+    assert_eq!([run(), run()], ["a\nb\n", "a a\nb b\n"]);
+}
