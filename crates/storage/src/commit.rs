@@ -1,18 +1,17 @@
 //! Acknowledgement: check and sync, journal, publish.
 
-use crate::claims::STDOUT;
 use crate::encoding::decode;
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::footprint;
-use crate::journal::{Entry, Summary};
+use crate::journal::{Entry, OpenSink, Summary};
 use crate::remote;
 use crate::root::Root;
-use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks, printed_part};
+use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
+use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::path::Path;
 
 pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     let mut newest = BTreeMap::<u64, SinkState>::new();
@@ -56,10 +55,11 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
 fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     let mut syncs = Syncs::default();
     let (uploads, local): (Vec<_>, Vec<_>) = batch.iter().partition(|(_, state)| state.kind == Kind::Uploads);
+    // These first, so that a commit which has to be revoked has shown nothing else.
+    remote::at_once(&uploads, |(sink, state)| sink.lock().publish(root, state, &mut Syncs::default()))?;
     for (sink, state) in local {
         sink.lock().publish(root, state, &mut syncs)?;
     }
-    remote::at_once(&uploads, |(sink, state)| sink.lock().publish(root, state, &mut Syncs::default()))?;
     syncs.run()?;
     root.footprint.flush()?;
     let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;
@@ -67,8 +67,8 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
         let entry = if settles(state) { Entry::Settled } else { Entry::Published };
         root.journal.append(&entry(state.clone()))?;
     }
-    // Once its list of files is removed, nothing but the journal could say whether all of a tree was published.
-    if batch.iter().any(|(_, state)| state.complete && (state.kind == Kind::Tree || state.uploads.earlier.is_some())) {
+    // Once an output is reported, anyone may take it away, and only the journal can say that it was there.
+    if batch.iter().any(|(_, state)| !matches!(state.kind, Kind::Stored | Kind::Stdout)) {
         root.journal.sync()?;
     }
     for (sink, state) in batch {
@@ -83,23 +83,42 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     Ok(())
 }
 
-/// Takes over the sinks that the journal has open, finishes their commits, and checks that the run can go on.
-pub fn recover(root: &Root, summary: Summary) -> Result<()> {
-    if let Some((state, printed)) = printed_part(&root.folder.path, &summary)? {
-        root.stdout.resume(root, state, printed, summary.printed_file)?;
-        if !state.is_first() {
-            root.claims.lock().write(Path::new(STDOUT), state.id)?;
+/// An object counts only once the store has completed it. If the store has lost one of an unfinished commit, the run
+/// goes back to before that commit, for which nothing has been dropped yet. `last_acks` came with the last record.
+pub fn revoke_if_lost(root: &Root, summary: &mut Summary, last_acks: &[SinkState]) -> Result<()> {
+    let unfinished = || summary.sinks.values().filter(|sink| !sink.is_published());
+    let mut lost = None;
+    for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
+        let completion = remote::Completion::new(&sink.acknowledged)?;
+        match completion.check_unfinished(root, &sink.published, &sink.acknowledged) {
+            Err(Fault::StaleState) => lost = Some(sink.acknowledged.name()),
+            checked => checked?,
         }
     }
-    let mut unfinished = Vec::new();
-    for open in summary.sinks.into_values() {
-        let acknowledged = open.acknowledged.clone();
-        let is_published = open.published.position() == acknowledged.position();
+    let Some(name) = lost else { return Ok(()) };
+    // An earlier release printed before it completed its uploads.
+    let has_printed =
+        |sink: &OpenSink| sink.acknowledged.kind == Kind::Stdout && summary.printed > sink.published.received.len;
+    if unfinished().any(has_printed) || !unfinished().any(|sink| last_acks.contains(&sink.acknowledged)) {
+        return fail(format!("can't write `{name}`: its staged upload has expired or been aborted. Start a new run"));
+    }
+    root.journal.append(&Entry::Revoked)?;
+    summary.apply(&Entry::Revoked);
+    root.journal.sync()
+}
+
+/// Takes over the sinks that the journal has open, and finishes their commit. It shows nothing unless it can show all.
+pub fn recover(root: &Root, sinks: impl Iterator<Item = OpenSink>) -> Result<()> {
+    let (mut unfinished, mut syncs) = (Vec::new(), Syncs::default());
+    for open in sinks {
+        let (acknowledged, is_published) = (open.acknowledged.clone(), open.is_published());
         let sink = root.sinks.lock().recall(open);
         if !is_published {
+            sink.lock().prepare_again(root, &mut syncs)?;
             unfinished.push((sink, acknowledged));
         }
     }
-    publish(root, unfinished)?;
-    footprint::recall(root)
+    let new_folders = std::mem::take(&mut *root.unsynced.lock());
+    syncs.run().and(new_folders.run())?;
+    publish(root, unfinished)
 }

@@ -10,6 +10,7 @@
 use crate::error::{Context, Result, fail, found};
 use crate::quota::Quota;
 use crate::remote::{Mirror, Tenure};
+use offshoot_filetree::remove_tree;
 use offshoot_os::read_at;
 use std::fs::{self, File, TryLockError};
 use std::ops::Range;
@@ -24,6 +25,23 @@ pub const NEXT_JOURNAL: &str = "journal.next";
 pub const LEDGER: &str = "ledger";
 pub const DATA: &str = "data";
 pub const LOCK: &str = "lock";
+
+/// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
+pub const STATE_NAMES: [&str; 13] = [
+    JOURNAL,
+    NEXT_JOURNAL,
+    LEDGER,
+    LOCK,
+    DATA,
+    "finished-1",
+    "scratch",
+    "outcome.json",
+    "outcome.new",
+    "commands.log",
+    "control.json",
+    "control.new",
+    "events.jsonl",
+];
 
 pub struct Folder {
     pub path: PathBuf,
@@ -103,7 +121,7 @@ impl Folder {
         // Closing the file wouldn't do, since a command that is being started has a copy of it.
         let _ = self.lock.unlock();
         if self.is_mirrored() {
-            let _ = fs::remove_dir_all(&self.path);
+            let _ = remove_tree(&self.path);
         }
     }
 
@@ -112,11 +130,12 @@ impl Folder {
     }
 
     pub fn owns(&self, path: &Path) -> bool {
-        path.starts_with(&self.path) && self.own_paths().iter().any(|own| path.starts_with(own))
+        let name = path.strip_prefix(&self.path).ok().and_then(|below| below.iter().next()?.to_str());
+        name.is_some_and(|name| STATE_NAMES.contains(&name) || name.starts_with("options-") && name.ends_with(".json"))
     }
 
     pub fn remove_data(&self) {
-        let _ = fs::remove_dir_all(self.path.join(DATA));
+        let _ = remove_tree(&self.path.join(DATA));
         self.forget(&self.path.join(DATA));
     }
 }

@@ -6,7 +6,7 @@
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
 use crate::journal::{self, Entry, Journal};
-use crate::remote::Audit;
+use crate::remote::{Audit, Fact};
 use crate::root::Root;
 use crate::sources;
 use crate::staging::Label;
@@ -86,13 +86,15 @@ pub struct Footprint {
     journal: Arc<Journal>,
     /// Not yet in the journal.
     written: Mutex<Paths<Written>>,
+    folders: Mutex<Paths<u32>>,
     is_rival_suspected: AtomicBool,
     next_look: Mutex<Instant>,
 }
 
 impl Footprint {
     pub fn new(journal: Arc<Journal>) -> Self {
-        Self { journal, written: Mutex::default(), is_rival_suspected: false.into(), next_look: Instant::now().into() }
+        let (written, folders) = Default::default();
+        Self { journal, written, folders, is_rival_suspected: false.into(), next_look: Instant::now().into() }
     }
 
     /// Call it before anything that was read is passed on.
@@ -110,8 +112,20 @@ impl Footprint {
         if is_full { self.flush() } else { Ok(()) }
     }
 
+    pub fn note_folder(&self, path: &Path, mode: u32) -> Result<()> {
+        let mut folders = self.folders.lock();
+        folders.push(path, mode);
+        let is_full = folders.items.len() >= ENTRY_PATHS_MAX;
+        drop(folders);
+        if is_full { self.flush() } else { Ok(()) }
+    }
+
     /// Call it before the journal says that they are published.
     pub fn flush(&self) -> Result<()> {
+        let folders = std::mem::take(&mut *self.folders.lock());
+        if !folders.is_empty() {
+            self.journal.append(&Entry::Folders(folders))?;
+        }
         let written = std::mem::take(&mut *self.written.lock());
         if written.is_empty() { Ok(()) } else { self.journal.append(&Entry::Written(written)) }
     }
@@ -143,28 +157,43 @@ pub fn check_outputs(root: &Root) -> Result<()> {
     remote.finish()
 }
 
-/// Takes over what earlier roots claimed, and fails unless it is all as they left it.
+/// Takes over what earlier roots claimed. A clash among them is remembered for whoever meets it next.
+pub fn recall_claims(root: &Root) -> Result<()> {
+    visit(root, |entry| claim(root, entry).or(Ok(())))
+}
+
+fn claim(root: &Root, entry: &Entry) -> Result<()> {
+    match entry {
+        Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| root.claims.lock().read(&path)),
+        Entry::Written(paths) => paths.iter().try_for_each(|(path, it)| root.claims.lock().write(&path, it.owner)),
+        Entry::Remote(Fact::Written(objects)) => {
+            objects.iter().try_for_each(|(name, owner)| root.claims.lock().write(&name, owner))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Takes over what earlier roots claimed, and fails unless the sources are as they read them.
 pub fn recall(root: &Root) -> Result<()> {
     let (mut gone, mut remote) = ((0, None), Audit::new(root));
-    visit(root, |entry| match entry {
-        Entry::Read(paths) => paths.iter().try_for_each(|(path, identity)| {
-            root.claims.lock().read(&path)?;
-            let Some(identity) = identity else { return Ok(()) };
-            match found(path.metadata()).cant("read", &path)? {
-                Some(now) if sources::file::identity(&now) as u32 != identity => {
-                    return sources::changed(path.display());
+    visit(root, |entry| {
+        claim(root, entry)?;
+        match entry {
+            Entry::Read(paths) => paths.iter().try_for_each(|(path, identity)| {
+                let Some(identity) = identity else { return Ok(()) };
+                match found(path.metadata()).cant("read", &path)? {
+                    Some(now) if sources::file::identity(&now) as u32 != identity => {
+                        return sources::changed(path.display());
+                    }
+                    Some(_) => {}
+                    None => gone = (gone.0 + 1, gone.1.take().or(Some(path))),
                 }
-                Some(_) => {}
-                None => gone = (gone.0 + 1, gone.1.take().or(Some(path))),
-            }
-            Ok(())
-        }),
-        Entry::Written(paths) => paths.iter().try_for_each(|(path, written)| {
-            root.claims.lock().write(&path, written.owner)?;
-            check_output(root, &path, written)
-        }),
-        Entry::Remote(fact) => remote.recall(fact),
-        _ => Ok(()),
+                Ok(())
+            }),
+            Entry::Remote(Fact::Written(_)) => Ok(()),
+            Entry::Remote(fact) => remote.recall(fact),
+            _ => Ok(()),
+        }
     })?;
     remote.finish()?;
     if let (count, Some(first)) = gone {

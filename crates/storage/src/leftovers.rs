@@ -1,12 +1,16 @@
 //! What runs that will never succeed have left.
 
 use crate::error::{Error, found};
-use crate::folder::{JOURNAL, LEDGER, LOCK};
+use crate::folder::{Folder, JOURNAL, LEDGER, LOCK};
 use crate::journal::{self, Entry, frames};
+use crate::opening::Recalled;
+use crate::remote::{self, Fact, Mirror};
 use offshoot_filetree::remove_tree;
-use offshoot_os::{path_from_bytes, read_at};
+use offshoot_graph::Location;
+use offshoot_os::{path_bytes, path_from_bytes, read_at};
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::Arc;
 
 /// Whether a root began this local state folder and saved nothing in it, as on a full disk. A new run can take it.
 pub fn is_unborn(dir: &Path) -> bool {
@@ -18,19 +22,26 @@ pub fn is_unborn(dir: &Path) -> bool {
         && matches!(journal::read_if_begun(dir, |_| {}), Ok(None))
 }
 
-/// Removes all that a run has staged or kept outside its local state folder. It can't be resumed afterwards.
+/// Removes all that a run has staged or kept outside its state folder, which may be in object storage. It can't be
+/// resumed afterwards.
 pub fn discard_staging(dir: &Path) -> Result<(), Error> {
-    let mut places = Vec::new();
-    let read = journal::read_if_begun(dir, |entry| {
-        if let Entry::Area(area) = entry {
-            places.push(path_from_bytes(area));
-        }
+    if Location::is_object(path_bytes(dir)) {
+        return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| discard_staging(copy.path()));
+    }
+    let (mut places, mut has_objects) = (Vec::new(), false);
+    let read = journal::read_if_begun(dir, |entry| match entry {
+        Entry::Area(area) => places.push(path_from_bytes(area)),
+        Entry::Remote(Fact::Folder(_)) => has_objects = true,
+        _ => {}
     })?;
     let sinks = read.into_iter().flat_map(|(_, summary)| summary.sinks.into_values());
     for place in places.into_iter().chain(sinks.map(|sink| path_from_bytes(&sink.staging))) {
         if place.is_absolute() {
             _ = fs::remove_file(&place).or_else(|_| remove_tree(&place));
         }
+    }
+    if has_objects {
+        remote::sweep(&Recalled::read(Folder::lock(dir)?, Arc::new(drop))?.root);
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use crate::folder::Folder;
 use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
 use crate::remote::Leftovers;
-use crate::sinks::{Printer, Route, SinkState, Sinks, check_replaceable};
+use crate::sinks::{ClosedFolders, Printer, Route, SinkState, Sinks, check_replaceable};
 use crate::sources::{Identities, Intake};
 use crate::staging::{Areas, hidden_name, stem_of};
 use crate::store::{Observer, OutputEvent};
@@ -28,6 +28,9 @@ pub struct Root {
     pub run_id: u64,
     pub created_ns: i64,
     pub incarnation: u32,
+    /// False for a root that only runs `finally` after an unfinished commit. That must stay the engine's last record,
+    /// with all that it was made from, since it may yet be revoked.
+    pub keeps_records: bool,
     base: PathBuf,
     pub observer: Observer,
     pub claims: Mutex<Claims>,
@@ -36,6 +39,7 @@ pub struct Root {
     pub route: Mutex<Route>,
     pub identities: Mutex<Identities>,
     pub sinks: Mutex<Sinks>,
+    pub closed_folders: Mutex<ClosedFolders>,
     /// New folders, which the next commit makes durable.
     pub unsynced: Mutex<Syncs>,
     pub leftovers: Leftovers,
@@ -63,6 +67,7 @@ impl Root {
             run_id: header.run_id,
             created_ns: header.created_ns,
             incarnation,
+            keeps_records: true,
             base,
             observer,
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
@@ -70,6 +75,7 @@ impl Root {
             route: Mutex::default(),
             identities: Mutex::new(Identities::new(&folder.path)),
             sinks: Mutex::new(Sinks::new(&folder.path)),
+            closed_folders: Mutex::new(ClosedFolders::new(&folder.path)),
             folder,
             unsynced: Mutex::default(),
             leftovers: Leftovers::default(),
@@ -77,6 +83,11 @@ impl Root {
             stdin: Arc::default(),
             stdout: Arc::default(),
         }
+    }
+
+    /// The working directory.
+    pub fn base(&self) -> &Path {
+        &self.base
     }
 
     /// A path as the program gave it, made absolute.

@@ -7,12 +7,15 @@ use crate::sinks::{Kind, SinkState, labelled_parts, printed_part};
 use crate::staging::Label;
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputStatus {
     /// As the program gave it.
     pub path: String,
+    /// The same, exactly.
+    pub place: PathBuf,
     pub acknowledged_bytes: u64,
     /// How much of `staging` a resumed run needs. It is more only after a root has died in mid-acknowledgement.
     pub needed_bytes: u64,
@@ -38,6 +41,22 @@ pub fn stdout_offset(dir: &Path) -> Result<Option<u64>, Error> {
     Ok(printed_part(dir, &summary)?.map(|(_, printed)| printed))
 }
 
+/// The local files, links and folders that the run has published, by their canonical paths, sorted. Of the folders that
+/// only hold others, it may lack any. Those of unfinished sinks are among them. Earlier releases noted no folders, and
+/// the first one nothing at all.
+pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
+    if Location::is_object(path_bytes(dir)) {
+        return written_paths(Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
+    }
+    let mut written = BTreeSet::new();
+    journal::read(dir, |entry| match entry {
+        Entry::Written(paths) => written.extend(paths.iter().map(|(path, _)| path)),
+        Entry::Folders(paths) => written.extend(paths.iter().map(|(path, _)| path)),
+        _ => {}
+    })?;
+    Ok(written.into_iter().collect())
+}
+
 /// Every output that has started, sorted by path. It takes no lock and changes nothing, so the run may be live.
 pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     if Location::is_object(path_bytes(dir)) {
@@ -50,9 +69,13 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
         }
     })?;
     let base = path_from_bytes(&header.base);
+    // Until the store has completed its uploads, the last commit may be revoked.
+    let is_in_doubt =
+        summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Uploads && !sink.is_published());
     for sink in summary.sinks.values() {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
-        let state = shown(sink, header.run_id, &base, staging.as_deref());
+        let state =
+            if is_in_doubt { sink.published.clone() } else { shown(sink, header.run_id, &base, staging.as_deref()) };
         outputs.extend(describe(&state, &sink.acknowledged, staging.filter(|_| !state.complete)));
     }
     outputs.sort_by(|a, b| a.path.cmp(&b.path));
@@ -91,6 +114,7 @@ fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>)
     let path = state.shown_path()?;
     Some(OutputStatus {
         path,
+        place: path_from_bytes(&state.path),
         acknowledged_bytes: state.received.len,
         needed_bytes: journalled.received.len,
         complete: state.complete,

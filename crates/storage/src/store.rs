@@ -2,15 +2,14 @@
 
 use crate::commit;
 use crate::error::{Context, Error, Result, fail};
-use crate::folder::{Folder, JOURNAL};
+use crate::folder::Folder;
 use crate::footprint;
-use crate::journal::{self, Entry, Header, Journal};
+use crate::journal::{Entry, Header, Journal};
 use crate::remote::reach::Reach;
 use crate::remote::registrar::Line;
 use crate::remote::{self, Mirror, Tenure};
 use crate::root::Root;
 use crate::sinks::{Kind, SinkState, Sinks};
-use crate::sources::Identities;
 use crate::staging::first_area;
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, path_from_bytes, sync_dir};
@@ -50,7 +49,7 @@ pub struct Store {
 }
 
 impl Store {
-    fn with(root: Option<Root>) -> Self {
+    pub(crate) fn with(root: Option<Root>) -> Self {
         Self { root, line: OnceLock::new(), reach: Reach::default() }
     }
 
@@ -87,57 +86,6 @@ impl Store {
         Ok(Arc::new(Self::with(Some(root))))
     }
 
-    /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
-    /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
-    pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
-        let mut records = Vec::new();
-        let (store, run) = Self::open_if(dir, observer, &|| Ok(()), &mut |record| records.push(record.to_vec()))?;
-        Ok((store, Recovered { run, records }))
-    }
-
-    /// Takes a run in object storage over only while `may_take_over` agrees, however long this process stands still.
-    /// The engine's records go to `take_record` one by one, and the run's own is given back.
-    pub fn open_if(
-        dir: &Path,
-        observer: Observer,
-        may_take_over: &dyn Fn() -> Result<(), Fault>,
-        take_record: &mut dyn FnMut(&[u8]),
-    ) -> Result<(Arc<Self>, Vec<u8>), Error> {
-        let folder = Arc::new(match Location::is_object(path_bytes(dir)) {
-            true => Folder::mirrored(Mirror::take_over(dir, may_take_over)?)?,
-            false if dir.join(JOURNAL).try_exists().cant("read", dir)? => Folder::lock(dir)?,
-            false => journal::no_run(dir)?,
-        });
-        let (mut identities, mut sinks) = (Identities::new(&folder.path), Sinks::new(&folder.path));
-        // The trees that the last commit settled. Its root may have died before it removed their staging folders.
-        let (mut untidy, mut areas) = (Vec::new(), Vec::new());
-        let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
-            Entry::Begin(_) => untidy.clear(),
-            Entry::Record(record) => take_record(record),
-            Entry::Commit { record, .. } => {
-                take_record(record);
-                untidy.clear();
-            }
-            Entry::Settled(state) => {
-                sinks.settle(state);
-                untidy.extend((state.kind == Kind::Tree).then(|| (state.path.clone(), state.id)));
-            }
-            Entry::Area(area) => areas.push(path_from_bytes(area)),
-            entry => identities.recall(entry),
-        })?;
-        let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
-        (*root.identities.lock(), *root.sinks.lock()) = (identities, sinks);
-        let store = Arc::new(Self::with(Some(root)));
-        let root = store.root()?;
-        root.journal.append(&Entry::Incarnation(root.incarnation))?;
-        root.journal.sync()?;
-        for (dir, sink) in untidy {
-            root.areas.find(&root.staging_in(&root.locate(&dir), sink))?.inspect(|it| _ = std::fs::remove_dir_all(it));
-        }
-        commit::recover(root, summary).map_err(Error::Run)?;
-        Ok((store, header.run))
-    }
-
     /// 1 for the root that started the run, and one more for each that resumed it.
     pub fn incarnation(&self) -> u32 {
         self.root.as_ref().map_or(0, |root| root.incarnation)
@@ -161,7 +109,9 @@ impl Store {
     /// Adds a record to the journal. Without `sync`, a power loss may drop it and those after it.
     pub fn append(&self, record: &[u8], sync: bool) -> Result<(), Fault> {
         let root = self.root()?;
-        root.journal.append(&Entry::Record(record))?;
+        if root.keeps_records {
+            root.journal.append(&Entry::Record(record))?;
+        }
         if sync {
             let new_folders = std::mem::take(&mut *root.unsynced.lock());
             new_folders.run()?;
@@ -174,7 +124,7 @@ impl Store {
     /// A state at or below what is acknowledged changes nothing.
     pub fn commit(&self, record: &[u8], acks: &[&[u8]]) -> Result<(), Fault> {
         let root = self.root()?;
-        root.folder.quota.while_freeing(|| commit::commit(root, record, acks))
+        root.folder.quota.while_freeing(|| commit::commit(root, if root.keeps_records { record } else { &[] }, acks))
     }
 
     /// How long writers wait at a full quota, while nothing is freed.
@@ -196,7 +146,7 @@ impl Store {
         let root = self.root()?;
         root.folder.quota.while_freeing(|| {
             self.append(record, true)?;
-            for (key, state) in sources {
+            for (key, state) in sources.filter(|_| root.keeps_records) {
                 let offset = crate::encoding::decode(state)?;
                 match key {
                     Some(key) => {
@@ -240,7 +190,7 @@ impl Store {
     /// Replaces all earlier records by these, in one step.
     pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<(), Fault> {
         let root = self.root()?;
-        root.folder.quota.while_freeing(|| root.journal.compact(snapshot))
+        root.folder.quota.while_freeing(|| if root.keeps_records { root.journal.compact(snapshot) } else { Ok(()) })
     }
 
     /// Does all that could still fail a run that has succeeded, and leaves the store open.

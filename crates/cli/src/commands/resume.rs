@@ -95,7 +95,7 @@ pub fn resume(
         briefing,
         ended,
     };
-    let turn = prepared.turn().cloned();
+    let (turn, only_ends) = (prepared.turn().cloned(), prepared.ended.is_some());
     let ready = prepared.get_ready(state, true)?;
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
@@ -107,6 +107,6 @@ pub fn resume(
         }
         Error { status, ..Error::invalid(message) }
     };
-    let root = successor.take_over(turn.as_ref());
+    let root = successor.take_over(turn.as_ref(), only_ends);
     ready.run(root.map_err(refused)?, state, treatments)
 }

@@ -107,8 +107,8 @@ impl Successor {
     }
 
     /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
-    /// A service's root does so only while the run is in its `turn`.
-    pub fn take_over(self, turn: Option<&Turn>) -> Result<Root, Outcome> {
+    /// A service's root does so only while the run is in its `turn`. One that `only_ends` it runs just `finally`.
+    pub fn take_over(self, turn: Option<&Turn>, only_ends: bool) -> Result<Root, Outcome> {
         let (Self { process, state, own_events }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
         if let Some(url) = state.to_str().filter(|url| Location::is_object(url.as_bytes()))
@@ -122,7 +122,8 @@ impl Successor {
             Err(error) => Err(Fault::Failed(error.to_string())),
         };
         let mut records = Records::new(&folder::local(&state));
-        let opened = Store::open_if(&state, observer(events.clone()), &is_our_turn, &mut |record| records.add(record));
+        let open = if only_ends { Store::open_to_end } else { Store::open_if };
+        let opened = open(&state, observer(events.clone()), &is_our_turn, &mut |record| records.add(record));
         let (store, _) = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),
             offshoot_storage::Error::Run(fault) => {

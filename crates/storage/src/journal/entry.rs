@@ -50,6 +50,11 @@ pub enum Entry<'a> {
     Remote(crate::remote::Fact),
     /// Standard output is a file.
     PrintingTo(PrintedFile),
+    /// The engine's last record doesn't count, and nor does any state that isn't published. The store lost an upload of
+    /// that commit before it was completed, so the commit was never reported.
+    Revoked,
+    /// Folders that `write_files` was given by themselves or read-only, with their modes. Kept in the ledger.
+    Folders(Paths<u32>),
 }
 
 impl Entry<'_> {
@@ -63,6 +68,7 @@ impl Entry<'_> {
                 | Self::Read(_)
                 | Self::Written(_)
                 | Self::Remote(_)
+                | Self::Folders(_)
         )
     }
 }
@@ -96,6 +102,12 @@ pub struct OpenSink {
     pub published: SinkState,
 }
 
+impl OpenSink {
+    pub fn is_published(&self) -> bool {
+        self.published.position() == self.acknowledged.position()
+    }
+}
+
 impl Summary {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
@@ -111,7 +123,8 @@ impl Summary {
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Printed(offset) => self.printed = *offset,
-            Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } => {}
+            Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
+            Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) => {}
         }
     }

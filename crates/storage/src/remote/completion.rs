@@ -5,7 +5,7 @@ use super::metadata::{run_of, stamp_of};
 use super::{Fact, keeping, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
-use crate::footprint::Paths;
+use crate::footprint::{Paths, replaced};
 use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::sinks::{Publisher, SinkState};
@@ -17,6 +17,7 @@ use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::Builder;
 
 /// How much of an object is in memory while it is compared.
@@ -40,11 +41,38 @@ impl Completion {
         work: impl AsyncFn(&Staged) -> Result<()>,
         after: impl Fn(&[Staged]) -> Result<()>,
     ) -> Result<()> {
-        let visited = to.uploads.visit(&self.target, from.files(), |batch, _| {
+        to.uploads.visit(&self.target, from.files(), |batch, _| {
             let work = stream::iter(batch).map(|staged| work(staged));
             wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(batch))
-        });
-        if visited == Err(Fault::StaleState) { lost(&self.target) } else { visited }
+        })
+    }
+
+    /// Looks at a commit that an earlier root left unfinished. Its state is stale if the store has lost any of it.
+    pub fn check_unfinished(&self, root: &Root, from: &SinkState, to: &SinkState) -> Result<()> {
+        let is_whole = AtomicBool::new(true);
+        let check = async |staged: &Staged| {
+            let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
+            // In this order, since the last root's completion may still be at work.
+            let (is_lost, object) = (upload.is_lost(staged.parts.len()).await, &upload.object);
+            match object.head().await? {
+                Some(head) if is_published(root, object, &head, staged).await? => {}
+                Some(head)
+                    if run_of(&head.metadata).is_some()
+                        && head.modified_s > root.created_ns / 1_000_000_000
+                        && !root.identities.lock().is_known(sighting(&head))? =>
+                {
+                    return replaced("another run", Path::new(&object.to_string()));
+                }
+                _ => _ = is_whole.fetch_and(!is_lost, Relaxed),
+            }
+            Ok(())
+        };
+        self.for_each((from, to), check, |_| Ok(()))?;
+        if is_whole.into_inner() { Ok(()) } else { Err(Fault::StaleState) }
+    }
+
+    fn explain(&self, fault: Fault) -> Result<()> {
+        if fault == Fault::StaleState { lost(&self.target) } else { Err(fault) }
     }
 
     /// An upload that has expired must fail the commit before the journal has it.
@@ -58,6 +86,7 @@ impl Completion {
                 // A wrong guess from the times costs only a look, or leaves it to the end of the run.
                 if run_of(&head.metadata).is_some() && head.modified_s >= root.created_ns / 1_000_000_000 {
                     root.footprint.suspect_rival();
+                    root.identities.lock().first_seen(&root.journal, sighting(&head), 0)?;
                 }
                 let folder = if object.key() == self.target.key() { &object.parent() } else { &self.target };
                 keeping::keep(root, folder, object, &head).await
@@ -84,7 +113,7 @@ impl Publisher for Completion {
             })?;
             self.prepare_upload(root, staged, upload).await
         };
-        self.for_each((from, to), prepare, |_| Ok(()))
+        self.for_each((from, to), prepare, |_| Ok(())).or_else(|fault| self.explain(fault))
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
@@ -101,7 +130,7 @@ impl Publisher for Completion {
             }
             if written.is_empty() { Ok(()) } else { Fact::Written(written).note(root) }
         };
-        self.for_each((from, to), publish, note)
+        self.for_each((from, to), publish, note).or_else(|fault| self.explain(fault))
     }
 
     fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
@@ -112,6 +141,11 @@ impl Publisher for Completion {
     }
 
     fn discard(&mut self, _root: &Root) {}
+}
+
+/// Names the fact that a commit has seen another run's object, and means to replace it.
+fn sighting(head: &Head) -> u64 {
+    key_of(&("seen", stamp_of(&head.metadata)))
 }
 
 fn owner(sink: &SinkState, staged: &Staged) -> u64 {

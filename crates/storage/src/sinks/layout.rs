@@ -1,5 +1,6 @@
 //! Puts the staged files of a `write_files` in their places, and never outside its folder.
 
+use super::closed::OWNER;
 use super::manifest::Record;
 use super::placing::{Mode, Placing, nearest_folder, to_replace};
 use crate::encoding::key_of;
@@ -15,7 +16,6 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-const OWNER: u32 = 0o700;
 const SETGID: u32 = 0o2000;
 const SETUID: u32 = 0o4000;
 
@@ -73,7 +73,7 @@ impl Layout {
         for folder in self.folders(&path, record, last) {
             root.claims.lock().write_folder(folder)?;
             if is_folder(folder)? {
-                self.reopen(folder, header);
+                self.reopen(root, folder, header)?;
             }
         }
         if header.kind == FileKind::Folder {
@@ -102,16 +102,19 @@ impl Layout {
     }
 
     /// Opens a folder to its owner until it is published, if it came read-only. An earlier commit may have closed it.
-    fn reopen(&self, folder: &Path, header: &FileHeader) {
+    fn reopen(&self, root: &Root, folder: &Path, header: &FileHeader) -> Result<()> {
         let depth = folder.components().count() - self.dir.components().count() - 1;
         let given = if *folder == self.place(&header.path) {
             Some(&Some(header.mode))
         } else {
             header.layout.folder_modes.get(depth)
         };
-        if given.copied().flatten().is_some_and(|given| given & OWNER != OWNER) {
+        if given.copied().flatten().is_some_and(|given| given & OWNER != OWNER)
+            || root.closed_folders.lock().mode_of(folder)?.is_some()
+        {
             let _ = folder.metadata().and_then(|now| set_file_mode(folder, file_mode(&now) | OWNER));
         }
+        Ok(())
     }
 
     /// Whether this run writes a file at this path of the tree, or has.
@@ -194,6 +197,28 @@ impl Layout {
         Folders::new(self.dir.clone(), folder_mode)
     }
 
+    /// A folder that the run has closed is closed again, although this file says nothing of its mode.
+    fn enter_folders(&self, root: &Root, header: &FileHeader, folders: &mut Folders, syncs: &mut Syncs) -> Result<()> {
+        let (path, mut completed) = (self.place(&header.path), header.clone());
+        let mut above = Vec::from_iter(path.ancestors().skip(1).take_while(|folder| *folder != self.dir));
+        above.reverse();
+        let (modes, mut closed) = (&mut completed.layout.folder_modes, root.closed_folders.lock());
+        modes.resize(above.len(), None);
+        for (folder, mode) in above.into_iter().zip(modes) {
+            let known = closed.mode_of(folder)?;
+            if let Some(given) = mode.filter(|given| known != Some(*given).filter(|given| given & OWNER != OWNER)) {
+                closed.note(folder, given);
+                root.footprint.note_folder(folder, given)?;
+            }
+            *mode = mode.or(known);
+        }
+        if header.kind == FileKind::Folder {
+            closed.note(&path, header.mode);
+            root.footprint.note_folder(&path, header.mode)?;
+        }
+        folders.enter(&completed, |folder| syncs.name(folder)).cant("write", &path)
+    }
+
     pub fn publish(
         &self,
         root: &Root,
@@ -203,7 +228,7 @@ impl Layout {
         syncs: &mut Syncs,
     ) -> Result<()> {
         let (header, path, body) = (&record.header, self.place(&record.header.path), self.body(index));
-        folders.enter(header, |folder| syncs.name(folder)).cant("write", &path)?;
+        self.enter_folders(root, header, folders, syncs)?;
         syncs.name(&path);
         if header.kind == FileKind::Folder {
             return Ok(());

@@ -2,6 +2,7 @@
 //! fencing and acknowledged states in [`sink`], and the treatment in [`writer`].
 
 mod append;
+mod closed;
 mod file;
 mod layout;
 mod manifest;
@@ -20,6 +21,7 @@ mod writer;
 use crate::error::Result;
 use crate::root::Root;
 use crate::syncs::Syncs;
+pub use closed::ClosedFolders;
 use offshoot_graph::Piece;
 pub use own_stdout::{OWN_STDOUT_VARIABLE, mend_own_stdout};
 pub use placing::{Route, check_replaceable};
@@ -71,6 +73,12 @@ pub trait Publisher: Send {
 
     /// Checks that everything from `from` to `to` can be published, and says what must be synced first.
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()>;
+
+    /// Takes the place of `prepare` for a commit that an earlier root has journalled, and may have published in part.
+    /// Anything may have happened since. It shows nothing, and fails unless the rest can rightly be published.
+    fn prepare_again(&mut self, _root: &Root, _from: &SinkState, _to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        Ok(())
+    }
 
     /// Makes that visible. After a crash it is called again, with any part of it done.
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()>;

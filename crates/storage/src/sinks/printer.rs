@@ -106,8 +106,6 @@ impl Printer {
         segments.trim(known..printed);
         let mut state = self.state.lock();
         (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received.len);
-        drop(state);
-        self.name_offset(root);
         Ok(())
     }
 

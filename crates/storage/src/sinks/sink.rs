@@ -5,7 +5,7 @@ use crate::claims::Bid;
 use crate::error::{Error, Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
 use crate::root::Root;
-use crate::staging::Label;
+use crate::staging::{Label, LockedFile};
 use crate::store::OutputEvent;
 use crate::syncs::Syncs;
 use crate::table::Table;
@@ -88,7 +88,9 @@ impl Sinks {
             sink.generation = u64::MAX;
             // What `append` has made is already under its final name.
             let is_hidden = sink.acknowledged.is_first() && sink.acknowledged.kind != Kind::Append;
-            if succeeded || is_hidden && sink.staging.as_deref().is_some_and(holds_nothing) {
+            sink.pause(u64::MAX);
+            let is_unused = |staging: &Path| holds_nothing(staging) && !is_in_use(staging);
+            if succeeded || is_hidden && sink.staging.as_deref().is_some_and(is_unused) {
                 sink.discard(root);
             }
         }
@@ -275,6 +277,12 @@ impl Sink {
         Ok(true)
     }
 
+    /// For a commit that an earlier root left unfinished.
+    pub fn prepare_again(&mut self, root: &Root, syncs: &mut Syncs) -> Result<()> {
+        let (from, to) = (self.published.clone(), self.acknowledged.clone());
+        self.destination(root)?.prepare_again(root, &from, &to, syncs)
+    }
+
     /// Follows a failed sync. The cache may go on showing bytes that the disk lacks, so `resume` must not find them.
     pub fn drop_unpublished(&mut self, root: &Root, fault: &Fault) {
         let published = self.published.clone();
@@ -305,7 +313,7 @@ impl Sink {
         }
         if let Some(staging) = self.staging.take() {
             Label::remove_beside(&staging);
-            let _ = fs::remove_file(&staging).or_else(|_| fs::remove_dir_all(&staging));
+            let _ = fs::remove_file(&staging).or_else(|_| offshoot_filetree::remove_tree(&staging));
         }
     }
 }
@@ -315,6 +323,12 @@ fn holds_nothing(path: &Path) -> bool {
         Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|entry| holds_nothing(&entry.path()))),
         Err(_) => found(fs::symlink_metadata(path)).is_ok_and(|file| file.is_none_or(|file| file.len() == 0)),
     }
+}
+
+/// Whether a root with a copy of the state folder has a staging file open, or the manifest of a staging folder.
+fn is_in_use(staging: &Path) -> bool {
+    let locked = if staging.is_dir() { &staging.join(super::tree::MANIFEST) } else { staging };
+    LockedFile::is_held(locked)
 }
 
 fn claim(root: &Root, destination: &dyn Publisher, sink: u64) -> Result<()> {

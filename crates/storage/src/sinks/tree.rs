@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const MANIFEST: &str = "manifest";
+pub const MANIFEST: &str = "manifest";
 /// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
 const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
 const REMEMBERED_BODIES_MAX: usize = 64;
@@ -297,7 +297,7 @@ impl Publisher for Tree {
     fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
         if to.complete {
             self.pause();
-            let _ = fs::remove_dir_all(&self.layout.staging);
+            let _ = offshoot_filetree::remove_tree(&self.layout.staging);
         }
     }
 

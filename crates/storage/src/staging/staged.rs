@@ -39,6 +39,10 @@ impl LockedFile {
         }
     }
 
+    pub fn is_held(path: &Path) -> bool {
+        matches!(Self::try_open(path, false), Ok(Err(Contended)))
+    }
+
     fn try_open(path: &Path, create: bool) -> Result<Result<Option<Self>, Contended>> {
         let opened = File::options().read(true).write(true).create(create).truncate(false).open(path);
         let opened = if create { opened.map(Some) } else { found(opened) };

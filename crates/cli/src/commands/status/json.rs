@@ -38,7 +38,7 @@ struct Output<'a> {
 }
 
 impl<'a> From<&'a OutputStatus> for Output<'a> {
-    fn from(OutputStatus { path, acknowledged_bytes, needed_bytes, complete, staging }: &'a OutputStatus) -> Self {
+    fn from(OutputStatus { path, acknowledged_bytes, needed_bytes, complete, staging, .. }: &'a OutputStatus) -> Self {
         let staging = staging.as_ref().map(|staging| staging.to_string_lossy());
         let needed_bytes = Some(*needed_bytes).filter(|needed| needed > acknowledged_bytes);
         Self { path, acknowledged_bytes: *acknowledged_bytes, needed_bytes, complete: *complete, staging }

@@ -1,0 +1,171 @@
+//! Becoming a run's next root. Whatever could refuse that is checked before anything is published, or anyone stopped.
+
+use crate::claims::STDOUT;
+use crate::error::{Context, Error, Result, fail};
+use crate::folder::{Folder, JOURNAL};
+use crate::journal::{self, Entry, Journal, Summary};
+use crate::remote::Mirror;
+use crate::root::Root;
+use crate::sinks::{ClosedFolders, Kind, SinkState, Sinks, printed_part};
+use crate::sources::Identities;
+use crate::store::{Observer, Recovered, Store};
+use crate::{commit, footprint};
+use offshoot_graph::Location;
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::path::Path;
+use std::sync::Arc;
+
+type MayTakeOver<'a> = &'a dyn Fn() -> Result<()>;
+type TakeRecord<'a> = &'a mut dyn FnMut(&[u8]);
+
+/// A run as its record describes it.
+pub(crate) struct Recalled {
+    pub root: Root,
+    pub summary: Summary,
+    run: Vec<u8>,
+    /// The trees that the last commit settled. Its root may have died before it removed their staging folders.
+    untidy: Vec<SinkState>,
+    /// What the engine's last record was committed with.
+    last_acks: Vec<SinkState>,
+}
+
+impl Store {
+    /// Becomes the next root of a run, and publishes whatever was acknowledged before the last one stopped. A live
+    /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
+    pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
+        let mut records = Vec::new();
+        let (store, run) = Self::open_if(dir, observer, &|| Ok(()), &mut |record| records.push(record.to_vec()))?;
+        Ok((store, Recovered { run, records }))
+    }
+
+    /// Takes a run in object storage over only while `may_take_over` agrees, however long this process stands still.
+    /// That is first asked once nothing in the record, the sources or the outputs speaks against it. The engine's
+    /// records go to `take_record` one by one, and the run's own is given back.
+    pub fn open_if(
+        dir: &Path,
+        observer: Observer,
+        may_take_over: MayTakeOver,
+        take_record: TakeRecord,
+    ) -> Result<(Arc<Self>, Vec<u8>), Error> {
+        if Location::is_object(path_bytes(dir)) {
+            let copy = Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?;
+            let Recalled { root, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
+            footprint::check_outputs(&root).and_then(|()| footprint::recall(&root)).map_err(Error::Run)?;
+        }
+        let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
+        // The last root may have died before its own sync.
+        run.root.journal.sync()?;
+        run.carry_on().map_err(Error::Run)?;
+        Ok(run.into_store(take_record)?)
+    }
+
+    /// The same for a root that only runs `finally`. It checks, publishes and prints nothing of the earlier roots', so
+    /// that nothing can refuse it, and a later one finds all as they left it.
+    pub fn open_to_end(
+        dir: &Path,
+        observer: Observer,
+        may_take_over: MayTakeOver,
+        take_record: TakeRecord,
+    ) -> Result<(Arc<Self>, Vec<u8>), Error> {
+        let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
+        run.root.keeps_records = run.summary.sinks.values().all(|sink| sink.is_published());
+        run.claim_stdout()?;
+        footprint::recall_claims(&run.root)?;
+        Ok(run.into_store(take_record)?)
+    }
+}
+
+fn take_folder(dir: &Path, may_take_over: MayTakeOver) -> Result<Folder> {
+    match Location::is_object(path_bytes(dir)) {
+        true => Folder::mirrored(Mirror::take_over(dir, may_take_over)?),
+        false if dir.join(JOURNAL).try_exists().cant("read", dir)? => Folder::lock(dir),
+        false => journal::no_run(dir),
+    }
+}
+
+impl Recalled {
+    /// Changes nothing outside the folder.
+    pub fn read(folder: Folder, observer: Observer) -> Result<Self> {
+        let (mut identities, mut sinks) = (Identities::new(&folder.path), Sinks::new(&folder.path));
+        let (mut closed, folder) = (ClosedFolders::new(&folder.path), Arc::new(folder));
+        let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
+        let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
+            Entry::Begin(_) => untidy.clear(),
+            Entry::Record(_) | Entry::Revoked => last_acks.clear(),
+            Entry::Commit { record: [], .. } => {}
+            Entry::Commit { acks, .. } => (last_acks, untidy) = (acks.clone(), Vec::new()),
+            Entry::Settled(state) => {
+                sinks.settle(state);
+                untidy.extend((state.kind == Kind::Tree).then(|| state.clone()));
+            }
+            Entry::Area(area) => areas.push(path_from_bytes(area)),
+            Entry::Folders(folders) => folders.iter().for_each(|(path, mode)| closed.note(&path, mode)),
+            entry => identities.recall(entry),
+        })?;
+        let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
+        (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
+        Ok(Self { root, summary, run: header.run, untidy, last_acks })
+    }
+
+    /// What is acknowledged appears even if a changed source then refuses the run, since no other root is left to show it.
+    fn carry_on(&mut self) -> Result<()> {
+        self.check_working_directory()?;
+        footprint::check_outputs(&self.root)?;
+        commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;
+        let root = &self.root;
+        let printing = printed_part(&root.folder.path, &self.summary)?;
+        if let Some((state, printed)) = printing {
+            root.stdout.resume(root, state, printed, self.summary.printed_file)?;
+        }
+        let is_printing = printing.is_some();
+        self.claim_stdout()?;
+        commit::recover(root, std::mem::take(&mut self.summary.sinks).into_values())?;
+        footprint::recall(root)?;
+        for tree in &self.untidy {
+            let staging = root.areas.find(&root.staging_in(&root.locate(&tree.path), tree.id))?;
+            staging.inspect(|staging| _ = offshoot_filetree::remove_tree(staging));
+        }
+        if is_printing {
+            root.stdout.name_offset(root);
+        }
+        Ok(())
+    }
+
+    /// Sinks would make it again, and the outputs would be in two places. A state in object storage is meant to move.
+    fn check_working_directory(&self) -> Result<()> {
+        let base = self.root.base();
+        if self.root.folder.is_mirrored() || base.try_exists().cant("read", base)? {
+            return Ok(());
+        }
+        fail(format!(
+            "the run's working directory `{}` has gone, and its relative paths start there. Move it back or mount it. If \
+             the run needs nothing in it, make it again",
+            base.display()
+        ))
+    }
+
+    fn claim_stdout(&self) -> Result<()> {
+        match printed_part(&self.root.folder.path, &self.summary)? {
+            Some((state, _)) if !state.is_first() => self.root.claims.lock().write(Path::new(STDOUT), state.id),
+            _ => Ok(()),
+        }
+    }
+
+    fn into_store(self, take_record: TakeRecord) -> Result<(Arc<Store>, Vec<u8>)> {
+        let Self { root, run, .. } = self;
+        root.journal.append(&Entry::Incarnation(root.incarnation))?;
+        root.journal.sync()?;
+        // Each is held back until the next, since it may have been revoked.
+        let mut last = None::<Vec<u8>>;
+        journal::read(&root.folder.path, |entry| match entry {
+            Entry::Commit { record: [], .. } => {}
+            Entry::Record(record) | Entry::Commit { record, .. } => {
+                last.replace(record.to_vec()).inspect(|record| take_record(record));
+            }
+            Entry::Revoked => last = None,
+            _ => {}
+        })?;
+        last.inspect(|record| take_record(record));
+        Ok((Arc::new(Store::with(Some(root))), run))
+    }
+}
