@@ -4,6 +4,8 @@ use crate::confine::parts;
 use crate::listing::Wanted;
 use crate::own::is_own_name;
 use crate::{Walk, shown, wildcard};
+use offshoot_graph::Edition;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +15,8 @@ const PATTERN_BYTES_MAX: usize = 4096;
 /// Chooses files by path.
 ///
 /// - Within a name: `*`, `?`, `[a-z]`, `[!a-z]`, and `\` before a literal character. Names that start with `.` match.
-/// - A part `**` is any number of folders. In last place it is everything below, empty folders included.
+/// - A part `**` is any number of folders. In last place it is everything below, empty folders included. The name
+///   before it must be a folder's.
 /// - A last part without wildcards that names a folder gives everything below it too.
 /// - A pattern that starts with `!` excludes what it matches, and all below that, wherever it stands in the list.
 /// - Where a folder has a part's very spelling as its name, as `Show [2020]` has, the part stands for that alone. So does
@@ -27,6 +30,15 @@ pub struct Glob {
     starts: Vec<usize>,
     /// Whether no link is ever followed. Otherwise a linked folder is entered as a shell would.
     pub(crate) confined: bool,
+    /// A stored run lists what it listed before.
+    pub(crate) edition: Edition,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose<'a> {
+    Source(IsFolder<'a>),
+    Confined,
+    Kept,
 }
 
 #[derive(Debug)]
@@ -68,15 +80,26 @@ impl Glob {
     /// may be written with those folders or relative to them, and applies both ways if it can be read both ways.
     /// `is_folder` says whether a path that starts a pattern is a folder's, so that it is fixed whatever it holds.
     pub fn new(
+        edition: Edition,
         patterns: impl IntoIterator<Item = impl AsRef<[u8]>>,
         is_folder: impl Fn(&[u8]) -> bool,
     ) -> Result<Self, String> {
-        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), Some(&is_folder))
+        Self::compile(edition, &patterns.into_iter().collect::<Vec<_>>(), Purpose::Source(&is_folder))
     }
 
     /// Patterns that must stay inside the folder that is walked, and follow no link. The base is that folder.
     pub fn confined(patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
-        Self::compile(&patterns.into_iter().collect::<Vec<_>>(), None)
+        Self::confined_in(Edition::LATEST, patterns)
+    }
+
+    /// The same for a run of any edition.
+    pub fn confined_in(edition: Edition, patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
+        Self::compile(edition, &patterns.into_iter().collect::<Vec<_>>(), Purpose::Confined)
+    }
+
+    /// The same for `keep`, where a folder that a wildcard matches comes with all below it, as for `cp -r`.
+    pub fn kept(edition: Edition, patterns: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, String> {
+        Self::compile(edition, &patterns.into_iter().collect::<Vec<_>>(), Purpose::Kept)
     }
 
     /// The fixed leading folders that the patterns share, or `.` if there are none.
@@ -92,30 +115,45 @@ impl Glob {
 
     /// Whether a walk would take a file at this path, which is relative to [`Glob::base`].
     pub fn matches(&self, path: &[u8]) -> bool {
-        parts(path)
-            .try_fold(self.start(), |from, name| {
-                self.advance(&from, name).filter(|_| !is_own_name(name) || self.names(&from, name))
-            })
-            .is_some_and(|end| self.takes_file(&end))
+        self.matches_as(path, false)
     }
 
-    /// The same patterns, with no link followed.
-    pub fn without_following(self) -> Self {
-        Self { confined: true, ..self }
+    /// The same for a file or for an empty folder, though a walk gives that only where it takes whole trees.
+    pub fn matches_as(&self, path: &[u8], is_folder: bool) -> bool {
+        let depth = parts(path).count();
+        let end = parts(path).zip(1..).try_fold(self.start(), |from, (name, level)| {
+            self.advance_as(&from, name, || is_folder || level < depth)
+                .filter(|_| !is_own_name(name) || self.names(&from, name))
+        });
+        end.is_some_and(|end| self.takes_file(&end))
     }
 
-    fn compile(texts: &[impl AsRef<[u8]>], is_folder: Option<IsFolder>) -> Result<Self, String> {
+    fn compile(edition: Edition, texts: &[impl AsRef<[u8]>], purpose: Purpose) -> Result<Self, String> {
         let patterns = texts.iter().map(|text| Pattern::parse(text.as_ref())).collect::<Result<Vec<_>, _>>()?;
-        let (base, names) = is_folder.map_or((&[][..], Vec::new()), |is_folder| shared_folders(&patterns, is_folder));
-        let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), is_folder.is_none());
+        let (base, names) = match purpose {
+            Purpose::Source(is_folder) => {
+                shared_folders(&patterns, &|path| edition > Edition::Second && is_folder(path))
+            }
+            Purpose::Confined | Purpose::Kept => (&[][..], Vec::new()),
+        };
+        let is_source = matches!(purpose, Purpose::Source(_));
+        let keeps_folders = matches!(purpose, Purpose::Kept) && edition >= Edition::Fourth;
+        let (mut steps, mut starts, confined) = (Vec::new(), Vec::new(), edition == Edition::Second || !is_source);
         for &Pattern { text, excluding, ref parts } in &patterns {
             let stays_inside = |parts: &&[&[u8]]| !parts.iter().any(|part| matches!(*part, b"" | b".."));
             let Some(below) = Some(parts.strip_prefix(base).unwrap_or(parts)).filter(stays_inside) else {
-                let folder = if confined { "its folder" } else { "its fixed leading folders" };
+                let folder = if is_source { "its fixed leading folders" } else { "its folder" };
                 return Err(format!("the glob {} leaves {folder}", shown(text)));
             };
-            let as_written = Some(&parts[..]).filter(|parts| excluding && *parts != below).filter(stays_inside);
-            for parts in [below].into_iter().chain(as_written) {
+            if excluding && edition >= Edition::Fourth {
+                check_exclusion(text, below)?;
+            }
+            let has_two_readings = excluding && parts != below && edition > Edition::Second;
+            let as_written = Some(&parts[..]).filter(|parts| has_two_readings && stays_inside(parts));
+            let from_above = (excluding && edition >= Edition::Fourth).then(|| rests_below(parts, &names));
+            for parts in
+                [below].into_iter().chain(as_written).chain(from_above.into_iter().flatten().filter(stays_inside))
+            {
                 starts.push(steps.len());
                 steps.extend(parts.iter().map(|&part| match part {
                     b"**" => Step::AnyDepth { excluding },
@@ -123,7 +161,8 @@ impl Glob {
                         Step::Name { pattern: part.to_vec(), is_literal: wildcard::literal(part).is_some(), excluding }
                     }
                 }));
-                let tree = parts.last().is_none_or(|&last| last == b"**" || wildcard::literal(last).is_some());
+                let tree = keeps_folders
+                    || parts.last().is_none_or(|&last| last == b"**" || wildcard::literal(last).is_some());
                 steps.push(if excluding { Step::Exclude } else { Step::Include { tree } });
             }
         }
@@ -133,7 +172,7 @@ impl Glob {
             [b""] => "/".into(),
             _ => offshoot_os::path_from_bytes(&names.join(&b'/')),
         };
-        Ok(Self { base, steps: steps.into(), starts, confined })
+        Ok(Self { base, steps: steps.into(), starts, confined, edition })
     }
 
     pub(crate) fn start(&self) -> Position {
@@ -183,7 +222,7 @@ impl Glob {
     /// Notes the parts that stand for their own spelling in a folder, since it has this entry. Says whether any is new.
     pub(crate) fn spell_out(&self, position: &mut Position, name: &[u8], is_folder: impl Fn() -> bool) -> bool {
         let known = position.spelt_out.len();
-        for &at in &position.steps {
+        for &at in position.steps.iter().filter(|_| self.edition > Edition::Second) {
             if matches!(&self.steps[at], Step::Name { pattern, .. } if pattern == name)
                 && wildcard::may_be_a_name(name)
                 && !position.spelt_out.contains(&at)
@@ -195,9 +234,15 @@ impl Glob {
         position.spelt_out.len() > known
     }
 
-    /// Where the patterns stand after `name`, or `None` if it is excluded.
+    /// Where the patterns stand in the folder `name`, or `None` if it is excluded.
     pub(crate) fn advance(&self, from: &Position, name: &[u8]) -> Option<Position> {
-        self.advance_by(from, name, |_| true)
+        self.advance_as(from, name, || true)
+    }
+
+    /// The same after any entry. A link counts as a folder if it leads to one.
+    pub(crate) fn advance_as(&self, from: &Position, name: &[u8], is_folder: impl Fn() -> bool) -> Option<Position> {
+        let needs_folder = |at: usize| matches!(self.steps[at..], [Step::Name { .. }, Step::AnyDepth { .. }, ..]);
+        self.advance_by(from, name, |at| self.edition < Edition::Fourth || !needs_folder(at) || is_folder())
     }
 
     /// Where they stand inside a linked folder, if it is entered. As in a shell, `**` doesn't lead into one.
@@ -294,6 +339,48 @@ impl<'a> Pattern<'a> {
         }
         names
     }
+}
+
+/// What may be left of an exclusion that is written from above the fixed `folders`, as `site/**/*.key` is for
+/// `site/public`. It must name one of them, or `*/*` would take everything. Nor does it take one of them whole.
+fn rests_below<'a>(parts: &'a [&'a [u8]], folders: &[Vec<u8>]) -> Vec<&'a [&'a [u8]]> {
+    // How many parts have been used, and whether one of those has named a folder.
+    let mut reached = BTreeSet::from([(0, false)]);
+    for name in folders {
+        let past_stars =
+            reached.iter().filter(|&&(at, _)| parts.get(at) == Some(&&b"**"[..])).map(|&(at, named)| (at + 1, named));
+        let step = |(at, named): (usize, bool)| match *parts.get(at)? {
+            b"**" => Some((at, named)),
+            part => wildcard::matches(part, name)
+                .then(|| (at + 1, named || part == name || wildcard::literal(part).is_some())),
+        };
+        reached = reached.iter().copied().chain(past_stars).filter_map(step).collect();
+    }
+    let rests = reached.into_iter().filter(|&(_, named)| named).map(|(at, _)| &parts[at..]);
+    rests.filter(|rest| !matches!(rest, [] | [b"**"])).collect()
+}
+
+/// An exclusion may match nothing, so one that was written for another tool would leave its files in without a word.
+fn check_exclusion(text: &[u8], parts: &[&[u8]]) -> Result<(), String> {
+    if text.starts_with(b"!!") {
+        let exclusion = shown(&text[1..]);
+        Err(format!(
+            "the exclusion {exclusion} starts with `!`, but nothing is taken back. For that character, start with `./!`"
+        ))
+    } else {
+        refuse_braces(&parts.join(&b'/'))
+    }
+}
+
+/// Fails if a shell would read alternatives in it.
+pub fn refuse_braces(pattern: &[u8]) -> Result<(), String> {
+    if wildcard::has_alternatives(pattern) {
+        return Err(format!(
+            "a glob has no `{{a,b}}`, as in {}: write one for each, or `[{{]` for a brace",
+            shown(pattern)
+        ));
+    }
+    Ok(())
 }
 
 /// The leading parts that all patterns but exclusions share and that each stand for one folder, and those folders' names.

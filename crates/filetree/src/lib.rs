@@ -18,12 +18,12 @@ mod writer;
 pub use clashes::one_name;
 pub use confine::{check_link_target, check_relative, real_place};
 pub use folders::{Folders, ModeRule};
-pub use glob::Glob;
+pub use glob::{Glob, refuse_braces};
 pub use holes::{LongestHoles, locate, write_sparse};
-pub use own::{is_own, mark_own};
+pub use own::{is_own, mark_own, mark_service_data};
 pub use reader::{Body, Entry, TreeReader};
 pub use remove::remove_tree;
-pub use walk::{Found, Walk};
+pub use walk::{Found, KEY_BYTES_MAX, Walk};
 pub use writer::{TreeWriter, hard_link, lost_first_name};
 
 use std::io;

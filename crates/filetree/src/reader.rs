@@ -4,7 +4,7 @@ use crate::walk::Found;
 use crate::{Walk, about, holes};
 use bytes::Bytes;
 use offshoot_graph::{FileForm, FileHeader, FileKind};
-use offshoot_os::{file_identity, file_mode, may_have_holes, name_count, path_bytes, path_from_bytes};
+use offshoot_os::{FileIdentity, file_identity, may_have_holes, name_count, path_bytes, path_from_bytes};
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -36,10 +36,13 @@ pub enum Body {
     OnDisk(PathBuf, Metadata),
 }
 
-/// By device and inode: the first path of a file, and how many of its names are still to come.
+/// The first path of a file, and how many of its names are still to come. A mount over several volumes repeats inode
+/// numbers, so sizes and times must agree too.
 #[derive(Default)]
 struct FirstNames {
-    known: HashMap<(u64, u64), (Bytes, u64)>,
+    known: HashMap<FileIdentity, (Bytes, u64)>,
+    /// In a command's folder, a `shared` file's change time moves whenever another command gets a link to it.
+    has_steady_change_times: bool,
     bytes: usize,
 }
 
@@ -53,6 +56,15 @@ impl TreeReader {
     /// which holds wherever the tree is put.
     pub fn leaving(self, folder: PathBuf) -> Self {
         Self { left: Some(folder), ..self }
+    }
+
+    pub fn walk_mut(&mut self) -> &mut Walk {
+        &mut self.walk
+    }
+
+    /// What it can't do without, and what [`Walk::shed`] frees.
+    pub fn held_and_sheddable_bytes(&self) -> (usize, usize) {
+        (self.names.as_ref().map_or(0, |names| names.bytes), self.walk.key_bytes())
     }
 
     fn target_of(&self, path: &[u8], on_disk: &Path) -> io::Result<Vec<u8>> {
@@ -72,8 +84,8 @@ impl TreeReader {
         let Found { path, on_disk, metadata } = found;
         let mut header = match metadata.file_type() {
             kind if kind.is_symlink() => FileHeader::link(path.clone(), self.target_of(&path, &on_disk)?),
-            kind if kind.is_dir() => FileHeader::new(path, FileKind::Folder, file_mode(&metadata)),
-            _ => FileHeader::new(path, FileKind::File, file_mode(&metadata)),
+            kind if kind.is_dir() => FileHeader::new(path, FileKind::Folder, self.walk.mode_of(&on_disk, &metadata)?),
+            _ => FileHeader::new(path, FileKind::File, self.walk.mode_of(&on_disk, &metadata)?),
         };
         if self.form == FileForm::First {
             let target = header.to_first_form();
@@ -115,7 +127,9 @@ impl TreeReader {
             // Nothing says that this link's `data` is wanted, so one that can't be read fails only if it is.
             FileKind::Symlink if self.form == FileForm::Readable && self.walk.follows_links() => {
                 let found = fs::canonicalize(on_disk).and_then(|path| fs::metadata(&path).map(|file| (path, file)));
-                found.ok().filter(|(path, file)| file.is_file() && File::open(path).is_ok())
+                found.ok().filter(|(path, file)| {
+                    file.is_file() && self.walk.may_read_through_link(path) && File::open(path).is_ok()
+                })
             }
             FileKind::Symlink | FileKind::Folder => None,
         })
@@ -123,9 +137,10 @@ impl TreeReader {
 
     /// A walk that started part of the way must first meet what it passed over.
     fn first_names(&mut self) -> io::Result<&mut FirstNames> {
+        let empty = FirstNames { has_steady_change_times: self.walk.follows_links(), ..FirstNames::default() };
         let names = match self.names.take() {
             Some(names) => names,
-            None => self.walk.passed_over().try_fold(FirstNames::default(), |mut names, found| {
+            None => self.walk.passed_over().try_fold(empty, |mut names, found| {
                 let Found { path, metadata, .. } = found?;
                 if metadata.is_file() && name_count(&metadata) > 1 {
                     names.meet(&path, &metadata);
@@ -151,8 +166,10 @@ impl Iterator for TreeReader {
 impl FirstNames {
     /// Gives the earlier path of the same file.
     fn meet(&mut self, path: &Bytes, metadata: &Metadata) -> Option<Bytes> {
-        let identity = file_identity(metadata);
-        let key = (identity.device, identity.inode);
+        let mut key = file_identity(metadata);
+        if !self.has_steady_change_times {
+            key.changed_ns = 0;
+        }
         let Some((first, left)) = self.known.get_mut(&key) else {
             if self.bytes < NAME_BYTES_MAX {
                 self.bytes += path.len() + NAME_OVERHEAD_BYTES;

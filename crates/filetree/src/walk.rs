@@ -7,7 +7,7 @@ use crate::glob::Position;
 use crate::listing::{self, Wanted};
 use crate::{Glob, about, own};
 use bytes::Bytes;
-use offshoot_graph::FileTime;
+use offshoot_graph::{Edition, FileTime};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::BinaryHeap;
 use std::fs::{self, FileType, Metadata};
@@ -15,7 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 /// For the keys of all open folders together. A folder of a million short names is then listed about ten times.
-const KEY_BYTES_MAX: usize = 6 << 20;
+pub const KEY_BYTES_MAX: usize = 6 << 20;
 /// What a folder gets even when those above it hold all the rest.
 const KEY_BYTES_MIN: usize = 128 << 10;
 /// A key's pointer and the allocator's header.
@@ -47,6 +47,10 @@ struct Folder {
     key_bytes: usize,
     /// Keys above this one are yet to be listed. `None` once all have been.
     listed_to: Option<Key>,
+    /// The last key that has been taken.
+    taken_to: Key,
+    /// Whether a link has led here from inside the root, and this is outside it.
+    is_outside: bool,
 }
 
 pub struct Found {
@@ -75,6 +79,40 @@ impl Walk {
         Self { key_bytes_max, ..self }
     }
 
+    /// Of the names that it holds, and could list again.
+    pub fn key_bytes(&self) -> usize {
+        self.open.iter().map(|folder| folder.key_bytes).sum()
+    }
+
+    /// Forgets those names.
+    pub fn shed(&mut self) {
+        for folder in &mut self.open {
+            if !std::mem::take(&mut folder.keys).is_empty() {
+                folder.listed_to = Some(folder.taken_to.clone());
+            }
+            folder.key_bytes = 0;
+        }
+    }
+
+    pub(crate) fn edition(&self) -> Edition {
+        self.glob.edition
+    }
+
+    /// Whether a file that a link leads to may be read. Whoever wrote the tree mustn't get at this user's other files.
+    pub(crate) fn may_read_through_link(&self, canonical: &Path) -> bool {
+        !self.is_outside(canonical) || offshoot_os::may_all_read(canonical)
+    }
+
+    fn is_outside(&self, canonical: &Path) -> bool {
+        self.edition() >= Edition::Fourth && !self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
+    }
+
+    /// An ACL doesn't travel, so the mode must shut out whoever that does.
+    pub(crate) fn mode_of(&self, on_disk: &Path, metadata: &Metadata) -> io::Result<u32> {
+        let mode = file_mode(metadata);
+        if self.edition() >= Edition::Fourth { offshoot_os::mode_without_acl(on_disk, mode) } else { Ok(mode) }
+    }
+
     pub(crate) fn follows_links(&self) -> bool {
         !self.glob.confined
     }
@@ -95,17 +133,19 @@ impl Walk {
             if let Some(key) = folder.keys.pop() {
                 let path = [&folder.prefix[..], &key].concat();
                 let Some(name) = key.strip_suffix(b"/") else {
-                    return describe(path, folder.on_disk.join(path_from_bytes(&key))).map(Some);
+                    let (found, is_outside) =
+                        (describe(path, folder.on_disk.join(path_from_bytes(&key)))?, folder.is_outside);
+                    folder.taken_to = key;
+                    if is_outside && found.metadata.is_file() && !self.may_read_through_link(&found.on_disk) {
+                        let why = "a link leads to it from the glob's fixed folders, and not every user may read it. \
+                                   Start the glob at a folder that holds it";
+                        return Err(about(&found.path, io::Error::new(io::ErrorKind::PermissionDenied, why)));
+                    }
+                    return Ok(Some(found));
                 };
-                let mut on_disk = folder.on_disk.join(path_from_bytes(name));
-                let is_link = !self.glob.confined && on_disk.is_symlink();
-                if is_link {
-                    on_disk = fs::canonicalize(on_disk).map_err(|error| about(&path, error))?;
-                }
-                let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
-                let (inside, is_named) =
-                    (advance(&self.glob, &folder.position, name), self.glob.names(&folder.position, name));
-                self.open.extend(inside.map(|position| Folder::new(path, on_disk, position, is_named)));
+                folder.taken_to = key.clone();
+                let inner = self.enter(&self.open[self.open.len() - 1], name)?;
+                self.open.extend(inner);
             } else if let Some(mut folder) = self.open.pop()
                 && let Some(listed_to) = folder.listed_to.take()
             {
@@ -117,16 +157,35 @@ impl Walk {
         Ok(None)
     }
 
+    /// `None` if it is excluded.
+    fn enter(&self, outer: &Folder, name: &[u8]) -> io::Result<Option<Folder>> {
+        let (path, mut on_disk) = ([&outer.prefix, name, b"/"].concat(), outer.on_disk.join(path_from_bytes(name)));
+        let (is_link, mut is_outside) = (!self.glob.confined && on_disk.is_symlink(), outer.is_outside);
+        if is_link {
+            on_disk = fs::canonicalize(on_disk).map_err(|error| about(&path, error))?;
+            is_outside = self.is_outside(&on_disk);
+        }
+        let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
+        let (inside, is_named) = (advance(&self.glob, &outer.position, name), self.glob.names(&outer.position, name));
+        Ok(inside.map(|position| Folder { is_outside, ..Folder::new(path, on_disk, position, is_named) }))
+    }
+
+    /// An error counts as a match, so that the walk itself comes upon it.
+    fn has_match_in(&self, outer: &Folder, name: &[u8]) -> bool {
+        let Ok(inner) = self.enter(outer, name) else { return true };
+        let walk = Self::new(self.glob.clone(), self.root.clone(), Vec::new());
+        Self { open: Vec::from_iter(inner), ..walk }.with_memory_bytes(0).next().is_some()
+    }
+
     fn list(&self, folder: &mut Folder, on_disk: &Path, listed_to: &[u8]) -> io::Result<()> {
-        let held_above: usize = self.open.iter().map(|folder| folder.key_bytes).sum();
-        let room = self.key_bytes_max.saturating_sub(held_above).max(KEY_BYTES_MIN);
+        let room = self.key_bytes_max.saturating_sub(self.key_bytes()).max(KEY_BYTES_MIN);
         let after = self.after.strip_prefix(&folder.prefix[..]).unwrap_or_default();
         let (mut keys, mut key_bytes) = (BinaryHeap::new(), 0);
         let mut lowest_left_out: Option<Key> = None;
         folder.keys = Vec::new();
         if listed_to.is_empty() {
             let metadata = fs::metadata(on_disk)?;
-            folder.mode_and_time = (file_mode(&metadata), file_identity(&metadata).modified_ns);
+            folder.mode_and_time = (self.mode_of(on_disk, &metadata)?, file_identity(&metadata).modified_ns);
         }
         // What a command has made is listed once, and by its exact names even where the file system ignores case.
         let wanted = if self.glob.confined { Wanted::All } else { self.glob.wanted(&folder.position) };
@@ -165,8 +224,8 @@ impl Walk {
 
     /// Says whether an entry changes what the rest of its folder means, so that listing has to start again.
     fn learn(&self, folder: &mut Folder, name: &[u8]) -> bool {
-        if folder.own_kind.is_none() && own::is_sign(name) {
-            folder.own_kind = own::kind_of(&folder.on_disk);
+        if folder.own_kind.is_none() && own::is_sign(self.glob.edition, name) {
+            folder.own_kind = own::kind_of(self.glob.edition, &folder.on_disk);
             return folder.own_kind.is_some();
         }
         self.glob.spell_out(&mut folder.position, name, || folder.on_disk.join(path_from_bytes(name)).is_dir())
@@ -174,7 +233,7 @@ impl Walk {
 
     /// Looks for what only a whole listing would be sure to come upon.
     fn learn_unlisted(&self, folder: &mut Folder) {
-        folder.own_kind = folder.own_kind.or_else(|| own::kind_of(&folder.on_disk));
+        folder.own_kind = folder.own_kind.or_else(|| own::kind_of(self.glob.edition, &folder.on_disk));
         for name in self.glob.spellings(&folder.position) {
             if folder.on_disk.join(path_from_bytes(name)).symlink_metadata().is_ok() {
                 self.learn(folder, name);
@@ -189,14 +248,21 @@ impl Walk {
         if is_own && !self.glob.names(position, name) {
             return None;
         }
-        if kind.is_symlink() && self.glob.advance_through_link(position, name).is_some() && on_disk().is_dir() {
+        let is_linked_folder = || kind.is_symlink() && on_disk().is_dir();
+        let is_match =
+            || self.glob.advance_as(position, name, is_linked_folder).is_some_and(|it| self.glob.takes_file(&it));
+        // A link and a path under it can't both be given, so it is a match itself only if it has none.
+        let is_given_itself = || self.edition() >= Edition::Fourth && is_match() && !self.has_match_in(folder, name);
+        if kind.is_symlink()
+            && self.glob.advance_through_link(position, name).is_some()
+            && is_linked_folder()
+            && !is_given_itself()
+        {
             let entered = [name, b"/"].concat();
             return in_range(&entered).then(|| entered.into());
         }
         if !kind.is_dir() {
-            let wanted = (kind.is_file() || kind.is_symlink())
-                && in_range(name)
-                && self.glob.advance(position, name).is_some_and(|position| self.glob.takes_file(&position));
+            let wanted = (kind.is_file() || kind.is_symlink()) && in_range(name) && is_match();
             return wanted.then(|| name.into());
         }
         let entered = [name, b"/"].concat();
@@ -216,7 +282,7 @@ fn describe(path: Vec<u8>, on_disk: PathBuf) -> io::Result<Found> {
 
 impl Folder {
     fn new(prefix: Vec<u8>, on_disk: PathBuf, position: Position, is_named: bool) -> Self {
-        let (own_kind, mode_and_time, keys, key_bytes) = Default::default();
+        let (own_kind, mode_and_time, keys, key_bytes, taken_to, is_outside) = Default::default();
         Self {
             prefix,
             on_disk,
@@ -226,6 +292,8 @@ impl Folder {
             mode_and_time,
             keys,
             key_bytes,
+            taken_to,
+            is_outside,
             listed_to: Some(Key::default()),
         }
     }

@@ -23,6 +23,22 @@ pub fn may_be_a_name(pattern: &[u8]) -> bool {
     pattern.iter().any(|byte| SPECIAL.contains(byte)) && pattern.iter().any(|&byte| byte != b'*')
 }
 
+/// Whether it has `{a,b}` or `{1..9}`, with no `\` or `[]` to make the brace literal.
+pub fn has_alternatives(mut pattern: &[u8]) -> bool {
+    let (mut depth, mut has_several) = (0usize, false);
+    while let Some((_, rest)) = next_token(pattern) {
+        match pattern {
+            [b'{', ..] => depth += 1,
+            [b',', ..] | [b'.', b'.', ..] => has_several |= depth > 0,
+            [b'}', ..] if has_several => return true,
+            [b'}', ..] => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        pattern = rest;
+    }
+    false
+}
+
 /// A name also matches its own spelling, so `[id].js` finds the file of that name.
 pub fn matches(mut pattern: &[u8], mut name: &[u8]) -> bool {
     if pattern == name {

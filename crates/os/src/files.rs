@@ -8,7 +8,7 @@ use std::path::Path;
 pub const HAS_MODES: bool = cfg!(unix);
 
 /// Changes whenever a file is replaced or written to. Times are nanoseconds since 1970.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FileIdentity {
     pub device: u64,
     pub inode: u64,

@@ -13,6 +13,7 @@ mod memory;
 mod names;
 mod predecessor;
 mod process;
+mod readers;
 mod session;
 mod signals;
 mod socket;
@@ -38,6 +39,7 @@ pub use names::{
 };
 pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
+pub use readers::{is_link_loop, may_all_read, mode_without_acl};
 pub use session::lead_own_session;
 pub use signals::{Stop, StopSignals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};

@@ -75,6 +75,7 @@ fn lock_data(data: &Path) -> Result<(PathBuf, File)> {
         let data = std::path::absolute(data)?;
         let new_folders = data.ancestors().take_while(|folder| !folder.exists()).count();
         offshoot_os::create_private_dir(&data.join("runs"))?;
+        offshoot_filetree::mark_service_data(&data)?;
         data.ancestors().take(new_folders + 1).try_for_each(offshoot_os::sync_dir)?;
         Ok((data.canonicalize()?, File::create(data.join("lock"))?))
     };

@@ -77,9 +77,13 @@ fn no_content(link: &FileHeader) -> Fault {
         Some(first) if link.kind == FileKind::File => ("hard link", first),
         _ => ("link", &link.layout.target),
     };
+    let advice = match link.kind {
+        FileKind::File => "",
+        _ => ". `read_files` follows one out of its glob's fixed folders only to a file that every user may read",
+    };
     let (path, target) = (link.shown_path(), String::from_utf8_lossy(target));
     Fault::Failed(format!(
         "{path} has no `data`: it is a {kind} to `{target}`, whose content didn't come with it. \
-         Filter it out, or give the files to a command"
+         Filter it out, or give the files to a command{advice}"
     ))
 }

@@ -70,6 +70,9 @@ mod faults {
     mod system_calls;
 }
 
+/// Programs, globs and data that a reader would take to mean something else than they once did.
+mod meanings;
+
 /// Too little memory, disk or capacity.
 mod limits {
     mod deadlock;

@@ -2,8 +2,8 @@
 
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
-use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate};
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader, Piece};
+use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate, refuse_braces};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, Piece};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -40,11 +40,15 @@ impl Keep {
     pub fn new(spec: &CommandSpec, emitted: Vec<Glob>) -> Step<Self> {
         let given = || spec.keep.iter().chain(&spec.keep_optional);
         let excludes = |glob: &&Bytes| glob.starts_with(b"!");
-        let required = spec.keep.iter().filter(|glob| !excludes(glob));
-        let alone = |glob: &Bytes| Ok((glob.clone(), Glob::confined(given().filter(excludes).chain([glob]))?));
+        // Written for a shell, it would match nothing without a word.
+        let is_for_shell = |glob: &&Bytes| spec.edition >= Edition::Fourth && refuse_braces(glob).is_err();
+        let required =
+            spec.keep.iter().chain(spec.keep_optional.iter().filter(is_for_shell)).filter(|glob| !excludes(glob));
+        let alone =
+            |glob: &Bytes| Ok((glob.clone(), Glob::kept(spec.edition, given().filter(excludes).chain([glob]))?));
         let keep = || {
             Ok(Self {
-                all: Glob::confined(given())?,
+                all: Glob::kept(spec.edition, given())?,
                 required: required.map(alone).collect::<Result<_, String>>()?,
                 emitted,
             })
@@ -90,20 +94,10 @@ fn unmatched(required: &[(Bytes, Glob)], work: &Path) -> io::Result<Option<Strin
             hint = "It never goes through a link: name the folder that the link leads to, or copy that with `cp -rL`";
         } else if text.contains(&b'{') {
             hint = "A glob has no `{a,b}`: list both";
-        } else if passes_over_folders(text, work) {
-            hint = "A wildcard leaves out what is in the folders that it matches: end the glob with `/**` to keep that";
         }
     }
     Ok((!names.is_empty())
         .then(|| format!("it left no file that matches {} of its `keep`. {hint}", names.join(" or "))))
-}
-
-fn passes_over_folders(glob: &[u8], work: &Path) -> bool {
-    let name = glob.rsplit(|&byte| byte == b'/').next().unwrap_or(glob);
-    let has_contents = |below: Glob| below.walk(work, None).next().is_some_and(|found| found.is_ok());
-    name != b"**"
-        && name.iter().any(|byte| b"*?[".contains(byte))
-        && Glob::confined([[glob, b"/*/**"].concat()]).is_ok_and(has_contents)
 }
 
 /// `out/**` and `out/` also match `out` itself. But the first asks for something in it, and the second for a folder.

@@ -98,8 +98,14 @@ fn a_glob_for_what_is_in_a_folder_is_not_content_with_the_folders_name() {
     let globs = ["empty", "empty/", "link", "real/", "*/**", "**/real/**"];
     assert_eq!(bench.run(keeping(&globs, sh(script)), vec![]).0, Accepted(0));
     for glob in ["*", "ou?", "out/*"] {
-        let message = bench.failure(keeping(&[glob], sh("mkdir -p out/deep; touch out/deep/a")), vec![]);
-        assert!(message.contains("end the glob with `/**`"), "{message}");
+        let spec =
+            CommandSpec { kept_form: FileForm::First, ..keeping(&[glob], sh("mkdir -p out/deep; touch out/deep/a")) };
+        let (outcome, record) = bench.run(spec, vec![]);
+        let kept = joined(&record.outputs[CommandOutput::Files as usize]);
+        assert!(
+            outcome == Accepted(0)
+                && matches!(&kept[..], [Piece::FileStart(it), Piece::FileEnd] if FileHeader::decode(it).path == "out/deep/a")
+        );
     }
 }
 

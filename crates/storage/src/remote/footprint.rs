@@ -16,6 +16,7 @@ use crate::sources::pattern::Pattern;
 use crate::store::OutputEvent;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use offshoot_graph::Edition;
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Head, Object};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub enum Fact {
         name: String,
         is_whole: bool,
     },
+    /// Takes the place of `Glob`, which earlier releases wrote.
+    GlobIn(Edition, ObjectGlob),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,8 +52,8 @@ pub struct ObjectGlob {
 }
 
 impl ObjectGlob {
-    pub(super) fn claim(&self, root: &Root) -> Result<()> {
-        let glob = Pattern::new(self.glob.clone(), self.excluded.clone())?.to_glob()?;
+    pub(super) fn claim(&self, edition: Edition, root: &Root) -> Result<()> {
+        let glob = Pattern::new(edition, self.glob.clone(), self.excluded.clone())?.to_glob()?;
         root.claims.lock().read_glob(Path::new(self.base.trim_end_matches('/')), key_of(self), glob);
         Ok(())
     }
@@ -102,7 +105,8 @@ impl<'a> Audit<'a> {
     pub fn recall(&mut self, fact: &Fact) -> Result<()> {
         match fact {
             Fact::Folder(_) => {}
-            Fact::Glob(glob) => glob.claim(self.root)?,
+            Fact::Glob(glob) => glob.claim(Edition::Third, self.root)?,
+            Fact::GlobIn(edition, glob) => glob.claim(*edition, self.root)?,
             Fact::Read(objects) => {
                 objects.iter().try_for_each(|(name, was)| self.add(Check::Source(name.display().to_string(), was)))?
             }

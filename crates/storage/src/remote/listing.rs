@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryFutureExt};
 use offshoot_filetree::Glob;
-use offshoot_graph::{FileForm, FileKind, ObjectUrl, Value};
+use offshoot_graph::{Edition, FileForm, FileKind, ObjectUrl, Value};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Metadata, Object, Task};
 use offshoot_treatment::{Memory, Start, Treatment};
@@ -45,7 +45,8 @@ pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Res
         loop {
             listing.fill_window().await?;
             let Some((path, (_, len))) = listing.window.pop_first() else { return Ok(true) };
-            if len > 0 || listing.look_at_empty(listing.base.below(&path)?).await?.is_some() {
+            let is_match = |(kind, _)| listing.glob.matches_as(path.as_bytes(), kind == FileKind::Folder);
+            if len > 0 || listing.look_at_empty(listing.base.below(&path)?).await?.is_some_and(is_match) {
                 return Ok(false);
             }
         }
@@ -66,20 +67,20 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     };
     // The last part may be a folder's own name too.
     let is_bracketed = text.rsplit('/').next().is_some_and(|last| last.contains('['));
-    let text = &if is_bracketed && holds_any(text.as_bytes()) {
+    let text = &if is_bracketed && start.edition > Edition::Second && holds_any(text.as_bytes()) {
         String::from_utf8_lossy(&escaped(text.as_bytes())).into_owned()
     } else {
         text.into()
     };
-    let as_given = Pattern::among(text.clone().into(), [], holds_any)?;
+    let as_given = Pattern::among(start.edition, text.clone().into(), [], holds_any)?;
     let excluded: Vec<_> = excluded.iter().map(|text| as_given.spell_out(text)).collect();
     let text = &*String::from_utf8_lossy(&as_given.spell_out(text.as_bytes())).into_owned();
-    let pattern = Pattern::new(text.to_owned().into(), excluded.clone())?;
+    let pattern = Pattern::new(start.edition, text.to_owned().into(), excluded.clone())?;
     let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
     let base = Object::parse(format!("{bucket}{base}"))?;
     let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
-    wait(ask(store.clone(), Question::Globs(claimed)))?;
+    wait(ask(store.clone(), Question::Globs(start.edition, claimed)))?;
     reach::trust(store, &base);
     Ok(ObjectListing {
         located_above: extra_argument(start.args, 3).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
@@ -148,7 +149,9 @@ impl ObjectListing {
         {
             let Listed::Object { object, etag, len } = listed? else { continue };
             let path = object.key().strip_prefix(&self.base.prefix()).unwrap_or_default();
-            let is_wanted = path.as_bytes() > &self.after[..] && self.glob.matches(path.as_bytes());
+            let is_match =
+                self.glob.matches(path.as_bytes()) || len == 0 && self.glob.matches_as(path.as_bytes(), true);
+            let is_wanted = path.as_bytes() > &self.after[..] && is_match;
             if !is_wanted || self.records.is_record(&object).await? {
                 continue;
             }
@@ -250,7 +253,8 @@ impl Listing for ObjectListing {
                 Some(look) => wait(look)?,
                 None => Some((FileKind::File, download.fill()?)),
             };
-            if let Some((kind, metadata)) = found {
+            let is_match = |&(kind, _): &(FileKind, _)| self.glob.matches_as(path.as_bytes(), kind == FileKind::Folder);
+            if let Some((kind, metadata)) = found.filter(is_match) {
                 let mut header = header_of(path, kind, &metadata);
                 (header.notes.body_bytes, header.notes.origin) = (Some(download.len), self.origin);
                 self.record = match self.located_above {

@@ -30,7 +30,7 @@ pub(super) enum Question {
     /// These objects are read, and have these identities.
     Reads(Vec<(String, u64)>),
     /// Whatever this glob could match is read.
-    Globs(ObjectGlob),
+    Globs(offshoot_graph::Edition, ObjectGlob),
     /// A URL is read. Its name leaves out any password and query.
     Downloads { name: String, is_whole: bool },
     /// Gives the first value that was ever offered for the key.
@@ -106,7 +106,9 @@ pub(super) async fn ask(store: Arc<Store>, question: Question) -> Result<u64> {
 fn register(root: &Root, question: Question) -> Result<u64> {
     match question {
         Question::Reads(objects) => register_reads(root, objects)?,
-        Question::Globs(glob) => glob.claim(root).and_then(|()| Fact::Glob(glob).note_once(root))?,
+        Question::Globs(edition, glob) => {
+            glob.claim(edition, root).and_then(|()| Fact::GlobIn(edition, glob).note_once(root))?
+        }
         Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root)?,
         Question::FirstSeen { key, value } => return root.identities.lock().first_seen(&root.journal, key, value),
         Question::Stages { folder } => return Fact::Folder(folder).note_once(root).map(|()| root.run_id),

@@ -5,9 +5,10 @@ use super::pattern::{is_optional, no_match};
 use crate::encoding::{decode_state, encode};
 use crate::error::{Result, fail};
 use bytes::Bytes;
-use offshoot_graph::{FileHeader, Piece};
+use offshoot_graph::{Edition, FileHeader, Piece};
 use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 
 /// What a file's two pieces count for against a step's room, so that a step over tiny files is short too.
 const FILE_COST_BYTES: usize = 1024;
@@ -33,6 +34,8 @@ pub trait Listing: Send {
     fn memory(&self) -> Memory {
         Memory::default()
     }
+
+    fn shed(&mut self) {}
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,7 +60,10 @@ pub fn start<L: Listing + 'static>(
             _ => return changed(String::from_utf8_lossy(path)),
         }
     }
-    let required = (!is_optional(start.args)).then(|| start.args[0].to_text());
+    // Written for a shell, it would match nothing without a word.
+    let is_for_shell =
+        start.edition >= Edition::Fourth && offshoot_filetree::refuse_braces(start.args[0].as_bytes()).is_err();
+    let required = (!is_optional(start.args) || is_for_shell).then(|| start.args[0].to_text());
     Ok(Box::new(Files { listing, position, required, len, is_done: false }))
 }
 
@@ -109,6 +115,11 @@ impl<L: Listing> Treatment for Files<L> {
 
     fn memory(&self, _: usize) -> Memory {
         self.listing.memory()
+    }
+
+    fn shed(&mut self, _: &Path) -> Result<()> {
+        self.listing.shed();
+        Ok(())
     }
 
     fn save(&self) -> Option<Vec<u8>> {

@@ -40,7 +40,7 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let unreadable = format!("can't read `{name}`: it leads to a file or folder that this user may not read");
     look(store, start, true, [no_match(&name), unreadable], |root| {
         let (source, is_first_form) =
-            (LocalGlob::new(root, start.args)?, FileForm::of_arguments(start.args) == FileForm::First);
+            (LocalGlob::new(root, &start)?, FileForm::of_arguments(start.args) == FileForm::First);
         let mut matches = (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten().peekable();
         if is_first_form && source.is_absent() || !is_optional(start.args) && matches.peek().is_none() {
             return Ok(Finding::Missing);
@@ -53,9 +53,11 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 }
 
 fn finding(opened: io::Result<()>) -> Finding {
-    match opened.map_err(|error| error.kind()) {
-        Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Finding::Missing,
-        Err(ErrorKind::PermissionDenied) => Finding::Unreadable,
+    let Err(error) = opened else { return Finding::Readable };
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::NotADirectory => Finding::Missing,
+        ErrorKind::PermissionDenied | ErrorKind::InvalidFilename | ErrorKind::InvalidInput => Finding::Unreadable,
+        _ if offshoot_os::is_link_loop(&error) => Finding::Unreadable,
         _ => Finding::Readable,
     }
 }

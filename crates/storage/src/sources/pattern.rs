@@ -4,12 +4,13 @@ use crate::error::Result;
 use crate::root::Root;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
-use offshoot_graph::Value;
-use offshoot_treatment::Fault;
+use offshoot_graph::{Edition, Value};
+use offshoot_treatment::{Fault, Start};
 use std::cell::RefCell;
 use std::path::PathBuf;
 
 pub struct Pattern {
+    edition: Edition,
     glob: Bytes,
     excluded: Vec<Bytes>,
     /// Its leading folders that have a wildcard's characters in their names.
@@ -29,30 +30,34 @@ pub fn no_match(glob: &str) -> String {
 }
 
 impl Pattern {
-    pub fn new(glob: Bytes, excluded: impl IntoIterator<Item = Bytes>) -> Result<Self> {
-        Self::among(glob, excluded, |_| false)
+    pub fn new(edition: Edition, glob: Bytes, excluded: impl IntoIterator<Item = Bytes>) -> Result<Self> {
+        Self::among(edition, glob, excluded, |_| false)
     }
 
     /// From the arguments of a call that reads the root's own disk.
-    pub fn local(root: &Root, args: &[Value]) -> Result<Self> {
+    pub fn local(root: &Root, &Start { args, edition, .. }: &Start) -> Result<Self> {
         let excluded = args.get(1).into_iter().flat_map(Value::as_slice).map(|text| text.as_bytes().clone());
-        Self::among(args[0].as_bytes().clone(), excluded, |path| root.locate(path).is_dir())
+        Self::among(edition, args[0].as_bytes().clone(), excluded, |path| root.locate(path).is_dir())
     }
 
     /// `is_folder` is asked about each leading part that could be either a wildcard or a folder's name.
     pub fn among(
+        edition: Edition,
         glob: Bytes,
         excluded: impl IntoIterator<Item = Bytes>,
         is_folder: impl Fn(&[u8]) -> bool,
     ) -> Result<Self> {
         let spelt_out = RefCell::new(Vec::new());
         let note = |path: &[u8]| is_folder(path).then(|| spelt_out.borrow_mut().push(path.to_vec())).is_some();
-        let base = Glob::new([&glob], note).map_err(Fault::Failed)?.base().to_owned();
-        Ok(Self { glob, excluded: excluded.into_iter().collect(), spelt_out: spelt_out.into_inner(), base })
+        let base = Glob::new(edition, [&glob], note).map_err(Fault::Failed)?.base().to_owned();
+        Ok(Self { edition, glob, excluded: excluded.into_iter().collect(), spelt_out: spelt_out.into_inner(), base })
     }
 
     pub fn exclude_literally(&mut self, path: &[u8]) {
-        self.excluded.push(escaped(path).into());
+        let literal = path
+            .iter()
+            .flat_map(|&byte| (is_special(byte) || b"{!".contains(&byte)).then_some(b'\\').into_iter().chain([byte]));
+        self.excluded.push(literal.collect());
     }
 
     /// A glob or an exclusion that starts as this glob does, written so that it means the same without `is_folder`.
@@ -71,7 +76,7 @@ impl Pattern {
     pub fn to_glob(&self) -> Result<Glob> {
         let excluded = self.excluded.iter().map(|text| [b"!", &text[..]].concat());
         let is_folder = |path: &[u8]| self.spelt_out.iter().any(|known| known == path);
-        Glob::new([self.glob.to_vec()].into_iter().chain(excluded), is_folder).map_err(Fault::Failed)
+        Glob::new(self.edition, [self.glob.to_vec()].into_iter().chain(excluded), is_folder).map_err(Fault::Failed)
     }
 }
 
@@ -100,7 +105,7 @@ mod tests {
             ["**", "*.ts", "in/*.ts", "./in//**/*.ts", "in/sub", "in/", "in/*/[d-e].*", "in/{c}.*", "in/*", "in/?.ts"];
         for (glob, exclude) in globs.iter().flat_map(|glob| ["x", "in/sub", "sub", "**/*.txt"].map(|text| (glob, text)))
         {
-            let pattern = Pattern::new(Bytes::from(*glob), [exclude.into()]).unwrap();
+            let pattern = Pattern::new(Edition::LATEST, Bytes::from(*glob), [exclude.into()]).unwrap();
             let base = folder.path().join(&pattern.base);
             let walked: Vec<_> =
                 pattern.to_glob().unwrap().walk(&base, None).map(|file| file.unwrap().on_disk).collect();

@@ -15,9 +15,9 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
-use offshoot_graph::{FileForm, FileKind, FileLayout, Value};
+use offshoot_graph::{FileForm, FileKind, FileLayout};
 use offshoot_os::path_bytes;
-use offshoot_treatment::{Fault, Start, Treatment};
+use offshoot_treatment::{Fault, Memory, Start, Treatment};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -32,8 +32,8 @@ pub struct LocalGlob {
 }
 
 impl LocalGlob {
-    pub fn new(root: &Root, args: &[Value]) -> Result<Self> {
-        let mut pattern = Pattern::local(root, args)?;
+    pub fn new(root: &Root, start: &Start) -> Result<Self> {
+        let (mut pattern, args) = (Pattern::local(root, start)?, start.args);
         let given = root.locate(path_bytes(&pattern.base));
         let base = fs::canonicalize(&given).unwrap_or(given);
         // A walk passes over these anyway, but the run may then write beside them.
@@ -44,7 +44,6 @@ impl LocalGlob {
             }
         }
         let (glob, only) = (pattern.to_glob()?, pattern.is_literal().then(|| root.locate(args[0].as_bytes())));
-        let glob = if FileForm::of_arguments(args) == FileForm::First { glob.without_following() } else { glob };
         Ok(Self { glob, base, only })
     }
 
@@ -67,7 +66,7 @@ impl LocalGlob {
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (root, name, form) = (store.root()?, start.args[0].to_text(), FileForm::of_arguments(start.args));
-    let (source, key) = (LocalGlob::new(root, start.args)?, key_of(&&start.args[..2]));
+    let (source, key) = (LocalGlob::new(root, &start)?, key_of(&&start.args[..2]));
     let is_absent = source.is_absent();
     if is_absent && (form == FileForm::First || !is_optional(start.args)) {
         let missing = source.only.as_ref().unwrap_or(&source.base);
@@ -79,7 +78,9 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         None => root.claims.lock().read_glob(&source.base, key, source.glob.clone()),
     }
     files::start(&start, |position| {
-        let reader = (!is_absent).then(|| TreeReader::new(source.walk(position.after.as_deref()), form, key));
+        let key_bytes_max = filetree::KEY_BYTES_MAX.min(start.value_bytes_max);
+        let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
+        let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
         // Two calls with one glob share what is known of it only if they give the same files.
         let key = if form == FileForm::First { key } else { key_of(&(key, form)) };
@@ -90,6 +91,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             form,
             is_located: extra_argument(start.args, 3).is_some(),
             reader,
+            listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
             body,
             first,
             unrecorded: Vec::new(),
@@ -107,6 +109,8 @@ struct LocalListing {
     is_located: bool,
     /// `None` if there is no such folder.
     reader: Option<TreeReader>,
+    /// The most that listing its folders takes.
+    listing_bytes: usize,
     body: Body,
     /// The index of the first of `unrecorded`.
     first: u64,
@@ -181,6 +185,15 @@ impl Listing for LocalListing {
             Body::File(file, layout) => file.read_body(layout, offset, room),
             Body::Held(body) => Ok(body.slice(offset as usize..)),
         }
+    }
+
+    fn memory(&self) -> Memory {
+        let (held, sheddable) = self.reader.as_ref().map_or((0, 0), TreeReader::held_and_sheddable_bytes);
+        Memory { held, sheddable, working: if sheddable == 0 { self.listing_bytes } else { 0 }, growth: 0 }
+    }
+
+    fn shed(&mut self) {
+        self.reader.iter_mut().for_each(|reader| reader.walk_mut().shed());
     }
 
     fn record(&mut self) -> Result<()> {

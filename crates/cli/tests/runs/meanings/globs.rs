@@ -1,0 +1,139 @@
+//! Which files a glob gives, and who may read their copies.
+
+use super::{made_by, paths, shell};
+use crate::support::namespace::isolated;
+use crate::support::*;
+
+#[test]
+fn a_glob_for_folders_matches_no_plain_file() {
+    let folder =
+        made_by("mkdir -p in/{build,tools}; touch in/{main.c,build/a.o,tools/build}; ln -s ../build in/tools/linked");
+    for leave in ["**/build/", "**/build/**"] {
+        let read = format!(r#"read_files("in/**", exclude: ["{leave}", "**/linked/"])"#);
+        let kept =
+            format!(r#"exec(["true"], files: read_files("in/**"), keep: ["**", "!{leave}", "!**/linked/"]).files"#);
+        assert_eq!([paths(&folder, &read), paths(&folder, &kept)], ["main.c tools/build"; 2]);
+    }
+    assert_eq!(paths(&folder, r#"read_files("in/**/build/")"#), "build/a.o");
+    assert_eq!(paths(&folder, r#"read_files("in/*/**", exclude: ["tools"])"#), "build/a.o");
+}
+
+#[test]
+fn an_exclusion_may_be_written_from_above_the_fixed_folders() {
+    let folder = made_by("mkdir -p site/public/tls; touch site/public/{index,tls/a.key}");
+    let without = |leave: &str| paths(&folder, &format!(r#"read_files("site/public/**", exclude: ["{leave}"])"#));
+    assert_eq!(["site/**/*.key", "site/*/tls", "**/public/tls"].map(without), ["index"; 3]);
+    assert_eq!(["*/*/*", "**/public/**", "**/site", "other/**/*.key"].map(without), ["index tls/a.key"; 4]);
+}
+
+#[test]
+fn a_users_folder_is_not_taken_for_one_of_offshoots() {
+    let folder = made_by(
+        "mkdir -p in/{a/runs,b,c}; touch in/a/{queue.db,lock,runs/x,tokenizer.py} in/b/{commands.log,data} in/c/offshoot.lock
+         echo '{\"version\":1}' | tee in/b/{outcome,control}.json",
+    );
+    let all = shell(&folder, "cd in; find * -type f | LC_ALL=C sort | xargs");
+    assert_eq!(paths(&folder, r#"read_files("in/**")"#), all.trim_end());
+}
+
+/// All that a state in object storage has on the disk.
+#[test]
+fn a_state_folder_is_passed_over_even_without_its_journal() {
+    let folder = made_by("mkdir -p in/live; touch in/mine");
+    let copy = format!("cp {0}/state/control.json {0}/state/commands.log {0}/live", folder.path("in").display());
+    let program =
+        format!("treatment main() {{ sh('''{}; exit 1''') }}", copy.replace(' ', "\\ ").replace("\\ /", " /"));
+    folder.start_in("in/state", &program, "").ends("failed");
+    shell(&folder, "rm in/state/journal; test -s in/state/outcome.json -a -s in/live/control.json");
+    assert_eq!(paths(&folder, r#"read_files("in/**")"#), "mine");
+}
+
+#[test]
+fn a_link_that_a_glob_could_enter_is_a_match_if_nothing_in_it_is() {
+    let folder = made_by("mkdir -p t/{api/v1,web}; touch t/api/v1/index t/web/current; ln -s v1 t/api/current");
+    assert_eq!(paths(&folder, r#"read_files("t/**/*/current")"#), "api/current web/current");
+    assert_eq!(paths(&folder, r#"read_files("t/**/*/*")"#), "api/current/index api/v1/index web/current");
+}
+
+#[test]
+fn keep_takes_a_folder_that_a_wildcard_matches_with_its_content() {
+    let kept = r#"sh('''mkdir -p assets/js empty; touch index.html assets/js/app''', keep: ["*"]).files"#;
+    assert_eq!(paths(&Folder::new(), kept), "assets/js/app empty index.html");
+}
+
+#[test]
+fn a_pattern_for_another_tool_never_matches_nothing_in_silence() {
+    let folder = made_by("mkdir -p in 'x{1,2}'; touch in/a.key 'in/{a,b}' 'x{1,2}/'{a,b}");
+    for call in [
+        r#"read_files("in/**", exclude: ["**/*.\{key,pem}"])"#,
+        r#"read_files("in/*.\{key,pem}", optional: true)"#,
+        r#"exec(["touch", "a.key"], keep: ["**", "!*.\{key,pem}"]).files"#,
+        r#"exec(["touch", "a.key"], keep_optional: ["*.\{key,pem}"]).files"#,
+        r#"exec(["touch", "1.key"], emit: ["*.\{key,pem}"]).files"#,
+    ] {
+        folder.start_body(&format!(r#"{call} | write_files("out")"#), "").ends("failed").assert_says("no `{a,b}`");
+    }
+    let negated = r#"read_files("in/**", exclude: ["*", "!a.key"], optional: true) | write_files("out")"#;
+    folder.start_body(negated, "").ends("failed").assert_says("starts with `!`");
+    assert_eq!(paths(&folder, r#"read_files("in/*", exclude: ["[\{]a,b}"])"#), "a.key");
+    assert_eq!(paths(&folder, r#"read_files("x\{1,2}/*", exclude: ["x\{1,2}/a"], optional: true)"#), "b");
+}
+
+#[test]
+fn a_link_out_of_the_tree_gives_only_what_every_user_may_read() {
+    let folder = made_by(
+        "mkdir -p in/{own,links} home; echo own > in/own/a; chmod 600 in/own/a; echo key > home/id; chmod 700 home
+         ln -s ../own/a in/links/inside; ln -s /etc/passwd in/links/public; ln -s ../../home/id in/links/key; ln -s ../home in/home",
+    );
+    let print = |glob: &str| folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
+    assert_eq!(print("in/*/inside").succeeds().text(), "own\n");
+    assert_eq!(print("in/*/public").succeeds().stdout, std::fs::read("/etc/passwd").unwrap());
+    for (glob, name) in [("in/*/key", "`links/key`"), ("in/*/id", "`home/id`")] {
+        assert_eq!(print(glob).ends("failed").assert_says(name).assert_says("every user may read").text(), "");
+    }
+}
+
+#[test]
+#[ignore = "needs setfacl"]
+fn a_copy_of_a_file_with_an_acl_is_open_to_nobody_else() {
+    let folder = made_by(
+        "umask 077; mkdir -p in/folder; touch in/{shared,denied,open,folder/a}; chmod 644 in/{denied,open}
+         setfacl -m u:1234:rx in/{shared,folder}; setfacl -m u:1234:- in/denied; setfacl -m u:1234:rw in/open",
+    );
+    let body =
+        r#"exec(["stat", "-c", "%a", "shared", "denied", "open", "folder"], files: read_files("in/**")) | stdout()"#;
+    assert_eq!(folder.start_body(body, "").succeeds().text(), "600\n600\n644\n700\n");
+}
+
+#[test]
+#[ignore = "needs root, nftables and bindfs"]
+fn files_of_two_volumes_with_one_inode_number_keep_their_own_bytes() {
+    isolated(|_, folder| {
+        shell(
+            folder,
+            "mkdir -p disks/{a,b} in; for d in a b; do mount -t tmpfs $d disks/$d; done
+             echo short > disks/a/data; echo much longer > disks/b/data; for d in a b; do ln disks/$d/{data,other}; done
+             bindfs disks in; test $(stat -c %i in/a/data) = $(stat -c %i in/b/data)",
+        );
+        let ended = folder.start_body(r#"read_files("in/*/data") | write_files("out")"#, "").exits();
+        shell(folder, "umount -l in");
+        assert_eq!([ended.status, folder.text("out/b/data")], ["succeeded", "much longer\n"]);
+    });
+}
+
+#[test]
+fn try_catches_a_path_that_no_system_could_read() {
+    let folder = made_by("ln -s loop loop");
+    let long = "n".repeat(300);
+    for source in [r#"read("loop")"#.into(), r#"read_files("loop/*")"#.into(), format!(r#"read("{long}")"#)] {
+        let body = format!("let read = try {{ {source} | count() }}\n\"{{read.ok}}\" | bytes() | stdout()");
+        assert_eq!(folder.start_body(&body, "").succeeds().text(), "false");
+    }
+}
+
+#[test]
+fn waiting_globs_of_a_large_folder_keep_to_the_memory() {
+    let folder = made_by("mkdir in; cd in; seq -f '%0200g' 8000 | xargs touch");
+    let body = r#"range(100) | each(n => exec(["true"], files: read_files("in/*")) on engine(), width: 100)"#;
+    folder.start_body(body, "--memory 64MiB --refuse 1 --deadline 10s").ends("no_engine").assert_kept_to(64);
+}
