@@ -1,17 +1,31 @@
 //! Takes the core's orders for errands, each of which has a thread, and watches the commands whose results are kept.
 
-use crate::reuse::{Earlier, Notebook, Taken};
+use crate::notes::{Notebook, Setting};
+use crate::patience::ANSWER_WAIT_MAX;
+use crate::reuse::{Earlier, Taken};
 use crate::store::{Settings, Store};
+use crate::watch::{Watch, Watched};
 use bytes::Bytes;
-use offshoot_core::{CommandEnding, CommandOrder, Event, Finished};
-use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, item};
-use parking_lot::Mutex;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use offshoot_core::{AttemptId, CommandOrder, Finished, Memo};
+use offshoot_graph::{CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandSpec, Piece, Program, item};
+use offshoot_os::Locale;
+use parking_lot::{Condvar, Mutex};
+use std::collections::{HashMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once, OnceLock, mpsc};
+use std::time::Instant;
 
-/// Of a longer log, only the end is kept.
-const LOG_BYTES_MAX: usize = 1 << 20;
+/// The root that a desk serves.
+pub struct Patron<'a> {
+    pub program: &'a Program,
+    pub secrets: &'a [Bytes],
+    pub locale: Locale,
+    /// It is 1 for the run's first root.
+    pub incarnation: u64,
+    /// These two are local folders.
+    pub state: &'a Path,
+    pub scratch: PathBuf,
+}
 
 /// How the cache is heard. They are called only from its own threads.
 pub struct Hooks {
@@ -29,19 +43,14 @@ pub(crate) struct Shared {
     pub hooks: Hooks,
     pub scratch: PathBuf,
     errands: Mutex<HashMap<u64, mpsc::Sender<CommandOrder>>>,
-    /// The latest attempt at each command whose result is to be kept, by its name.
-    pub watched: Mutex<HashMap<String, Watched>>,
+    watch: Mutex<Watch>,
+    /// Told when an attempt ends, or an errand is stopped.
+    watch_changed: Condvar,
     notebook: Mutex<Notebook>,
     /// It is read when it is first needed.
     pub earlier: OnceLock<Earlier>,
     pub taken: Mutex<Taken>,
     warned: Once,
-}
-
-pub(crate) struct Watched {
-    pub platform: String,
-    /// By what follows the command's name in the log's, with whether its start was dropped.
-    logs: BTreeMap<String, (VecDeque<u8>, bool)>,
 }
 
 /// One attempt at an errand.
@@ -58,21 +67,29 @@ pub(crate) struct Errand {
 /// The core wants no more of an errand.
 pub(crate) struct Stopped;
 
+/// Terminals and `ssh` pass other things in names that start with `LC_`, which differ from one login to the next.
+fn is_of_locale(variable: &str) -> bool {
+    const CATEGORIES: &str =
+        "ALL ADDRESS COLLATE CTYPE IDENTIFICATION MEASUREMENT MESSAGES MONETARY NAME NUMERIC PAPER TELEPHONE TIME";
+    variable.strip_prefix("LC_").is_none_or(|category| CATEGORIES.split(' ').any(|it| it == category))
+}
+
 impl Desk {
-    /// The cache isn't touched before the first errand. `state` and `scratch` are local folders.
-    pub fn new(settings: Settings, state: &Path, scratch: PathBuf, hooks: Hooks) -> Self {
-        let taken = Taken::new(state).into();
-        let (notebook, earlier) = (Notebook::new(state, settings.reuses.clone()).into(), OnceLock::new());
-        let (store, errands, watched) = (Arc::new(Store::new(settings)), Mutex::default(), Mutex::default());
+    /// The cache isn't touched before the first errand.
+    pub fn new(settings: Settings, patron: Patron<'_>, hooks: Hooks) -> Self {
+        let wiring = crate::reuse::wiring(patron.program);
+        let locale = Locale::from_iter(patron.locale.into_iter().filter(|(name, _)| is_of_locale(name)));
+        let setting = Setting { wiring, locale: locale.clone() };
         Self(Arc::new(Shared {
-            store,
+            notebook: Notebook::new(patron.state, patron.incarnation, setting, settings.reuses.clone()).into(),
+            store: Arc::new(Store::new(settings, locale)),
             hooks,
-            scratch,
-            errands,
-            watched,
-            notebook,
-            earlier,
-            taken,
+            scratch: patron.scratch,
+            errands: Mutex::default(),
+            watch: Watch::new(patron.secrets).into(),
+            watch_changed: Condvar::new(),
+            earlier: OnceLock::new(),
+            taken: Taken::new(wiring, patron.incarnation == 1).into(),
             warned: Once::new(),
         }))
     }
@@ -87,51 +104,46 @@ impl Desk {
                 crate::threads::start(|| errand.run())?;
                 errands.insert(id, sender);
             }
-            (CommandOrder::Stop, Some(_)) => _ = errands.remove(&id),
+            (CommandOrder::Stop, Some(_)) => {
+                errands.remove(&id);
+                drop(errands);
+                let _watch = self.0.watch.lock();
+                self.0.watch_changed.notify_all();
+            }
             (order, Some(errand)) => _ = errand.send(order),
             (order, None) => return Ok(Some(order)),
         }
         Ok(None)
     }
 
-    pub fn see_event(&self, event: &Event) {
-        match event {
-            Event::CommandStarted { name, cached_on: Some(platform), .. } if self.0.store.settings.place.is_some() => {
-                self.0
-                    .watched
-                    .lock()
-                    .insert(name.clone(), Watched { platform: platform.clone(), logs: BTreeMap::new() });
-            }
-            Event::CommandFinished { name, outcome: CommandEnding::Failed, .. } => {
-                _ = self.0.watched.lock().remove(name)
-            }
-            _ => {}
-        }
-    }
-
-    pub fn see_log(&self, name: &str, text: &[u8]) {
-        let mut watched = self.0.watched.lock();
-        let mut ends = name.match_indices('/').map(|(at, _)| at).chain([name.len()]);
-        let Some(end) = ends.rfind(|&end| watched.contains_key(&name[..end])) else { return };
-        let logs = &mut watched.get_mut(&name[..end]).expect("it was found").logs;
-        let (log, is_cut) = logs.entry(name[end..].into()).or_default();
-        log.extend(text);
-        *is_cut |= log.drain(..log.len().saturating_sub(LOG_BYTES_MAX)).len() > 0;
+    pub fn see_log(&self, attempt: AttemptId, name: &str, text: Bytes) {
+        self.0.watch.lock().log(attempt, name, text);
     }
 
     pub fn folders(&self) -> crate::FolderDepot {
         crate::FolderDepot(self.0.store.clone())
     }
 
-    pub fn remember(&self, finished: Box<Finished>) {
-        self.0.notebook.lock().add(finished);
+    pub fn remember(&self, attempt: AttemptId, memo: Memo) {
+        match memo {
+            Memo::Started { name, subject, is_repeat } => match subject.cached_on {
+                None => self.0.notebook.lock().start(attempt, name, subject, is_repeat),
+                Some(_) if self.0.store.settings.place.is_none() => {}
+                Some(platform) => self.0.watch.lock().start(attempt, name, subject.step, subject.identity, platform),
+            },
+            Memo::Ended { ending, finished } => {
+                let finished = self.0.watch.lock().end(attempt, finished);
+                self.0.watch_changed.notify_all();
+                self.0.notebook.lock().end(attempt, ending, finished);
+            }
+        }
     }
 
     /// Stops the errands, and brings the cache within its limit. A run that `may_be_reused` keeps its notes.
     pub fn close(&self, may_be_reused: bool) {
         self.0.notebook.lock().close(may_be_reused);
         self.0.errands.lock().clear();
-        if let Err(error) = self.0.store.briefly(Store::trim) {
+        if let Err(error) = self.0.store.trim_at_last() {
             self.0.warn(&error);
         }
     }
@@ -140,18 +152,6 @@ impl Desk {
 impl Shared {
     pub fn warn(&self, error: &std::io::Error) {
         self.warned.call_once(|| (self.hooks.warn)(format!("the run goes on without some of the cache: {error}")));
-    }
-}
-
-impl Watched {
-    /// One for each step.
-    pub fn into_logs(mut self, steps: &[String]) -> Vec<Bytes> {
-        let names = steps.iter().map(|step| format!("/{step}")).chain(steps.is_empty().then(String::new));
-        let whole = |(log, is_cut): (VecDeque<u8>, bool)| {
-            let notice = if is_cut { "[the cache has kept only the end of this log]\n" } else { "" };
-            notice.bytes().chain(log).collect()
-        };
-        names.map(|name| whole(self.logs.remove(&name).unwrap_or_default())).collect()
     }
 }
 
@@ -168,6 +168,23 @@ impl Errand {
 
     pub fn tell(&self, event: CommandEvent) {
         (self.shared.hooks.event)(self.id, event);
+    }
+
+    /// The attempt at the command whose account `fits`. Word of its end may still be on the way.
+    pub fn attempt_that(&self, fits: impl Fn(&Finished) -> bool) -> Result<Option<Watched>, Stopped> {
+        let (mut watch, deadline) = (self.shared.watch.lock(), Instant::now() + ANSWER_WAIT_MAX);
+        loop {
+            if !self.shared.errands.lock().contains_key(&self.id) {
+                return Err(Stopped);
+            }
+            let found = watch.take(&self.about.name, &fits);
+            if found.is_some()
+                || !watch.is_running(&self.about.name, &self.about.identity)
+                || self.shared.watch_changed.wait_until(&mut watch, deadline).timed_out()
+            {
+                return Ok(found);
+            }
+        }
     }
 
     /// Waits for the first order that is `wanted`.

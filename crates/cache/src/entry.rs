@@ -5,6 +5,7 @@
 //! summary holds. So a frame is checked before it is used, and none can be taken for another, even of the same key.
 
 use crate::key::Digest;
+use crate::patience::{Held, Patience};
 use crate::shelf::Opened;
 use bytes::{Buf, Bytes};
 use offshoot_graph::{FileHeader, FileTime, Piece};
@@ -97,7 +98,8 @@ impl Writer {
 }
 
 pub struct Reader {
-    source: Opened,
+    source: Held<Opened>,
+    block_bytes: u64,
     key: Digest,
     summary: Summary,
     offset: u64,
@@ -108,11 +110,19 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(source: Opened, key: Digest) -> io::Result<Self> {
+    pub fn new(source: Opened, key: Digest, patience: &Patience) -> io::Result<Self> {
         let footer = source.len.checked_sub(8).ok_or_else(damaged)?;
         let start = source.read(footer, 8)?.try_get_u64_le().map_err(|_| damaged())?;
-        let mut reader =
-            Self { source, key, summary: Summary::default(), offset: start, end: footer, ahead: Bytes::new() };
+        let (block_bytes, source) = (source.block_bytes(), patience.hold(source));
+        let mut reader = Self {
+            source,
+            block_bytes,
+            key,
+            summary: Summary::default(),
+            offset: start,
+            end: footer,
+            ahead: Bytes::new(),
+        };
         let (SUMMARY, _, summary) = reader.frame()? else { return Err(damaged()) };
         let summary: Summary = postcard::from_bytes(&summary).map_err(|_| damaged())?;
         Ok(Self { key: summary.nonce, summary, offset: 0, end: start, ahead: Bytes::new(), ..reader })
@@ -149,7 +159,8 @@ impl Reader {
         let mut taken = Vec::with_capacity(len);
         while taken.len() < len {
             if self.ahead.is_empty() {
-                self.ahead = self.source.read(self.offset, (self.end - self.offset).min(self.source.block_bytes()))?;
+                let (offset, bytes) = (self.offset, (self.end - self.offset).min(self.block_bytes));
+                self.ahead = self.source.with(bytes, move |source| source.read(offset, bytes))?;
             }
             let part = self.ahead.split_to(self.ahead.len().min(len - taken.len()));
             if part.is_empty() {
@@ -183,7 +194,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("entry"), bytes).unwrap();
         let opened = Shelf::Folder(folder.path().into()).open("entry").unwrap().unwrap();
-        let (Ok(mut reader), mut given) = (Reader::new(opened, key), Vec::new()) else { return (Vec::new(), false) };
+        let (Ok(mut reader), mut given) = (Reader::new(opened, key, &Patience::default()), Vec::new()) else {
+            return (Vec::new(), false);
+        };
         assert_eq!(reader.summary.logs, ["log"]);
         loop {
             match reader.next() {

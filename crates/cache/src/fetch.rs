@@ -2,7 +2,7 @@
 
 use crate::desk::{Errand, Stopped};
 use crate::entry::{Outputs, Reader};
-use crate::reuse::Earlier;
+use crate::reuse::{Earlier, Origin};
 use crate::store::Store;
 use bytes::Bytes;
 use offshoot_core::CommandOrder;
@@ -33,7 +33,7 @@ fn look_up(store: &Store, spec: &CommandSpec, errand: &CacheErrand, inputs: &[St
         return Ok(Found::Miss(UNREADABLE.into()));
     }
     if let Some(opened) = store.shelf()?.open(&name)? {
-        let reader = Reader::new(opened, key.digest()).map(Reader::into_outputs);
+        let reader = Reader::new(opened, key.digest(), &store.patience).map(Reader::into_outputs);
         return Ok(reader.map_or_else(|_| Found::Miss(UNREADABLE.into()), |result| Found::Hit { name, result }));
     }
     Ok(Found::Miss(match store.last_key(errand)? {
@@ -69,7 +69,7 @@ impl Errand {
         let (spec, about) = (self.spec.clone(), self.about.clone());
         let found = match shared.store.settings.place {
             None => Ok(Found::Miss("the run has --no-cache".into())),
-            Some(_) => shared.store.briefly(move |store| look_up(store, &spec, &about, &inputs)),
+            Some(_) => shared.store.briefly(0, move |store| look_up(store, &spec, &about, &inputs)),
         };
         self.conclude(found.unwrap_or_else(|error| {
             shared.warn(&error);
@@ -79,31 +79,37 @@ impl Errand {
 
     pub(crate) fn reuse(&mut self) -> Result<CommandOutcome, Stopped> {
         let found = self.look_back()?;
-        self.shared.taken.lock().note(self.about.number, found.as_ref().ok().map(|(run, _)| *run));
+        self.shared.taken.lock().note(self.about.number, found.as_ref().ok().and_then(|(origin, _)| *origin));
         self.conclude(found.map_or_else(|why| Found::Miss(why.into()), |(_, hit)| hit))
     }
 
-    /// A hit, with the earlier run that it is from, or why there is none.
-    fn look_back(&mut self) -> Result<Result<(usize, Found), &'static str>, Stopped> {
+    /// A hit, with what commands that wait for it must have followed, or why there is none.
+    fn look_back(&mut self) -> Result<Result<(Option<Origin>, Found), &'static str>, Stopped> {
         let (shared, identity) = (self.shared.clone(), self.about.identity);
-        let earlier = shared
-            .earlier
-            .get_or_init(|| shared.store.settings.reuses.as_deref().map(Earlier::load).unwrap_or_default());
+        let earlier = shared.earlier.get_or_init(|| {
+            shared
+                .store
+                .settings
+                .reuses
+                .as_deref()
+                .map(|state| Earlier::load(state, &shared.store.locale))
+                .unwrap_or_default()
+        });
         // A command that can't be reused needn't wait for the ends of its inputs.
-        let runs = shared.taken.lock().runs_for(&self.about.causes);
         if !earlier.has_run(&identity) {
             return Ok(Err("the earlier run didn't finish this command, or kept no note of that"));
-        } else if runs.is_empty() {
-            return Ok(Err("it waits for a sink or a command that wasn't reused"));
         }
+        let Some(followed) = shared.taken.lock().followed_by(&self.about.causes) else {
+            return Ok(Err("it waits for a sink or a command that wasn't reused"));
+        };
         let inputs = self.digests()?;
         let name = format!("{identity:?}{inputs:?}");
         if shared.store.spoilt.lock().contains(&name) {
             return Ok(Err(UNREADABLE));
         }
         let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
-        let found = earlier.outputs(&identity, &inputs, runs);
-        Ok(found.map(|(run, outputs)| (run, Found::Hit { name, result: (outputs, logs) })))
+        let found = earlier.take(&self.about, &inputs, followed, &shared.taken);
+        Ok(found.map(|(origin, outputs)| (origin, Found::Hit { name, result: (outputs, logs) })))
     }
 
     fn conclude(&mut self, found: Found) -> Result<CommandOutcome, Stopped> {

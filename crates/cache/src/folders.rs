@@ -4,13 +4,15 @@
 //! hashes of the packs that hold that. The number is the version of [`offshoot_folders`]' formats.
 
 use crate::store::Store;
-use offshoot_folders::{Digest, Reply, Request};
+use offshoot_folders::{Digest, PACK_BYTES, Reply, Request};
 use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
 pub(crate) const PREFIX: &str = "folders-1-";
 const MANIFEST: &str = "manifest";
+/// A new number retires all that is kept, which then leaves as more is added.
+const PART_CONTEXT: &str = "offshoot cache folders 2";
 
 /// It may be cloned to any thread.
 #[derive(Clone)]
@@ -28,15 +30,15 @@ impl FolderDepot {
             Request::Open if store.settings.place.is_none() => {
                 Ok(Reply::Opened { key: store.folder_key(&step)?, bytes_max: 0, manifest: Vec::new() })
             }
-            Request::Open => store.briefly(move |store| answer(store, &step, Request::Open)),
-            request => answer(store, &step, request),
+            Request::Open => store.briefly(0, move |store| answer(store, &step, Request::Open)),
+            request => store.briefly(PACK_BYTES as u64, move |store| answer(store, &step, request)),
         }
     }
 }
 
-fn answer(store: &Store, step: &Digest, request: Request) -> io::Result<Reply> {
+fn answer(store: &Arc<Store>, step: &Digest, request: Request) -> io::Result<Reply> {
     let (shelf, key) = (store.shelf()?, store.folder_key(step)?);
-    let part = format!("{PREFIX}{}", &hex(&key)[..32]);
+    let part = format!("{PREFIX}{}", &hex(&blake3::derive_key(PART_CONTEXT, &key))[..32]);
     let name = |file: &str| format!("{part}/{file}");
     let packs = || {
         let digest = |file: String| Some(blake3::Hash::from_hex(file).ok()?.into());

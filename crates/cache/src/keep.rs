@@ -1,8 +1,10 @@
-//! Writes a command's outputs down as they come, and files them if it exits with 0.
+//! Writes a command's outputs down as they come, and files them if one attempt made just those from just
+//! these inputs, and exited with 0.
 
 use crate::desk::{Errand, Stopped};
 use crate::entry::Writer;
-use offshoot_graph::{CommandOutcome, Piece, Value, item};
+use offshoot_core::Finished;
+use offshoot_graph::{CommandOutcome, Piece, StreamDigest, Value, item};
 use std::io;
 
 fn is_success(status: &Value) -> bool {
@@ -43,7 +45,10 @@ impl Errand {
         let (shared, first) = (self.shared.clone(), self.spec.inputs().len());
         let (store, outputs) =
             (&shared.store, Vec::from_iter((0..3_u8).filter(|&it| self.about.outputs[usize::from(it)])));
-        let (mut writer, mut has_succeeded) = (Writer::new(store.shelf()?.begin(&shared.scratch)?), false);
+        let scratch = shared.scratch.clone();
+        let mut writer =
+            store.patience.hold(store.briefly(0, move |it| Ok(Writer::new(it.shelf()?.begin(&scratch)?)))?);
+        let (mut contents, mut has_succeeded, mut len) = (<[StreamDigest; 3]>::default(), false, 0);
         let (mut digests, mut open) = (vec![String::new(); first], first + outputs.len() + 1);
         while open > 0 {
             let (input, Some(pieces)) = self.input(0..usize::MAX)? else {
@@ -53,25 +58,33 @@ impl Errand {
             let value = |pieces: &[Piece]| item::take(&mut pieces[0].parts().1.clone());
             match input.checked_sub(first).map(|at| outputs.get(at)) {
                 None => digests[input] = value(&pieces).to_text(),
-                Some(Some(&output)) => pieces.iter().try_for_each(|piece| writer.add(output, piece))?,
+                Some(Some(&output)) => {
+                    pieces.iter().for_each(|piece| contents[usize::from(output)].add(piece));
+                    len = writer.with(pieces.iter().map(|piece| piece.size() as u64).sum(), move |writer| {
+                        pieces.iter().try_for_each(|piece| writer.add(output, piece)).map(|()| writer.len)
+                    })?;
+                }
                 Some(None) => has_succeeded = is_success(&value(&pieces)),
             }
-            if writer.len > store.settings.bytes_max {
+            if len > store.settings.bytes_max {
                 return Err(
                     io::Error::other(format!("the result of `{}` is over --cache-limit", self.about.name)).into()
                 );
             }
         }
-        // If it ran under an earlier root, nothing says where, or what it logged.
-        let watched = shared.watched.lock().remove(&self.about.name);
-        let Some(watched) = watched.filter(|_| has_succeeded && !digests.iter().any(String::is_empty)) else {
-            return Ok(());
-        };
-        let platform = watched.platform.clone();
-        let key = store.key(&self.spec, &self.about, &digests, &platform)?;
-        let file = writer.finish(&key.digest(), watched.into_logs(&self.about.steps))?;
-        let bytes = file.as_file().metadata()?.len();
-        store.shelf()?.put(&key.name(), file)?;
-        Ok(store.note_added(&self.about, &key, &platform, bytes)?)
+        let contents = contents.map(|digest| digest.content());
+        let fits = |it: &Finished| it.bears_out(&self.about.identity, &digests, &contents);
+        let attempt = if has_succeeded { self.attempt_that(fits)? } else { None };
+        // It has failed or been taken back, or it ran under an earlier root.
+        let Some(attempt) = attempt else { return Ok(()) };
+        let (spec, about, store) = (self.spec.clone(), self.about.clone(), store.clone());
+        Ok(writer.spend(len, move |writer| {
+            let platform = attempt.platform.clone();
+            let key = store.key(&spec, &about, &digests, &platform)?;
+            let file = writer.finish(&key.digest(), attempt.into_logs(&about.steps))?;
+            let bytes = file.as_file().metadata()?.len();
+            store.shelf()?.put(&key.name(), file)?;
+            store.note_added(&about, &key, &platform, bytes)
+        })?)
     }
 }

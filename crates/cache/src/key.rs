@@ -1,6 +1,7 @@
 //! What an entry is filed under: a digest of each thing that the program gives the command, by its name.
 
 use offshoot_graph::{CacheErrand, CommandSpec};
+use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ pub struct Key(BTreeMap<String, Digest>);
 pub struct Circumstances<'a> {
     pub scope: &'a str,
     pub platform: &'a str,
+    pub locale: &'a Locale,
     /// The digest of each input.
     pub inputs: &'a [String],
     /// Random and the cache's own, if the command has secrets. Without it, no guess at one can be tried on a key.
@@ -43,6 +45,7 @@ impl Key {
             ("read", json!(errand.outputs)),
             ("engine", json!(errand.needs)),
             ("platform", json!(around.platform)),
+            ("locale", json!(around.locale)),
             ("scope", json!(around.scope)),
         ];
         let mut hashers: BTreeMap<String, blake3::Hasher> = BTreeMap::new();
@@ -56,7 +59,8 @@ impl Key {
     }
 
     pub fn digest(&self) -> Digest {
-        blake3::derive_key("offshoot cache results 1", json!(self).to_string().as_bytes())
+        // A new number retires all entries, which then leave as others are added.
+        blake3::derive_key("offshoot cache results 2", json!(self).to_string().as_bytes())
     }
 
     pub fn name(&self) -> String {
@@ -77,6 +81,7 @@ fn known_as(field: &str) -> String {
         "read" | "kept_form" => "what is read of it".into(),
         "engine" => "what it asks of its engine".into(),
         "platform" => "the system or processor".into(),
+        "locale" => "the time zone or locale".into(),
         option => format!("`{option}`"),
     }
 }
@@ -92,6 +97,7 @@ mod tests {
         errand: CacheErrand,
         scope: &'static str,
         platform: &'static str,
+        locale: Locale,
         inputs: Vec<String>,
         salt: Digest,
     }
@@ -114,12 +120,14 @@ mod tests {
             name: "a".into(),
             needs: None,
             identity: [0; 32],
+            step: [0; 16],
         };
         let inputs = ["1", "2", "3"].map(String::from).into();
-        let mut case = Case { spec, errand, scope: "", platform: "linux-x86_64", inputs, salt: [0; 32] };
+        let mut case =
+            Case { spec, errand, scope: "", platform: "linux-x86_64", locale: Locale::new(), inputs, salt: [0; 32] };
         change(&mut case);
-        let Case { spec, errand, scope, platform, inputs, salt } = &case;
-        Key::new(spec, errand, &Circumstances { scope, platform, inputs, salt: *salt })
+        let Case { spec, errand, scope, platform, locale, inputs, salt } = &case;
+        Key::new(spec, errand, &Circumstances { scope, platform, locale, inputs, salt: *salt })
     }
 
     #[test]
@@ -155,6 +163,7 @@ mod tests {
             |it| it.errand.needs = Some(Needs { tags: vec!["a".into()], ..Needs::default() }),
             |it| it.errand.needs = Some(Needs { gpus: Some(1), ..Needs::default() }),
             |it| it.platform = "linux-aarch64",
+            |it| _ = it.locale.insert("TZ".into(), "Asia/Tokyo".into()),
             |it| it.scope = "other",
             |it| it.salt[0] = 1,
         ];

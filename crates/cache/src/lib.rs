@@ -11,12 +11,15 @@ mod fetch;
 mod folders;
 mod keep;
 mod key;
+mod notes;
+mod patience;
 mod reuse;
 mod shelf;
 mod store;
 mod threads;
+mod watch;
 
-pub use desk::{Desk, Hooks};
+pub use desk::{Desk, Hooks, Patron};
 pub use folders::FolderDepot;
-pub use reuse::FOLDER as FINISHED_FOLDER;
+pub use notes::FOLDER as FINISHED_FOLDER;
 pub use store::Settings;

@@ -1,152 +1,122 @@
-//! `--reuse`: what a run writes down of its finished commands, and how a later run finds their outputs.
+//! `--reuse`: which noted result of an earlier run a step may take, and where its outputs are.
 //!
-//! Each root adds a file to the state's `finished-1` folder. It is a run of [`Note`]s, each in postcard after its length
-//! in 4 bytes and its BLAKE3 hash. Nothing is synced: what is lost or damaged only runs again.
+//! A result stands for one step at most. One of a command that waits for others stands only for the step of the same name
+//! in a program that is wired alike, and only if it followed the very attempts that this run has taken of those others.
 
 use crate::entry::{Outputs, times_of};
-use offshoot_core::{Extent, Finished};
-use offshoot_graph::{CacheErrand, FileTime, Piece};
+use crate::notes::{Attempt, Moment, NOTE_BYTES_MAX, Noted};
+use offshoot_core::Finished;
+use offshoot_graph::{CacheErrand, CommandOption, FileTime, Op, Piece, Program, StepId, StreamDigest};
 use offshoot_storage::{StoredStream, local_folder};
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::ops::Range;
+use parking_lot::Mutex;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{OnceLock, mpsc};
-use std::thread::JoinHandle;
+use std::sync::OnceLock;
 
-pub const FOLDER: &str = "finished-1";
-/// A root writes no more than this, and a later run reads no more in all, since it holds them in memory.
-const NOTE_BYTES_MAX: usize = 16 << 20;
 /// How far back a line of runs that each reused the last is followed.
 const EARLIER_RUNS_MAX: usize = 32;
 
-#[derive(Serialize, Deserialize)]
-enum Note {
-    Finished(Box<Finished>),
-    /// This run took results from that one, and they are still there.
-    Reuses(PathBuf),
+/// A digest of which steps a program has, and which wait for which. Scripts and other values are no part of it.
+pub fn wiring(program: &Program) -> [u8; 32] {
+    let graphs = program.graphs.iter().map(|graph| {
+        let nodes = graph.nodes.iter().map(|node| {
+            let (bodies, waits) = match node.op {
+                Op::Command(ref command) => (vec![], command.has(CommandOption::After)),
+                Op::Scope { body, .. } => (vec![body], false),
+                Op::If { then, otherwise, .. } => (vec![then, otherwise], true),
+                Op::Each { body, is_linked, .. } => (vec![body], is_linked),
+                Op::Value | Op::Builtin { .. } => (vec![], false),
+            };
+            (&node.label, &node.blocks, &node.inputs, &node.outputs, bodies, waits)
+        });
+        (&graph.outputs, Vec::from_iter(nodes))
+    });
+    blake3::hash(&postcard::to_stdvec(&Vec::from_iter(graphs)).expect("it is plain data")).into()
 }
 
-/// Writes on a thread of its own, which is started for the first note.
-pub struct Notebook {
-    folder: PathBuf,
-    writer: Option<(mpsc::Sender<Vec<u8>>, JoinHandle<()>)>,
-    bytes: usize,
+/// Where results were taken from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// How many runs lie between the one that finished them and this.
+    run: usize,
+    /// The latest [`Attempt::stands_since`] among them.
+    stands_since: Moment,
 }
 
-impl Notebook {
-    pub fn new(state: &Path, reuses: Option<PathBuf>) -> Self {
-        let mut notebook = Self { folder: state.join(FOLDER), writer: None, bytes: 0 };
-        reuses.into_iter().for_each(|earlier| notebook.note(&Note::Reuses(earlier)));
-        notebook
-    }
-
-    pub fn add(&mut self, finished: Box<Finished>) {
-        self.note(&Note::Finished(finished));
-    }
-
-    fn note(&mut self, note: &Note) {
-        let Some(Ok(encoded)) = (self.bytes < NOTE_BYTES_MAX).then(|| postcard::to_stdvec(note)) else { return };
-        self.bytes += encoded.len();
-        if self.writer.is_none() {
-            let (folder, (sender, notes)) = (self.folder.clone(), mpsc::channel());
-            self.writer =
-                std::thread::Builder::new().spawn(move || _ = write(&folder, notes)).ok().map(|it| (sender, it));
-        }
-        _ = self.writer.as_ref().map(|(sender, _)| sender.send(encoded));
-    }
-
-    /// Without `keeps`, what all of the run's roots wrote is removed.
-    pub fn close(&mut self, keeps: bool) {
-        if let Some((sender, thread)) = self.writer.take() {
-            drop(sender);
-            _ = thread.join();
-        }
-        if !keeps {
-            _ = fs::remove_dir_all(&self.folder);
-        }
+impl Origin {
+    fn join(self, other: Self) -> Option<Self> {
+        (self.run == other.run).then(|| Self { stands_since: self.stands_since.max(other.stands_since), ..self })
     }
 }
 
-fn write(folder: &Path, notes: mpsc::Receiver<Vec<u8>>) -> io::Result<()> {
-    offshoot_os::create_private_dir(folder)?;
-    let mut file = File::create_new(folder.join(format!("{:016x}", fastrand::u64(..))))?;
-    notes.iter().try_for_each(|it| {
-        file.write_all(&[&(it.len() as u32).to_le_bytes()[..], blake3::hash(&it).as_bytes(), &it].concat())
-    })
+/// What this root has taken so far.
+pub struct Taken {
+    wiring: [u8; 32],
+    /// Otherwise an earlier root may have run anything again, and given any result to any step.
+    is_first_root: bool,
+    /// By the command's number. It is `None` once any use of it has run again, or has been taken from another run or step.
+    origins: HashMap<u32, Option<Origin>>,
+    /// The step that has each result, by the result's run and its step there.
+    takers: HashMap<(usize, StepId), StepId>,
 }
-
-/// Up to the first that is damaged.
-fn notes(mut bytes: &[u8]) -> impl Iterator<Item = Note> {
-    std::iter::from_fn(move || {
-        let (len, hash) = (bytes.split_off(..4)?.try_into().ok()?, bytes.split_off(..32)?);
-        let note = bytes.split_off(..u32::from_le_bytes(len) as usize).filter(|note| blake3::hash(note) == *hash)?;
-        postcard::from_bytes(note).ok()
-    })
-}
-
-/// With how many runs lie between the one that finished it and this.
-type Noted = (usize, Finished);
-
-/// Which earlier run each of the program's commands has been taken from, by its number. It is `None` once any use of
-/// the command has run again, or has been taken from another run.
-pub struct Taken(Option<HashMap<u32, Option<usize>>>);
 
 impl Taken {
-    /// What an earlier root of this run did isn't known, so it may have run anything again.
-    pub fn new(state: &Path) -> Self {
-        Self((!state.join(FOLDER).exists()).then(HashMap::new))
+    pub fn new(wiring: [u8; 32], is_first_root: bool) -> Self {
+        Self { wiring, is_first_root, origins: HashMap::new(), takers: HashMap::new() }
     }
 
-    pub fn note(&mut self, number: u32, run: Option<usize>) {
-        let Some(taken) = &mut self.0 else { return };
-        taken.entry(number).or_insert(run).take_if(|before| Some(*before) != run);
+    pub fn note(&mut self, number: u32, origin: Option<Origin>) {
+        let known = self.origins.entry(number).or_insert(origin);
+        *known = known.zip(origin).and_then(|(known, origin)| known.join(origin));
     }
 
-    /// The runs that a command with these causes may be taken from: only in the one that gave them did it follow them.
-    pub fn runs_for(&self, causes: &[u32]) -> Range<usize> {
-        causes.iter().fold(0..usize::MAX, |runs, &cause| match self.0.as_ref().map(|taken| taken.get(&cause)) {
+    /// What a command with these causes must have followed, if anything. `None` if it can't be taken at all.
+    pub fn followed_by(&self, causes: &[u32]) -> Option<Option<Origin>> {
+        causes.iter().try_fold(None, |followed: Option<Origin>, cause| match self.origins.get(cause) {
+            _ if !self.is_first_root || *cause == CacheErrand::NEVER_REUSED => None,
             // It is in a branch that wasn't taken, or a later item.
-            Some(None) if cause != CacheErrand::NEVER_REUSED => runs,
-            Some(Some(&Some(run))) if runs.contains(&run) => run..run + 1,
-            _ => 0..0,
+            None => Some(followed),
+            Some(&origin) => followed.map_or(origin, |followed| followed.join(origin?)).map(Some),
         })
     }
 }
+
+struct EarlierRun {
+    state: PathBuf,
+    wiring: [u8; 32],
+    failed: HashSet<([u8; 32], String)>,
+}
+
+/// With the number of its run.
+type Results = Vec<(usize, Attempt, Box<Finished>)>;
+
+/// By content, with their files' times.
+type Settled = HashMap<[u8; 32], (StoredStream, Vec<FileTime>)>;
 
 /// What earlier runs have finished.
 #[derive(Default)]
 pub struct Earlier {
     /// By identity, and then by inputs. Those of the latest run come first.
-    commands: HashMap<[u8; 32], HashMap<Vec<String>, Vec<Noted>>>,
-    states: Vec<PathBuf>,
-    /// The streams that those runs have settled, with their files' times. They are read through once, if one is wanted.
-    settled: OnceLock<BTreeMap<Extent, (StoredStream, Vec<FileTime>)>>,
+    commands: HashMap<[u8; 32], HashMap<Vec<String>, Results>>,
+    runs: Vec<EarlierRun>,
+    /// The streams that those runs have settled. They are read through once, if one is wanted.
+    settled: OnceLock<Settled>,
 }
 
 impl Earlier {
-    pub fn load(state: &Path) -> Self {
+    pub fn load(state: &Path, locale: &offshoot_os::Locale) -> Self {
         let (mut earlier, mut next, mut bytes) = (Self::default(), Some(state.to_owned()), 0);
-        while let Some(state) =
-            next.take().filter(|_| earlier.states.len() < EARLIER_RUNS_MAX && bytes < NOTE_BYTES_MAX)
+        while let Some(state) = next.take().filter(|_| earlier.runs.len() < EARLIER_RUNS_MAX && bytes < NOTE_BYTES_MAX)
         {
-            let files = fs::read_dir(local_folder(&state).join(FOLDER)).into_iter().flatten().flatten();
-            for content in files.filter_map(|file| fs::read(file.path()).ok()) {
-                bytes += content.len();
-                notes(&content).for_each(|note| match note {
-                    Note::Reuses(before) => next = Some(before),
-                    Note::Finished(it) => earlier
-                        .commands
-                        .entry(it.identity)
-                        .or_default()
-                        .entry(it.inputs.clone())
-                        .or_default()
-                        .push((earlier.states.len(), *it)),
-                });
+            let state = local_folder(&state);
+            let noted = Noted::load(&state);
+            (next, bytes) = (noted.reuses, bytes + noted.bytes);
+            for (attempt, finished) in noted.finished.into_values().filter(|_| noted.setting.locale == *locale) {
+                let results = earlier.commands.entry(finished.identity).or_default().entry(finished.inputs.clone());
+                results.or_default().push((earlier.runs.len(), attempt, finished));
             }
-            earlier.states.push(local_folder(&state));
+            earlier.runs.push(EarlierRun { state, wiring: noted.setting.wiring, failed: noted.failed });
         }
         earlier
     }
@@ -155,61 +125,84 @@ impl Earlier {
         self.commands.contains_key(identity)
     }
 
-    /// With the one of `runs` that they are from, or why there are none.
-    pub fn outputs(
+    /// Takes a result for the errand's step, or says why there is none. It has no origin if it was another step's.
+    pub fn take(
         &self,
-        identity: &[u8; 32],
+        about: &CacheErrand,
         inputs: &[String],
-        runs: Range<usize>,
-    ) -> Result<(usize, Outputs), &'static str> {
-        let attempts = self.commands.get(identity).and_then(|it| it.get(inputs));
-        let mut attempts = attempts.into_iter().flatten().filter(|(run, _)| runs.contains(run)).peekable();
-        attempts.peek().ok_or("the earlier run didn't finish it with these inputs")?;
-        attempts
-            .find_map(|(run, it)| Some((*run, self.outputs_of(it)?)))
-            .ok_or("the earlier run didn't keep all of its output")
+        followed: Option<Origin>,
+        taken: &Mutex<Taken>,
+    ) -> Result<(Option<Origin>, Outputs), &'static str> {
+        let results = self.commands.get(&about.identity).and_then(|it| it.get(inputs));
+        let results = results.ok_or("the earlier run didn't finish it with these inputs")?;
+        let has_failed = self.runs.iter().any(|run| run.failed.contains(&(about.identity, about.name.clone())));
+        let (wiring, is_first_root) = {
+            let taken = taken.lock();
+            (taken.wiring, taken.is_first_root)
+        };
+        let is_own = |run: usize, attempt: &Attempt| {
+            attempt.name == about.name
+                && (about.causes.is_empty() || self.runs[run].wiring == wiring)
+                && followed.is_none_or(|it| it.run == run && it.stands_since <= attempt.started)
+        };
+        let may_borrow = about.causes.is_empty() && is_first_root && !has_failed;
+        let own = results.iter().filter(|(run, attempt, _)| is_own(*run, attempt));
+        let others = results.iter().filter(|(_, attempt, _)| may_borrow && attempt.name != about.name);
+        let mut why = "the earlier run's result is another step's, or followed other steps";
+        for (run, attempt, finished) in own.chain(others) {
+            if *taken.lock().takers.entry((*run, attempt.step)).or_insert(about.step) != about.step {
+                continue;
+            }
+            let origin =
+                (attempt.name == about.name).then_some(Origin { run: *run, stands_since: attempt.stands_since });
+            match self.outputs_of(finished) {
+                Some(outputs) => return Ok((origin, outputs)),
+                None => why = "the earlier run didn't keep all of its output",
+            }
+        }
+        Err(why)
     }
 
     fn outputs_of(&self, finished: &Finished) -> Option<Outputs> {
         let (mut times, mut parts) = (BTreeSet::new(), Vec::<Box<dyn Iterator<Item = _> + Send>>::new());
-        for (output, (extent, small)) in (0..).zip(&finished.outputs) {
+        for (output, (&content, small)) in (0..).zip(finished.outputs.iter().zip(&finished.small)) {
             if let Some(pieces) = small {
                 times.extend(pieces.iter().flat_map(times_of));
-                parts.push(Box::new(exactly(*extent, output, pieces.clone().into_iter())));
+                parts.push(Box::new(exactly(content, output, pieces.clone().into_iter())));
             } else {
-                let (stream, own_times) = self.settled.get_or_init(|| self.find_settled()).get(extent)?;
+                let (stream, own_times) = self.settled.get_or_init(|| self.find_settled()).get(&content)?;
                 times.extend(own_times);
-                parts.push(Box::new(exactly(*extent, output, stream.pieces())));
+                parts.push(Box::new(exactly(content, output, stream.pieces())));
             }
         }
         Some(Outputs { times: times.into_iter().collect(), pieces: Box::new(parts.into_iter().flatten()) })
     }
 
-    fn find_settled(&self) -> BTreeMap<Extent, (StoredStream, Vec<FileTime>)> {
+    fn find_settled(&self) -> Settled {
         let measure = |stream: StoredStream| {
-            let mut times = Vec::new();
-            let extent = stream.pieces().fold(Extent::EMPTY, |extent, piece| {
+            let (mut digest, mut times) = (StreamDigest::default(), Vec::new());
+            for piece in stream.pieces() {
+                digest.add(&piece);
                 times.extend(times_of(&piece));
-                extent.after(&piece)
-            });
-            (extent, (stream, times))
+            }
+            (digest.content(), (stream, times))
         };
-        self.states.iter().flat_map(|state| StoredStream::all_in(state)).map(measure).collect()
+        self.runs.iter().flat_map(|run| StoredStream::all_in(&run.state)).map(measure).collect()
     }
 }
 
-/// The pieces, and then an error unless they add up to `extent`.
+/// The pieces, and then an error unless they add up to `content`.
 fn exactly(
-    extent: Extent,
+    content: [u8; 32],
     output: u8,
     mut pieces: impl Iterator<Item = Piece>,
 ) -> impl Iterator<Item = io::Result<(u8, Piece)>> {
-    let mut so_far = Extent::EMPTY;
+    let mut so_far = StreamDigest::default();
     std::iter::from_fn(move || match pieces.next() {
         Some(piece) => {
-            so_far = so_far.after(&piece);
+            so_far.add(&piece);
             Some(Ok((output, piece)))
         }
-        None => (so_far != extent).then(|| Err(io::ErrorKind::UnexpectedEof.into())),
+        None => (so_far.content() != content).then(|| Err(io::ErrorKind::UnexpectedEof.into())),
     })
 }

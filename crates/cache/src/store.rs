@@ -9,21 +9,20 @@
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
 use crate::key::{Circumstances, Digest, Key};
+use crate::patience::Patience;
 use crate::shelf::Shelf;
 use offshoot_graph::{CacheErrand, CommandSpec, Needs};
+use offshoot_os::Locale;
 use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
-/// The number is the version of the entries' format, and of the way that keys are made.
+/// The number is the version of the entries' format.
 const FOLDER: &str = "results-1";
 const SALT: &str = "salt";
-/// A cache that takes longer than this to say what it has is left alone for the rest of the run.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
 /// It is trimmed whenever a run has added this share of the limit, and when the run ends.
 const TRIMS_PER_LIMIT: u64 = 16;
 
@@ -43,26 +42,25 @@ pub struct Settings {
 
 pub struct Store {
     pub settings: Settings,
+    pub locale: Locale,
     shelf: OnceLock<io::Result<Shelf>>,
     folder_salt: OnceLock<Digest>,
-    /// Why it isn't asked any more.
-    silence: OnceLock<String>,
+    pub patience: Patience,
     /// The entries that have failed this run, which may not be able to remove them.
     pub spoilt: Mutex<HashSet<String>>,
     /// Since it was last trimmed.
     added_bytes: AtomicU64,
+    trimming: Mutex<()>,
 }
 
 impl Store {
-    pub fn new(settings: Settings) -> Self {
-        let (shelf, folder_salt, silence, spoilt, added_bytes) = Default::default();
-        Self { settings, shelf, folder_salt, silence, spoilt, added_bytes }
+    pub fn new(settings: Settings, locale: Locale) -> Self {
+        let (shelf, folder_salt, patience, spoilt, added_bytes, trimming) = Default::default();
+        Self { settings, locale, shelf, folder_salt, patience, spoilt, added_bytes, trimming }
     }
 
     pub fn shelf(&self) -> io::Result<&Shelf> {
-        if let Some(why) = self.silence.get() {
-            return Err(io::Error::other(why.clone()));
-        }
+        self.patience.check()?;
         let shelf = self.shelf.get_or_init(|| {
             let mut place = self.settings.place.clone().ok_or(io::ErrorKind::Unsupported)?.into_os_string();
             place.push(if place.as_encoded_bytes().ends_with(b"/") { FOLDER.into() } else { format!("/{FOLDER}") });
@@ -71,22 +69,23 @@ impl Store {
         shelf.as_ref().map_err(|error| io::Error::other(error.to_string()))
     }
 
-    /// Does work that should be quick, without letting a store or a network disk hold the run up.
+    /// As [`Patience::wait_for`].
     pub fn briefly<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+        bytes: u64,
+        work: impl FnOnce(&Arc<Self>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let (this, (sender, answer)) = (self.clone(), mpsc::channel());
-        crate::threads::start(move || drop(sender.send(work(&this))))?;
-        answer.recv_timeout(ANSWER_WAIT_MAX).unwrap_or_else(|_| {
-            let why = self.silence.get_or_init(|| format!("it gave no answer in {ANSWER_WAIT_MAX:?}"));
-            Err(io::Error::other(why.clone()))
-        })
+        let this = self.clone();
+        self.patience.wait_for(bytes, move || work(&this))
     }
 
     pub fn key(&self, spec: &CommandSpec, errand: &CacheErrand, inputs: &[String], platform: &str) -> io::Result<Key> {
         let salt = if spec.secrets.is_empty() { Digest::default() } else { self.salt()? };
-        Ok(Key::new(spec, errand, &Circumstances { scope: &self.settings.scope, platform, inputs, salt }))
+        Ok(Key::new(
+            spec,
+            errand,
+            &Circumstances { scope: &self.settings.scope, platform, locale: &self.locale, inputs, salt },
+        ))
     }
 
     /// It differs between caches, so that projects which share a machine don't take turns at one copy of their folders.
@@ -140,7 +139,7 @@ impl Store {
     }
 
     /// Follows the writing of an entry of `bytes`.
-    pub fn note_added(&self, errand: &CacheErrand, key: &Key, platform: &str, bytes: u64) -> io::Result<()> {
+    pub fn note_added(self: &Arc<Self>, errand: &CacheErrand, key: &Key, platform: &str, bytes: u64) -> io::Result<()> {
         let shelf = self.shelf()?;
         self.spoilt.lock().remove(&key.name());
         self.count_added(bytes);
@@ -159,13 +158,24 @@ impl Store {
         self.added_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    pub fn trim_if_due(&self) -> io::Result<()> {
-        let is_due = self.added_bytes.load(Ordering::Relaxed) >= self.settings.bytes_max / TRIMS_PER_LIMIT;
-        if is_due { self.trim() } else { Ok(()) }
+    /// It doesn't wait, since a large cache is slow to list.
+    pub fn trim_if_due(self: &Arc<Self>) -> io::Result<()> {
+        let (this, added_bytes) = (self.clone(), self.added_bytes.load(Ordering::Relaxed));
+        if added_bytes < self.settings.bytes_max / TRIMS_PER_LIMIT {
+            return Ok(());
+        }
+        crate::threads::start(move || _ = this.trimming.try_lock().map(|_only| this.trim()))
+    }
+
+    pub fn trim_at_last(self: &Arc<Self>) -> io::Result<()> {
+        self.briefly(0, |this| {
+            let _only = this.trimming.lock();
+            this.trim()
+        })
     }
 
     /// Only entries, steps' notes and folders ever go, so nothing else that is kept in the same place is harmed.
-    pub fn trim(&self) -> io::Result<()> {
+    fn trim(&self) -> io::Result<()> {
         let is_digest = |name: &str| blake3::Hash::from_hex(name.strip_prefix("last-").unwrap_or(name)).is_ok();
         match self.added_bytes.swap(0, Ordering::Relaxed) {
             0 => Ok(()),

@@ -459,7 +459,7 @@ fn serves_log(action: &Action) -> bool {
     match action {
         Action::Send { message, .. } => message.0.concerns_log(),
         Action::Command { order, .. } => matches!(order, CommandOrder::LogSaved),
-        Action::Remember(_) => true,
+        Action::Remember(..) => true,
         Action::Event(event) => matches!(event, crate::Event::CommandFinished { .. }),
         Action::Advise(_) | Action::Log { .. } | Action::Reply { .. } | Action::Forget(_) | Action::Exit { .. } => true,
         _ => false,

@@ -260,9 +260,9 @@ impl Driver {
             Action::Exit { orphaned } => return Some(Ending::Exit { orphaned }),
             Action::Order(order) => wiring.root().order(order),
             Action::Journal(order) => wiring.root().journal(order),
-            Action::Remember(finished) => wiring.root().cache.remember(finished),
+            Action::Remember(attempt, memo) => wiring.root().cache.remember(attempt, memo),
             Action::Event(event) => wiring.root().event(event),
-            Action::Log { id, name, attempt, text } => wiring.root().log(id, name, attempt, text),
+            Action::Log { id, of, name, attempt, text } => wiring.root().log(id, of, name, attempt, text),
             Action::Reply { id, reply } => wiring.root().reply(id, reply),
         }
         None

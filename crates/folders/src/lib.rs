@@ -16,4 +16,5 @@ mod slot;
 mod visit;
 
 pub use depot::{Depot, Digest, Reply, Request};
+pub use packs::PACK_BYTES;
 pub use visit::{Host, Visit, Wish};

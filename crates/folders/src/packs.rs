@@ -13,7 +13,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-const PACK_BYTES: usize = 1 << 20;
+pub const PACK_BYTES: usize = 1 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// A line to the depot, which counts the bytes that it has moved.

@@ -16,12 +16,13 @@ mod location;
 mod needs;
 mod piece;
 mod program;
+mod stream_digest;
 mod types;
 mod value;
 
 pub use command::{
     CacheErrand, CacheTask, Command, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec,
-    OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, platform, waits_for_miss,
+    OnFailure, OptionKind, OptionRow, Service, ServiceProgram, SharedTree, StepId, platform, waits_for_miss,
 };
 pub use edition::Edition;
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, eval};
@@ -33,5 +34,6 @@ pub use location::{Location, ObjectUrl};
 pub use needs::{Needs, NeedsExpr};
 pub use piece::Piece;
 pub use program::{Graph, GraphId, Node, Op, Parameter, Place, Program, WireId};
+pub use stream_digest::{StreamDigest, digest_on_this_platform};
 pub use types::{Shape, Type};
 pub use value::Value;

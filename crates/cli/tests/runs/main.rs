@@ -18,6 +18,7 @@ use own_process::in_own_process;
 
 /// What a run does when nothing goes wrong with its engines.
 mod contract {
+    mod attempts_remembered;
     mod cache;
     mod cache_folders;
     mod clean_up;

@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::wire::Begun;
-use crate::{Action, CommandEnding, EngineId, Event, Time};
+use crate::{Action, CommandEnding, EngineId, Event, Finished, Memo, Time};
 
 pub(super) struct RunningCommand {
     name: String,
@@ -10,6 +10,7 @@ pub(super) struct RunningCommand {
     /// That of the step that it has reached.
     log_attempt: u32,
     since: Time,
+    is_remembered: bool,
 }
 
 impl Coordinator {
@@ -17,15 +18,23 @@ impl Coordinator {
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, name, cached_on }) = begun else {
+        let Some(Begun { id, name, subject }) = begun else {
             let commands = self.commands.range_mut((engine, 0)..=(engine, u64::MAX)).map(|(_, command)| command);
             let is_its_step =
                 |it: &&mut RunningCommand| log.strip_prefix(&it.name).is_some_and(|it| it.starts_with('/'));
             return commands.filter(is_its_step).for_each(|command| command.log_attempt = attempt);
         };
-        self.on_command_finished(engine, id, CommandEnding::Stopped, None);
-        self.outbox.act(Action::Event(Event::CommandStarted { name: name.clone(), attempt, engine, cached_on }));
-        self.commands.insert((engine, id), RunningCommand { name, attempt, log_attempt: attempt, since: self.now });
+        self.on_command_finished(engine, id, CommandEnding::Stopped, None, None);
+        self.outbox.act(Action::Event(Event::CommandStarted { name: name.clone(), attempt, engine }));
+        let is_remembered = subject.is_some();
+        if let Some(subject) = subject {
+            let memo = Memo::Started { name: name.clone(), subject, is_repeat: attempt > 1 };
+            self.outbox.act(Action::Remember((engine, id), memo));
+        }
+        self.commands.insert(
+            (engine, id),
+            RunningCommand { name, attempt, log_attempt: attempt, since: self.now, is_remembered },
+        );
     }
 
     /// It isn't the latest attempt if a duplicate or a replacement has started since.
@@ -40,12 +49,18 @@ impl Coordinator {
         id: u64,
         outcome: CommandEnding,
         exit_code: Option<i64>,
+        finished: Option<Box<Finished>>,
     ) {
-        let Some(RunningCommand { name, attempt, log_attempt, since }) = self.commands.remove(&(engine, id)) else {
+        let Some(RunningCommand { name, attempt, log_attempt, since, is_remembered }) =
+            self.commands.remove(&(engine, id))
+        else {
             return;
         };
         if self.departing.contains_key(&engine) {
             self.last_words.insert((engine, id), log_attempt);
+        }
+        if is_remembered {
+            self.outbox.act(Action::Remember((engine, id), Memo::Ended { ending: outcome, finished }));
         }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));
@@ -58,7 +73,7 @@ impl Coordinator {
     /// Nothing more will be heard from this engine.
     pub(super) fn finish_commands_on(&mut self, engine: EngineId, outcome: CommandEnding) {
         let ids = Vec::from_iter(self.commands.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, id), _)| id));
-        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None));
+        ids.into_iter().for_each(|id| self.on_command_finished(engine, id, outcome, None, None));
         self.last_words.extract_if((engine, 0)..=(engine, u64::MAX), |_, _| true).for_each(drop);
     }
 

@@ -225,8 +225,7 @@ impl Coordinator {
             }
             ToRoot::CommandStarted { name, begun } => self.on_command_started(from.id, &name, begun),
             ToRoot::CommandFinished { id, outcome, exit_code, finished } => {
-                finished.into_iter().for_each(|finished| self.outbox.act(Action::Remember(finished)));
-                self.on_command_finished(from.id, id, outcome, exit_code)
+                self.on_command_finished(from.id, id, outcome, exit_code, finished)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
             ToRoot::CommandsStopped => self.on_commands_stopped(from.id),
@@ -267,6 +266,6 @@ impl Coordinator {
     fn on_log(&mut self, from: Peer, command: u64, name: String, text: Bytes) {
         let id = self.on_receipt(from, FromRoot::Logged { id: command });
         let attempt = self.own_log_attempt(from.id, command).unwrap_or_else(|| *self.log_attempt(&name));
-        self.outbox.act(Action::Log { id, name, attempt, text });
+        self.outbox.act(Action::Log { id, of: (from.id, command), name, attempt, text });
     }
 }

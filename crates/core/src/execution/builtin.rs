@@ -312,9 +312,13 @@ impl Execution {
     }
 
     fn finish_builtin(&mut self, id: NodeId) {
-        if Hidden::of(&self.nodes[id].step().node.op) == Some(Hidden::Extent) {
-            let extent = crate::Extent::at(self.streams.pos(self.nodes[id].inputs()[0])).as_input();
-            self.streams.produce(self.nodes[id].outs[0], [Piece::Data(item::to_bytes(&Value::string(extent)))]);
+        let node = &self.nodes[id];
+        if Hidden::of(&node.step().node.op) == Some(Hidden::Extent)
+            && node.plan.edition < offshoot_graph::Edition::Fourth
+        {
+            let end = self.streams.pos(node.inputs()[0]);
+            let extent = format!("{} {} {:x}", offshoot_graph::platform(), end.offset, end.digest);
+            self.streams.produce(node.outs[0], [Piece::Data(item::to_bytes(&Value::string(extent)))]);
         }
         self.note_digested(id);
         let is_sink = self.nodes[id].is_sink();

@@ -2,7 +2,7 @@
 
 use super::evaluator::Evaluator;
 use super::recovery::Going;
-use super::remembering::Memento;
+use super::remembering::{InputDigests, Memento};
 use super::{NodeId, State};
 use crate::checkpoints::{Cut, End, Pos};
 use crate::execution::Execution;
@@ -99,6 +99,10 @@ impl CommandRun {
 
     pub(super) fn is_mere_errand(&self) -> bool {
         self.errand.is_some() && !self.has_started()
+    }
+
+    fn is_cached(&self) -> bool {
+        self.memento.as_ref().is_some_and(|memento| memento.is_cached())
     }
 
     fn is_spawned(&self) -> bool {
@@ -247,12 +251,8 @@ impl Execution {
         self.command(id).stage = Stage::Started;
         (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
         self.command(id).is_announced = true;
-        let is_kept = matches!(&self.nodes[id].step().node.op, Op::Command(it) if it.has(CommandOption::Cache));
-        let begun = Begun {
-            id: self.command(id).id,
-            name: self.node_name(id),
-            cached_on: is_kept.then(offshoot_graph::platform),
-        };
+        let subject = self.command(id).memento.as_ref().and_then(|memento| memento.subject.clone());
+        let begun = Begun { id: self.command(id).id, name: self.node_name(id), subject };
         self.begin_log(id, Some(begun));
     }
 
@@ -324,6 +324,8 @@ impl Execution {
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
         if self.commands.remove(&run.id).is_some() && run.is_spawned() {
             self.stop_command(run.id, None);
+        } else if run.is_announced && matches!(run.exit, Some(Exit::Own(_))) {
+            self.announce_stop(run.id);
         }
     }
 
@@ -340,13 +342,13 @@ impl Execution {
     /// It is remembered until it is gone, since `finally` waits for that. Without a name, what it prints is dropped.
     fn stop_command(&mut self, id: u64, name: Option<String>) {
         self.stopped_commands.insert(id, name);
-        self.outbox.tell_root(ToRoot::CommandFinished {
-            id,
-            outcome: CommandEnding::Stopped,
-            exit_code: None,
-            finished: None,
-        });
+        self.announce_stop(id);
         self.outbox.act(Action::Command { id, order: CommandOrder::Stop });
+    }
+
+    fn announce_stop(&mut self, id: u64) {
+        let (outcome, exit_code, finished) = (CommandEnding::Stopped, None, None);
+        self.outbox.tell_root(ToRoot::CommandFinished { id, outcome, exit_code, finished });
     }
 
     pub fn has_stopped_commands(&self) -> bool {
@@ -406,8 +408,11 @@ impl Execution {
         self.nodes[id].worked += since.map_or(Time::ZERO, |since| now - since);
     }
 
-    /// Whether timing would decide the result if the command stopped reading this input here.
+    /// Whether timing would decide the result if the command stopped reading this input here, or the cache needs the rest.
     fn must_drain(&mut self, id: NodeId, input: usize) -> bool {
+        if self.command(id).is_cached() {
+            return true;
+        }
         let (is_caught, node) = (self.command(id).on_failure == OnFailure::Catch, &self.nodes[id]);
         let risks = node.plan.wires[node.step().node.inputs[input] as usize].risks;
         let may_break_off = risks.has(Contents::BREAKS_OFF) && !risks.has(Contents::UNCHECKED);
@@ -424,7 +429,10 @@ impl Execution {
             match self.streams.peek(reader, u64::MAX) {
                 Next::Wait => return,
                 Next::Barrier => continue,
-                Next::Pieces(pieces) => self.streams.advance(reader, pieces[pieces.len() - 1].1),
+                Next::Pieces(pieces) => {
+                    self.note_input(id, input, &pieces);
+                    self.streams.advance(reader, pieces[pieces.len() - 1].1);
+                }
                 Next::End => {}
             }
             self.pass_news(id, reader, from);
@@ -435,10 +443,24 @@ impl Execution {
             }
         }
         self.command(id).feeds[input] = Feed::Over;
+        self.close_input(id, input);
         // A retry would want the rest, which is dropped once its readers have stopped.
         if self.nodes[id].failures >= self.command(id).retries {
             self.streams.stop(reader);
         }
+    }
+
+    fn note_input(&mut self, id: NodeId, input: usize, pieces: &[(Piece, Pos)]) {
+        let (end, pieces) = (pieces[pieces.len() - 1].1.offset, pieces.iter().map(|(piece, _)| piece));
+        if let Some(memento) = &mut self.command(id).memento {
+            memento.add_input(input, pieces, end);
+        }
+    }
+
+    /// Its digests, if it has been read to a good end.
+    fn close_input(&mut self, id: NodeId, input: usize) -> Option<InputDigests> {
+        let pos = Some(self.streams.pos(self.nodes[id].inputs()[input])).filter(|pos| pos.end == End::Full)?;
+        self.command(id).memento.as_mut()?.close_input(input, pos.offset)
     }
 
     fn end_once_drained(&mut self, id: NodeId) {
@@ -450,7 +472,10 @@ impl Execution {
         let State::Command(run) = &mut self.nodes[id].state else { return };
         match run.exit.take_if(|_| run.feeds.iter().all(|&feed| feed == Feed::Over)) {
             None => {}
-            Some(Exit::Own(outcome)) => self.on_exit(id, outcome),
+            Some(Exit::Own(outcome)) => {
+                self.note_end(id, &outcome);
+                self.on_exit(id, outcome);
+            }
             Some(Exit::Stopped) => {
                 let end = |port| if port == CommandOutput::Failures as usize { End::Full } else { End::Short };
                 self.finish_ports(id, end, Bytes::new(), Cut::new());
@@ -482,6 +507,7 @@ impl Execution {
                 Next::Barrier => continue,
                 Next::End => (Feed::Over, CommandOrder::EndInput { input }),
                 Next::Pieces(pieces) => {
+                    self.note_input(id, input, &pieces);
                     self.streams.advance_pinned(reader, pieces[pieces.len() - 1].1);
                     (
                         Feed::Busy,
@@ -496,7 +522,8 @@ impl Execution {
             self.command(id).feeds[input] = feed;
             self.order(id, order);
             if feed == Feed::Over {
-                self.note_fed(id, reader);
+                let digests = self.close_input(id, input);
+                self.note_fed(id, reader, digests);
             }
         }
     }
@@ -534,7 +561,7 @@ impl Execution {
                 }
                 self.command(id).reading[output as usize] = false;
                 let offset = self.streams.head(out).offset;
-                self.command(id).memento.iter_mut().for_each(|it| it.add(output as usize, offset, &pieces));
+                self.command(id).memento.iter_mut().for_each(|it| it.add_output(output as usize, offset, &pieces));
                 let out = self.nodes[id].outs[output as usize];
                 if self.is_live(id) {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
@@ -558,7 +585,10 @@ impl Execution {
             }
             CommandEvent::Finished(outcome) => {
                 self.commands.remove(&command);
-                self.note_end(id, &outcome);
+                // The account of a cached command waits for the rest of its inputs.
+                if !(self.command(id).is_cached() && outcome == CommandOutcome::Accepted(0)) {
+                    self.note_end(id, &outcome);
+                }
                 self.leave_share(id, outcome == CommandOutcome::Lost);
                 use CommandOutcome::{Accepted, Failed, Rejected, TimedOut};
                 if !matches!(outcome, Accepted(_) | Rejected(_) | TimedOut(_) | Failed(_)) {

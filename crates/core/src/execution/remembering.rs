@@ -1,12 +1,12 @@
-//! Tells the root what each finished command read and gave, for a later run with `--reuse`.
+//! Has an attempt at a command give its own account of what it read and gave, for the cache and for `--reuse`.
 //!
-//! Nothing is hashed or copied for it but small outputs. A larger one is found again by its extent, if it was settled.
+//! Small outputs go with the account. `--reuse` finds a larger one again by its digest, if it was settled.
 
 use super::{Execution, NodeId};
-use crate::checkpoints::End;
-use crate::{Extent, Finished};
+use crate::checkpoints::{End, without_keys};
+use crate::{Finished, Subject};
 use bytes::Bytes;
-use offshoot_graph::{CacheTask, CommandSpec, Needs, Op, Piece};
+use offshoot_graph::{CommandOption, CommandSpec, Needs, Op, Piece, StepId, StreamDigest, digest_on_this_platform};
 
 /// An output up to this size goes with the word that its command has finished.
 const SMALL_BYTES_MAX: u64 = 64 << 10;
@@ -16,29 +16,88 @@ const ALLOWANCE_BYTES_A_SECOND: f64 = 65536.0;
 /// About what the rest of a record takes.
 const RECORD_BYTES: u64 = 200;
 
-/// What is gathered while a command runs.
+/// What is gathered while a command runs. One that is neither cached nor reusable has it only if it has `shared` files,
+/// since another may take the tree that it lays out.
 pub(super) struct Memento {
-    identity: [u8; 32],
+    pub subject: Option<Subject>,
+    inputs: Vec<Intake>,
+    /// `None` for one that isn't read.
+    outputs: [Option<Box<StreamDigest>>; 3],
     small: [Option<Vec<Piece>>; 3],
+    /// Nothing is noted for `--reuse` that has a secret in it.
+    secrets: SecretSearch,
+}
+
+enum Intake {
+    Ignored,
+    Reading { digest: Box<StreamDigest>, offset: u64 },
+    Whole(InputDigests),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct InputDigests {
+    content: [u8; 32],
+    with_order: [u8; 32],
+}
+
+#[derive(Default)]
+struct SecretSearch {
     secrets: Vec<Bytes>,
+    /// The end of each output so far, in which a secret may have begun.
+    tails: [Vec<u8>; 3],
+    has_found: bool,
+}
+
+impl SecretSearch {
+    fn look_at(&mut self, output: usize, bytes: &[u8]) {
+        let Some(longest) = self.secrets.iter().map(Bytes::len).max() else { return };
+        let tail = &mut self.tails[output];
+        tail.extend_from_slice(&bytes[..bytes.len().min(longest)]);
+        let shows = |text: &[u8]| self.secrets.iter().any(|secret| memchr::memmem::find(text, secret).is_some());
+        self.has_found |= shows(tail) || shows(bytes);
+        let last = if bytes.len() > longest { bytes } else { &tail[..] };
+        *tail = last[last.len().saturating_sub(longest)..].into();
+    }
 }
 
 /// Of all that the program gives a command but its inputs.
 fn identity(spec: &CommandSpec, needs: &Option<Needs>) -> [u8; 32] {
-    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), spec.read, needs)).expect("it is plain data")).into()
+    let read = spec.errand.as_ref().map_or(spec.read, |errand| errand.outputs);
+    blake3::hash(&postcard::to_stdvec(&(spec.keyed(), read, needs)).expect("it is plain data")).into()
 }
 
 impl Memento {
-    /// Nothing is written down for a later run's sake that has a secret in it.
-    fn shows_secret(&self, pieces: &[Piece]) -> bool {
-        self.secrets.iter().filter(|secret| !secret.is_empty()).any(|secret| {
-            let bytes: Vec<u8> = pieces.iter().flat_map(|piece| piece.parts().1.iter().copied()).collect();
-            bytes.windows(secret.len()).any(|window| window == secret)
-        })
+    /// Such a command's inputs are read to their ends, since its key stands for all of them.
+    pub fn is_cached(&self) -> bool {
+        self.subject.as_ref().is_some_and(|subject| subject.cached_on.is_some())
     }
 
-    /// `offset` is where the pieces start. They are copied, so that they keep no larger buffer alive.
-    pub fn add(&mut self, output: usize, offset: u64, pieces: &[Piece]) {
+    /// `end` is the offset after the pieces.
+    pub fn add_input<'a>(&mut self, input: usize, pieces: impl Iterator<Item = &'a Piece>, end: u64) {
+        if let Intake::Reading { digest, offset } = &mut self.inputs[input] {
+            pieces.for_each(|piece| digest.add(piece));
+            *offset = end;
+        }
+    }
+
+    /// The digests of an input, if all of it up to `end` has been added.
+    pub fn close_input(&mut self, input: usize, end: u64) -> Option<InputDigests> {
+        if let Intake::Reading { digest, offset } = &mut self.inputs[input]
+            && *offset == end
+        {
+            let digests = InputDigests { content: digest.content(), with_order: digest.with_order() };
+            self.inputs[input] = Intake::Whole(digests);
+        }
+        if let Intake::Whole(digests) = self.inputs[input] { Some(digests) } else { None }
+    }
+
+    /// `offset` is where the pieces start. Small ones are copied, so that they keep no larger buffer alive.
+    pub fn add_output(&mut self, output: usize, offset: u64, pieces: &[Piece]) {
+        let Some(digest) = &mut self.outputs[output] else { return };
+        for piece in pieces {
+            digest.add(piece);
+            self.secrets.look_at(output, piece.parts().1);
+        }
         let small = &mut self.small[output];
         small.take_if(|_| offset + pieces.iter().map(|it| it.size() as u64).sum::<u64>() > SMALL_BYTES_MAX);
         let copy = |piece: &Piece| match piece {
@@ -50,35 +109,79 @@ impl Memento {
 }
 
 impl Execution {
-    /// For a command that has its secrets. An errand for `--reuse` is told what to look for, and any other command that
-    /// could be reused gets what is to be gathered.
-    pub(super) fn identify(&self, id: NodeId, spec: &mut CommandSpec) -> Option<Box<Memento>> {
-        let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
-        let looks_back = spec.errand.as_ref().is_some_and(|errand| errand.task == CacheTask::Reuse);
-        let identity = (looks_back || command.may_be_reused()).then(|| identity(spec, &self.needs_around(id)))?;
-        spec.errand.iter_mut().for_each(|errand| errand.identity = identity);
-        let (small, secrets) = ([(); 3].map(|()| Some(Vec::new())), spec.secrets.clone());
-        (!looks_back).then(|| Box::new(Memento { identity, small, secrets }))
+    fn step_id(&self, id: NodeId) -> StepId {
+        let hash = blake3::hash(&postcard::to_stdvec(&without_keys(&self.node_path(id))).expect("it is plain data"));
+        *hash.as_bytes().first_chunk().expect("it is longer")
     }
 
-    /// For a command that has just exited with 0. `None` unless all of its inputs have come, read or not.
-    pub(super) fn remember(&mut self, id: NodeId, memento: Memento) -> Option<Box<Finished>> {
-        let node = &self.nodes[id];
-        let ends = node.inputs().iter().map(|&reader| self.streams.head(self.streams.stream_of(reader)));
-        let inputs =
-            ends.map(|end| (end.end == End::Full).then(|| Extent::at(end).as_input())).collect::<Option<_>>()?;
-        if memento.small.iter().flatten().any(|pieces| memento.shows_secret(pieces)) {
+    /// For a command that has its secrets. An errand is told what to look for, and any other command gets what is to
+    /// be gathered.
+    pub(super) fn identify(&self, id: NodeId, spec: &mut CommandSpec) -> Option<Box<Memento>> {
+        let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
+        let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
+            step: self.step_id(id),
+            identity: identity(spec, &self.needs_around(id)),
+            cached_on: command.is_cached().then(offshoot_graph::platform),
+        });
+        if let Some((errand, subject)) = spec.errand.as_mut().zip(subject.as_ref()) {
+            (errand.identity, errand.step) = (subject.identity, subject.step);
+            return None;
+        } else if subject.is_none() && !command.has(CommandOption::Shared) {
             return None;
         }
-        let mut heads = node.outs.iter().map(|&out| self.streams.head(out));
-        let mut bytes = RECORD_BYTES;
-        let outputs = memento.small.map(|small| {
-            let head = heads.next().expect("a command has these outputs");
-            bytes += if small.is_some() { head.offset } else { 0 };
-            (Extent::at(head), small)
-        });
-        self.allowance_bytes += (node.worked.as_secs_f64() * ALLOWANCE_BYTES_A_SECOND) as u64;
-        self.allowance_bytes = self.allowance_bytes.checked_sub(bytes)?;
-        Some(Box::new(Finished { identity: memento.identity, inputs, outputs }))
+        let reading = |digest: StreamDigest| Intake::Reading { digest: digest.into(), offset: 0 };
+        let intake = |option| match option {
+            CommandOption::Shared => {
+                self.shared_digests(id).map_or_else(|| reading(StreamDigest::dating()), Intake::Whole)
+            }
+            _ if command.is_cached() => reading(StreamDigest::dating()),
+            _ if subject.is_some() => reading(StreamDigest::default()),
+            _ => Intake::Ignored,
+        };
+        let secrets = spec.secrets.iter().filter(|secret| command.may_be_reused() && !secret.is_empty());
+        Some(Box::new(Memento {
+            inputs: spec.inputs().into_iter().map(intake).collect(),
+            outputs: spec.read.map(|is_read| (is_read && subject.is_some()).then(Box::default)),
+            small: [(); 3].map(|()| command.may_be_reused().then(Vec::new)),
+            secrets: SecretSearch { secrets: secrets.cloned().collect(), ..SecretSearch::default() },
+            subject,
+        }))
+    }
+
+    /// For a command that has exited with 0. `None` unless the whole of each input has passed by it.
+    pub(super) fn remember(&mut self, id: NodeId, mut memento: Memento) -> Option<Box<Finished>> {
+        let (node, is_cached) = (&self.nodes[id], memento.is_cached());
+        let identity = memento.subject.as_ref().filter(|_| !memento.secrets.has_found)?.identity;
+        let input = |(input, &reader)| {
+            let end = Some(self.streams.head(self.streams.stream_of(reader))).filter(|head| head.end == End::Full);
+            let digests = memento.close_input(input, end.map_or(u64::MAX, |end| end.offset))?;
+            let digest = if is_cached { digests.with_order } else { digest_on_this_platform(&digests.content) };
+            Some(blake3::Hash::from_bytes(digest).to_string())
+        };
+        let inputs = node.inputs().iter().enumerate().map(input).collect::<Option<_>>()?;
+        if !is_cached {
+            let small_bytes: usize = memento.small.iter().flatten().flatten().map(Piece::size).sum();
+            self.allowance_bytes += (node.worked.as_secs_f64() * ALLOWANCE_BYTES_A_SECOND) as u64;
+            self.allowance_bytes = self.allowance_bytes.checked_sub(RECORD_BYTES + small_bytes as u64)?;
+        }
+        let outputs = memento.outputs.map(|digest| digest.unwrap_or_default().content());
+        Some(Box::new(Finished { identity, inputs, outputs, small: memento.small }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_is_found_however_the_output_is_cut() {
+        for (text, is_there) in [("0123456789 a secret, 0123456789", true), ("0123456789 a secre t 0123456789", false)]
+        {
+            for size in 1..text.len() {
+                let mut search = SecretSearch { secrets: vec!["secret".into()], ..SecretSearch::default() };
+                text.as_bytes().chunks(size).for_each(|piece| search.look_at(0, piece));
+                assert_eq!(search.has_found, is_there, "in pieces of {size}");
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! So they are checked like any reader that comes back with a checkpoint: if the stream has been made anew they are
 //! rolled back, and the product is dropped.
 
+use super::remembering::InputDigests;
 use super::{Consumer, Execution, NodeId, Producer};
 use crate::checkpoints::{Cut, End, Pos};
 use crate::placement::HandOffId;
@@ -40,9 +41,17 @@ enum Kind {
 
 struct Product {
     number: u64,
-    /// Once it is made: the stream's end, and the encoding of a digest.
-    made: Option<(Pos, Vec<Piece>)>,
+    made: Option<Made>,
     waiting: Vec<NodeId>,
+}
+
+#[derive(Clone)]
+struct Made {
+    end: Pos,
+    /// The encoding of a digest.
+    block: Vec<Piece>,
+    /// Of what a tree was made from.
+    digests: Option<InputDigests>,
 }
 
 struct Use {
@@ -51,7 +60,7 @@ struct Use {
     product: u64,
     reader: ReaderId,
     /// `None` for the maker.
-    taken: Option<(Pos, Vec<Piece>)>,
+    taken: Option<Made>,
 }
 
 impl Execution {
@@ -101,9 +110,11 @@ impl Execution {
                 self.skip_shared(id);
             }
         }
-        let Some((_, digest)) = self.sharing.uses[id].taken.clone().filter(|_| kind != Kind::Tree) else { return true };
+        let Some(Made { block, .. }) = self.sharing.uses[id].taken.clone().filter(|_| kind != Kind::Tree) else {
+            return true;
+        };
         if matches!(self.streams.peek(reader, 1), Next::End) {
-            self.streams.produce(self.nodes[id].outs[0], digest);
+            self.streams.produce(self.nodes[id].outs[0], block);
             self.finish(id, End::Full, Default::default(), Cut::new());
         }
         false
@@ -113,17 +124,22 @@ impl Execution {
         self.sharing.uses.get(id).map(|it| SharedTree { id: it.product, is_new: it.taken.is_none() })
     }
 
+    /// Those of the tree that a command takes from another.
+    pub(super) fn shared_digests(&self, id: NodeId) -> Option<InputDigests> {
+        self.sharing.uses.get(id)?.taken.as_ref()?.digests
+    }
+
     /// Has a node that takes another's product seek the end of its stream.
     pub(super) fn skip_shared(&mut self, id: NodeId) {
-        if let Some(&Use { reader, taken: Some((end, _)), .. }) = self.sharing.uses.get(id) {
+        if let Some(&Use { reader, taken: Some(Made { end, .. }), .. }) = self.sharing.uses.get(id) {
             self.streams.seek(reader, end);
         }
     }
 
     /// A command has been given all of an input.
-    pub(super) fn note_fed(&mut self, id: NodeId, reader: ReaderId) {
+    pub(super) fn note_fed(&mut self, id: NodeId, reader: ReaderId, digests: Option<InputDigests>) {
         if self.sharing.uses.get(id).is_some_and(|it| it.reader == reader) {
-            self.note_made(id, Vec::new());
+            self.note_made(id, Vec::new(), digests);
             self.streams.stop(reader);
         }
     }
@@ -133,15 +149,15 @@ impl Execution {
         if self.sharing.uses.contains_key(id)
             && let Some(digest) = self.streams.produced(self.nodes[id].outs[0]).filter(|it| !it.is_empty())
         {
-            self.note_made(id, digest);
+            self.note_made(id, digest, None);
         }
     }
 
-    fn note_made(&mut self, id: NodeId, digest: Vec<Piece>) {
+    fn note_made(&mut self, id: NodeId, block: Vec<Piece>, digests: Option<InputDigests>) {
         let Some(&Use { reader, taken: None, .. }) = self.sharing.uses.get(id) else { return };
         let end = self.streams.pos(reader);
         if let Some(product) = self.product_of(id).filter(|_| end.end == End::Full) {
-            product.made = Some((end, digest));
+            product.made = Some(Made { end, block, digests });
             std::mem::take(&mut product.waiting).into_iter().for_each(|node| self.wake(node));
         }
     }

@@ -1,37 +1,52 @@
-//! What a run remembers of a command that exited with 0, so that `--reuse` can take its result.
+//! What the root learns of attempts at commands, so that the cache and `--reuse` can keep their results.
 
-use crate::checkpoints::Pos;
-use offshoot_graph::Piece;
+use crate::{CommandEnding, EngineId};
+use offshoot_graph::{Piece, StepId};
 use serde::{Deserialize, Serialize};
 
-/// The length and digest of a whole stream, as recovery knows them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Extent(u64, u64);
+/// One attempt at a command: its engine, and its id there.
+pub type AttemptId = (EngineId, u64);
 
-/// It is stored, so the order of its fields is part of a format.
+/// A command that is cached, or that could be reused.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Finished {
-    /// As in [`offshoot_graph::CacheErrand::identity`].
+pub struct Subject {
+    /// As in [`offshoot_graph::CacheErrand`].
+    pub step: StepId,
     pub identity: [u8; 32],
-    /// Each as [`Extent::as_input`] gives it.
-    pub inputs: Vec<String>,
-    /// Of `stdout`, `stderr` and `files`, with the pieces of those that are small.
-    pub outputs: [(Extent, Option<Vec<Piece>>); 3],
+    /// Its engine's system and processor, if it has `cache: true`.
+    pub cached_on: Option<String>,
 }
 
-impl Extent {
-    pub const EMPTY: Self = Self::at(Pos::START);
+#[derive(Clone, Debug, PartialEq)]
+pub enum Memo {
+    /// It `is_repeat` if a command of this name has started before under this root.
+    Started {
+        name: String,
+        subject: Subject,
+        is_repeat: bool,
+    },
+    Ended {
+        ending: CommandEnding,
+        finished: Option<Box<Finished>>,
+    },
+}
 
-    pub(crate) const fn at(pos: Pos) -> Self {
-        Self(pos.offset, pos.digest)
-    }
+/// An attempt's own account of what it read and gave, if it exited with 0. It is stored, so the order of its fields is
+/// part of a format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finished {
+    pub identity: [u8; 32],
+    /// Each as an errand for the command is given it.
+    pub inputs: Vec<String>,
+    /// The [content](offshoot_graph::StreamDigest::content) of `stdout`, `stderr` and `files`.
+    pub outputs: [[u8; 32]; 3],
+    /// The pieces of those that are small, unless the command is cached.
+    pub small: [Option<Vec<Piece>>; 3],
+}
 
-    pub fn after(self, piece: &Piece) -> Self {
-        Self::at(Pos { offset: self.0, digest: self.1, ..Pos::START }.after(piece))
-    }
-
-    /// Together with the system and processor of the engine that reads it.
-    pub(crate) fn as_input(self) -> String {
-        format!("{} {} {:x}", offshoot_graph::platform(), self.0, self.1)
+impl Finished {
+    /// Whether this attempt made those outputs from those inputs.
+    pub fn bears_out(&self, identity: &[u8; 32], inputs: &[String], outputs: &[[u8; 32]; 3]) -> bool {
+        self.identity == *identity && self.inputs == inputs && self.outputs == *outputs
     }
 }

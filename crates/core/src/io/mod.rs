@@ -7,7 +7,7 @@ mod report;
 mod settings;
 
 pub use archive::{Archive, Record};
-pub use finished::{Extent, Finished};
+pub use finished::{AttemptId, Finished, Memo, Subject};
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use report::{CommandEnding, EngineReport, Event, MoveReason, Outcome, Part, Reply, Request, Status, Wait};
@@ -119,13 +119,14 @@ pub enum Action {
     Journal(JournalOrder),
     /// Root only.
     Event(Event),
-    /// Root only: note it in the run's state. It needn't be synced.
-    Remember(Box<Finished>),
+    /// Root only: for the cache and `--reuse`. It needn't be synced.
+    Remember(AttemptId, Memo),
     /// Root only: tell the user.
     Advise(String),
     /// Root only: add to the log of this attempt at a command. Attempts count from 1 in each incarnation.
     Log {
         id: u64,
+        of: AttemptId,
         name: String,
         attempt: u32,
         text: Bytes,

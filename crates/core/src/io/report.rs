@@ -32,12 +32,10 @@ pub enum Event {
         engine: EngineId,
         reason: MoveReason,
     },
-    /// `cached_on` is its engine's system and processor, if its result is to be kept in the cache.
     CommandStarted {
         name: String,
         attempt: u32,
         engine: EngineId,
-        cached_on: Option<String>,
     },
     CommandFinished {
         name: String,

@@ -7,9 +7,10 @@
 //! ```
 //!
 //! The verdict and the data are outputs of one attempt, so neither is ever committed without the other. The inputs are
-//! digested a second time beside the command, so an entry is filed under what the command was given.
+//! digested a second time beside the command. While steps are being taken back, `keep` may read the digests of one attempt
+//! and the outputs of another, so it files only what some attempt's own account, [`crate::Finished`], bears out.
 //!
-//! With `--reuse`, other commands get the same steps, with extents for digests and nothing to keep.
+//! With `--reuse`, other commands get the same steps, with nothing to keep.
 
 use super::rewrite::{Draft, node};
 use offshoot_graph::{
@@ -194,6 +195,7 @@ impl Cached<'_> {
             name: String::new(),
             needs: None,
             identity: [0; 32],
+            step: [0; 16],
         };
         Command { errand: Some(errand), on_failure: OnFailure::EndRun, ..command }
     }

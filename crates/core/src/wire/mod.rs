@@ -285,8 +285,7 @@ pub(crate) struct Place {
 pub(crate) struct Begun {
     pub id: u64,
     pub name: String,
-    /// As in [`crate::Event::CommandStarted`].
-    pub cached_on: Option<String>,
+    pub subject: Option<crate::Subject>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

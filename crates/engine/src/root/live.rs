@@ -9,7 +9,7 @@ use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
-use offshoot_cache::{Desk, Hooks};
+use offshoot_cache::{Desk, Hooks, Patron};
 use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run, Setup, Status};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
@@ -79,7 +79,17 @@ impl Live {
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let past = launch.past.filter(|_| forecast.can_learn());
         past.iter().for_each(|past| forecast.recall(past.load()));
-        let cache = open_cache(launch.cache, &folder, &driver, root);
+        let secrets = Vec::from_iter(launch.secrets.values().cloned());
+        let (state, incarnation) = (&root.state, incarnation.into());
+        let patron = Patron {
+            locale: launch.locale,
+            program: &program,
+            secrets: &secrets,
+            incarnation,
+            state,
+            scratch: folder.clone(),
+        };
+        let cache = open_cache(launch.cache, patron, &driver, root);
         let tenure = Watch::new(root.store(), driver.clone(), settings.lease);
         let setup = Setup {
             me,
@@ -90,7 +100,6 @@ impl Live {
             scratch: folder,
         };
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
-        let secrets = Vec::from_iter(launch.secrets.values().cloned());
         let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
         let run = Run {
             program,
@@ -248,14 +257,14 @@ fn conclude(driver: &Driver, store: &Arc<Store>, tenure: &Watch, id: u64, health
     }
 }
 
-fn open_cache(settings: offshoot_cache::Settings, scratch: &Path, driver: &Driver, root: &Root) -> Desk {
+fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Desk {
     let (driver, events) = (driver.clone(), root.events.clone());
     let hooks = Hooks {
         event: Box::new(move |id, event| driver.hand_in([Input::Command { id, event }])),
         missed: Box::new(move |name, reason| events.add(Line::CacheMissed { name, reason })),
         warn: crate::warn,
     };
-    Desk::new(settings, &root.state, scratch.into(), hooks)
+    Desk::new(settings, patron, hooks)
 }
 
 /// Neither the client nor a local orchestrator does anything before the first order.

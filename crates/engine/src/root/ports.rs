@@ -4,7 +4,7 @@ use super::events::Events;
 use super::logs::Printed;
 use bytes::Bytes;
 use offshoot_cache::Desk;
-use offshoot_core::{Event, JournalOrder, Reply};
+use offshoot_core::{AttemptId, Event, JournalOrder, Reply};
 use offshoot_fleet::Order;
 use offshoot_orchestrator::Client;
 use std::collections::HashMap;
@@ -42,12 +42,11 @@ impl Ports {
     }
 
     pub fn event(&self, event: Event) {
-        self.cache.see_event(&event);
         self.events.add(event.into());
     }
 
-    pub fn log(&self, id: u64, name: String, attempt: u32, text: Bytes) {
-        self.cache.see_log(&name, &text);
+    pub fn log(&self, id: u64, of: AttemptId, name: String, attempt: u32, text: Bytes) {
+        self.cache.see_log(of, &name, text.clone());
         _ = self.log.send(Printed { id, name, attempt, text });
     }
 

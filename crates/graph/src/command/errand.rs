@@ -5,6 +5,9 @@ use crate::{CommandOption, Graph, GraphId, Needs, Op};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// Tells a step from every other of its run. Its attempts share it.
+pub type StepId = [u8; 16];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CacheTask {
     /// Its inputs are the digests of the command's. On a hit it sends `Ready`, and then all that the command did. On a
@@ -12,7 +15,7 @@ pub enum CacheTask {
     Fetch,
     /// Its inputs are those digests, then each output that is read, and last the status. It never fails.
     Keep,
-    /// Like `Fetch`, from the run that `--reuse` names. Its inputs are the extents of the command's.
+    /// Like `Fetch`, from the run that `--reuse` names. Its digests leave out the order of files' times.
     Reuse,
 }
 
@@ -30,8 +33,9 @@ pub struct CacheErrand {
     pub name: String,
     /// What the nearest hand-off around it asks for.
     pub needs: Option<Needs>,
-    /// For `Reuse`: a digest of all that the program gives the command but its inputs.
+    /// A digest of all that the program gives the command but its inputs.
     pub identity: [u8; 32],
+    pub step: StepId,
 }
 
 impl CacheErrand {

@@ -5,7 +5,7 @@ mod events;
 mod kinds;
 mod options;
 
-pub use errand::{CacheErrand, CacheTask, platform, waits_for_miss};
+pub use errand::{CacheErrand, CacheTask, StepId, platform, waits_for_miss};
 pub use events::{CommandEvent, CommandOutcome, CommandOutput};
 pub use kinds::{OptionKind, Service, ServiceProgram};
 pub use options::{CommandOption, CommandSpec, OptionRow, SharedTree};

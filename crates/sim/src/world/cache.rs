@@ -7,9 +7,10 @@ use crate::check::{Check, Failure};
 use crate::oracle::History;
 use crate::script::Script;
 use bytes::Bytes;
-use offshoot_core::{CommandOrder, EngineId, Finished, Input, Time};
+use offshoot_core::{CommandOrder, EngineId, Finished, Input, Memo, Time};
 use offshoot_graph::{
-    CacheErrand, CacheTask, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece, Value, item,
+    CacheErrand, CacheTask, CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece,
+    StreamDigest, Value, item,
 };
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +34,50 @@ struct Content {
     entries: BTreeMap<Key, Pieces>,
     /// The attempts at the commands that have had an entry, so that the oracle knows what a hit may be.
     history: History,
+    /// What attempts have said of themselves.
+    accounts: Vec<Finished>,
+    /// What the same attempts were seen to read and give, by their commands' names.
+    witnessed: BTreeMap<String, Vec<Witness>>,
+}
+
+/// What passes between one attempt at a command and its engine.
+#[derive(Debug, Default)]
+pub struct Witness {
+    /// With whether it has ended. Those of `shared` files are left out, as another attempt may have been fed them.
+    inputs: BTreeMap<usize, (StreamDigest, bool)>,
+    outputs: [StreamDigest; 3],
+}
+
+impl Witness {
+    pub fn new(spec: &CommandSpec) -> Self {
+        let own = spec.inputs().into_iter().enumerate().filter(|(_, option)| *option != CommandOption::Shared);
+        Self { inputs: own.map(|(input, _)| (input, (StreamDigest::dating(), false))).collect(), ..Self::default() }
+    }
+
+    pub fn see_order(&mut self, order: &CommandOrder) {
+        match order {
+            CommandOrder::Feed { input, pieces } if let Some((digest, _)) = self.inputs.get_mut(input) => {
+                pieces.iter().for_each(|piece| digest.add(piece));
+            }
+            CommandOrder::EndInput { input } if let Some((_, has_ended)) = self.inputs.get_mut(input) => {
+                *has_ended = true
+            }
+            _ => {}
+        }
+    }
+
+    pub fn see_event(&mut self, event: &CommandEvent) {
+        if let CommandEvent::Output { output, pieces } = event {
+            pieces.iter().for_each(|piece| self.outputs[*output as usize].add(piece));
+        }
+    }
+
+    fn could_have_made(&self, inputs: &[String], outputs: &[[u8; 32]; 3]) -> bool {
+        let is_same = |(&input, (digest, has_ended)): (&usize, &(StreamDigest, bool))| {
+            !has_ended || blake3::Hash::from_bytes(digest.clone().with_order()).to_string() == inputs[input]
+        };
+        self.inputs.iter().all(is_same) && self.outputs.each_ref().map(StreamDigest::content) == *outputs
+    }
 }
 
 pub struct Errand {
@@ -115,7 +160,7 @@ impl World<'_> {
         if errand.open_inputs == 0 && events.is_empty() {
             let outcome = match errand.about.task {
                 CacheTask::Fetch | CacheTask::Reuse => self.fetch(&mut errand, &mut events),
-                CacheTask::Keep => Some(self.keep(&mut errand)),
+                CacheTask::Keep => Some(self.keep(&mut errand)?),
             };
             events.extend(outcome.map(CommandEvent::Finished));
         }
@@ -155,10 +200,17 @@ impl World<'_> {
         errand.pieces.is_empty().then_some(CommandOutcome::Accepted(0))
     }
 
-    /// Only small outputs can be found again here.
-    pub(super) fn remember(&mut self, Finished { identity, inputs, outputs }: Finished) {
+    pub(super) fn note_witness(&mut self, name: &str, witness: Witness) {
+        self.cache.0.borrow_mut().witnessed.entry(name.into()).or_default().push(witness);
+    }
+
+    /// `--reuse` can find only small outputs again here.
+    pub(super) fn remember(&mut self, memo: Memo) {
+        let Memo::Ended { finished: Some(finished), .. } = memo else { return };
+        self.cache.0.borrow_mut().accounts.push((*finished).clone());
+        let Finished { identity, inputs, small, .. } = *finished;
         let key = (format!("{identity:?}"), inputs.into_iter().map(|it| item::to_bytes(&Value::string(it))).collect());
-        let outputs: Option<Vec<_>> = outputs.into_iter().map(|(_, small)| small).collect();
+        let outputs: Option<Vec<_>> = small.into_iter().collect();
         if let Some(outputs) = outputs.filter(|_| self.scenario.reuses) {
             let pieces = (0..).zip(outputs).flat_map(|(output, pieces)| pieces.into_iter().map(move |it| (output, it)));
             let mut content = self.cache.0.borrow_mut();
@@ -167,12 +219,22 @@ impl World<'_> {
         }
     }
 
-    fn keep(&mut self, errand: &mut Errand) -> CommandOutcome {
-        if errand.has_succeeded {
-            let (mut content, name) = (self.cache.0.borrow_mut(), &errand.key.0);
+    fn keep(&mut self, errand: &mut Errand) -> Result<CommandOutcome, Failure> {
+        let mut outputs = <[StreamDigest; 3]>::default();
+        errand.pieces.iter().for_each(|(output, piece)| outputs[*output].add(piece));
+        let (mut content, (name, inputs)) = (self.cache.0.borrow_mut(), &errand.key);
+        let text =
+            |input: &Bytes| if input.is_empty() { String::new() } else { item::take(&mut input.clone()).to_text() };
+        let (inputs, outputs) = (Vec::from_iter(inputs.iter().map(text)), outputs.map(|it| it.content()));
+        if errand.has_succeeded
+            && content.accounts.iter().any(|it| it.bears_out(&errand.about.identity, &inputs, &outputs))
+        {
+            let is_true =
+                content.witnessed.get(name).into_iter().flatten().any(|it| it.could_have_made(&inputs, &outputs));
+            Failure::unless(is_true, Check::Outputs, "a cache entry that no one attempt made", name)?;
             content.history.insert(name.clone(), self.history[name].clone());
             content.entries.insert(errand.key.clone(), std::mem::take(&mut errand.pieces));
         }
-        CommandOutcome::Accepted(0)
+        Ok(CommandOutcome::Accepted(0))
     }
 }

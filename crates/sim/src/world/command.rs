@@ -2,6 +2,7 @@
 //!
 //! Like a real process, it reads one input at a time, and stops reading while an output's pipe is full.
 
+use super::cache::Witness;
 use crate::dice::Dice;
 use crate::script::{Process, Script, reading_order};
 use bytes::Bytes;
@@ -29,6 +30,7 @@ enum Hold {
 #[derive(Debug)]
 pub struct Command {
     pub process: Process,
+    pub witness: Witness,
     /// Its place among the attempts of its name.
     pub attempt: usize,
     /// As in [`crate::oracle::Ending`].
@@ -68,6 +70,7 @@ impl Command {
         let trees = usize::from(spec.files) + usize::from(spec.shared);
         Self {
             process: Process::start(script, 0),
+            witness: Witness::new(spec),
             attempt: 0,
             followed: 0,
             laid_out: Vec::new(),

@@ -19,6 +19,7 @@ impl World<'_> {
             (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
+                command.witness.see_order(&order);
                 let starts = matches!(order, CommandOrder::Go);
                 Failure::unless(command.obey(order), Check::Interface, "an order to a command out of turn", detail)?;
                 Failure::unless(
@@ -152,6 +153,10 @@ impl World<'_> {
     }
 
     fn report(&mut self, engine: EngineId, id: u64, command: &mut Command, event: CommandEvent) {
+        command.witness.see_event(&event);
+        if event == CommandEvent::Finished(CommandOutcome::Accepted(0)) {
+            self.note_witness(&command.process.script.name, std::mem::take(&mut command.witness));
+        }
         let is_lost = self.scenario.plant == Some(Plant::EndlessLosses) && matches!(event, CommandEvent::Finished(_));
         let event = if is_lost { CommandEvent::Finished(CommandOutcome::Lost) } else { event };
         command.events_at = command.events_at.max(self.soon(self.scenario.timing.job));

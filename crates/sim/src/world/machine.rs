@@ -271,7 +271,7 @@ impl World<'_> {
         match action {
             Action::Order(order) => self.send_order(order),
             Action::Journal(order) => self.order_journal(order),
-            Action::Remember(finished) => self.remember(*finished),
+            Action::Remember(_, memo) => self.remember(memo),
             Action::Event(event) => self.take_event(event),
             Action::Log { id, .. } => {
                 self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id }))

@@ -1,0 +1,231 @@
+//! The cache and `--reuse` keep only what one attempt read and gave, and give it only to the step that it is due to.
+
+use crate::support::*;
+use std::fs;
+
+/// `HERE` in the body stands for the folder.
+fn start<'f>(folder: &'f Folder, body: &str, options: &str) -> Run<'f> {
+    folder.start_body(&body.replace("HERE", &folder.root().display().to_string()), options)
+}
+
+fn reuse<'f>(folder: &'f Folder, body: &str, earlier: &Ended) -> Run<'f> {
+    start(folder, body, &format!("--reuse {}", earlier.state))
+}
+
+#[test]
+fn results_of_an_input_that_a_retry_took_back_are_not_filed_under_the_new_one() {
+    let body = r#"let download = sh('''
+            if [ -e "HERE/bad" ]; then head -c 24000 /dev/zero | tr '\0' A; hold download >&2; rm "HERE/bad"; exit 1; fi
+            head -c 24000 /dev/zero | tr '\0' B''', retries: 1) on engine()
+        download.stdout | chunks(size: 1000) | enumerate()
+            | each(part => part.item.data | sh('''head -c 1''', env: { N: part.index }, cache: true) on pool(size: 4), width: 4)
+            | write("out")"#;
+    // The fault that this guards against was a race, which showed in most rounds.
+    for _ in 0..3 {
+        let folder = Folder::new();
+        folder.write("bad", "");
+        let mut first = start(&folder, body, "");
+        first.until("the items had run on the failing attempt", |events| events.of("command_finished").len() >= 23);
+        keep_up_for(1.5);
+        folder.release("download");
+        first.succeeds();
+        start(&folder, body, "").succeeds();
+        assert_eq!(folder.text("out"), "B".repeat(24));
+    }
+}
+
+#[test]
+fn a_cached_command_that_reads_little_of_its_input_is_kept() {
+    let folder = Folder::new();
+    folder.input("in", 20 * MIB);
+    for _ in 0..2 {
+        start(&folder, r#"read("in") | sh('''head -c 1; tally it''', cache: true) on engine() | write("out")"#, "")
+            .succeeds();
+    }
+    assert_eq!(folder.tally("it"), 1);
+}
+
+#[test]
+fn cached_items_with_one_label_keep_their_own_results_and_logs() {
+    let folder = Folder::new();
+    let body = r#"range(4) | each(n => sh('''hold all >/dev/null; echo "log of $N" >&2; echo $N''', env: { N: n }, cache: true)
+        on pool(size: 4), label: n => "same", width: 4) | write("out")"#;
+    let mut first = start(&folder, body, "");
+    first.until_held("all", 4);
+    folder.release("all");
+    first.succeeds();
+    let second = start(&folder, body, "").succeeds();
+    assert_eq!((folder.tally("all"), folder.text("out")), (4, "0\n1\n2\n3\n".into()));
+    assert_eq!(folder.ask(&format!("logs {}", second.state)).matches("log of").count(), 4);
+}
+
+#[test]
+fn a_cached_log_hides_all_of_the_runs_secrets() {
+    let folder = Folder::new();
+    folder.write("token", "hunter2-s3cr3t-value");
+    let program = r#"treatment main(token: Option<Secret>) {
+        let login = sh('''[ -z "${T-}" ] || echo "at $T." >"HERE/rc" ''', env: { T: token })
+        sh('''cat "HERE/rc" >&2''', after: [login], cache: true)
+    }"#
+    .replace("HERE", &folder.root().display().to_string());
+    folder.run(&program, "token=file:token");
+    fs::remove_file(folder.path("rc")).unwrap();
+    let later = folder.run(&program, "");
+    assert!(folder.ask(&format!("logs {}", later.state)).contains("at ***."));
+}
+
+#[test]
+fn a_test_that_failed_after_a_migration_is_not_given_the_pass_of_its_twin() {
+    let folder = Folder::new();
+    folder.write("db", "sound");
+    let body = r#"let x = "x" | bytes()
+        let before = x | sh('''cat; grep sound "HERE/db" ''')
+        let migrate = x | sh('''cat >"HERE/db" ''', after: [before])
+        let afterwards = x | sh('''cat; grep sound "HERE/db" ''', after: [migrate])"#;
+    let first = start(&folder, body, "").ends("failed");
+    reuse(&folder, body, &first).ends("failed").assert_says("afterwards");
+}
+
+#[test]
+fn a_result_stands_for_one_of_several_equal_items_and_not_for_the_one_that_failed() {
+    let folder = Folder::new();
+    let body = r#"range(4) | each(n => "x" | bytes() | sh('''cat; n=$(tally it); echo $n; test $n != 3'''),
+        width: 1, keep_going: true) | write("out")"#;
+    let first = start(&folder, body, "").ends("failed");
+    reuse(&folder, body, &first).succeeds();
+    assert_eq!(folder.text("out"), "x1\nx2\nx5\nx4\n");
+}
+
+#[test]
+fn an_item_is_reused_under_another_number() {
+    let folder = Folder::new();
+    let body = r#"read_files("in/*") | each(f => f.data | sh('''cat; tally it >&2''')) | write("out")"#;
+    ["b", "c"].iter().for_each(|name| folder.write(&format!("in/{name}"), name));
+    let first = start(&folder, body, "").succeeds();
+    folder.write("in/a", "a");
+    reuse(&folder, body, &first).succeeds();
+    assert_eq!((folder.text("out"), folder.tally("it")), ("abc".into(), 3));
+}
+
+#[test]
+fn a_result_from_before_the_step_that_it_now_waits_for_is_not_reused() {
+    let folder = Folder::new();
+    folder.write("db", "old");
+    let body = |migrate: &str, dump: &str| {
+        format!(
+            r#"let x = "new" | bytes()
+            let migrate = x | sh('''hold migrate >&2; cat >"HERE/db" '''{migrate})
+            let dump = x | sh('''cat >/dev/null; cat "HERE/db" '''{dump})
+            dump | write("out")"#
+        )
+    };
+    let mut first = start(&folder, &body("", ""), "");
+    first.until("the dump was saved", |events| events.is_complete("out"));
+    folder.release("migrate");
+    let first = first.succeeds();
+    reuse(&folder, &body("", ", after: [migrate]"), &first).succeeds();
+    assert_eq!((folder.text("out"), folder.tally("migrate")), ("new".into(), 1));
+}
+
+#[test]
+fn a_pass_that_a_retry_took_back_is_not_reused() {
+    let folder = Folder::new();
+    let body = r#"let download = sh('''if [ "$(tally download)" = 1 ]; then echo A; hold first >&2; exit 1; fi; echo B''', retries: 1)
+        let migrate = download.stdout | take(1) | sh('''tee "HERE/db" ''')
+        let test = "x" | bytes() | sh('''cat; grep A "HERE/db" ''', after: [migrate])
+        concat(migrate.stdout, test.stdout) | write("report")"#;
+    let mut first = start(&folder, body, "");
+    first.until("the test had passed on A", |events| events.of("command_finished").len() == 2);
+    folder.release("first");
+    let first = first.ends("failed");
+    reuse(&folder, body, &first).ends("failed").assert_says("test/sh");
+}
+
+#[test]
+fn a_command_that_printed_its_secret_among_much_else_is_not_reused() {
+    for (printed, runs) in [("$T", 2), ("nothing", 1)] {
+        let folder = Folder::new();
+        folder.write("token", "made-up-token-1234");
+        let program = format!(
+            r#"treatment main(token: Secret) {{
+            let made = "x" | bytes() | sh('''cat; tally it; sleep 1; head -c 200000 /dev/zero; echo {printed}; head -c 99999 /dev/zero''',
+                env: {{ T: token }}) on engine()
+            made.stdout | sh('''wc -c; exit 1''') on engine()
+        }}"#
+        );
+        let first = folder.start(&program, "token=file:token").ends("failed");
+        folder.start(&program, &format!("token=file:token --reuse {}", first.state)).ends("failed");
+        assert_eq!(folder.tally("it"), runs);
+    }
+}
+
+/// Data that ends in its own CRC has the same CRC as any other such data of its length.
+fn sealed(byte: u8, len: usize) -> Vec<u8> {
+    let body = vec![byte; len];
+    [&body[..], &crc_fast::crc64_nvme(&body).to_le_bytes()].concat()
+}
+
+#[test]
+fn inputs_of_one_length_and_crc_are_told_apart() {
+    let folder = Folder::new();
+    let body = r#"read("in") | sh('''cat''') | write("out")"#;
+    folder.write("in", sealed(b'a', 100));
+    let first = start(&folder, body, "").succeeds();
+    folder.write("in", sealed(b'b', 100));
+    reuse(&folder, body, &first).succeeds();
+    assert_eq!(folder.read("out"), sealed(b'b', 100));
+}
+
+#[test]
+fn settled_outputs_of_one_length_and_crc_are_told_apart() {
+    let folder = Folder::new();
+    let body = r#"let a = "a" | bytes() | sh('''sleep 1; cat "HERE/$(cat)"; tally it >&2''') on engine()
+        let b = "b" | bytes() | sh('''sleep 1; cat "HERE/$(cat)"; tally it >&2''') on engine()
+        concat(a.stdout, b.stdout) | sh('''cat; test -e "HERE/mended" ''') on engine() | write("out")"#;
+    let (a, b) = (sealed(b'a', 200_000), sealed(b'b', 200_000));
+    folder.write("a", &a);
+    folder.write("b", &b);
+    let first = start(&folder, body, "").ends("failed");
+    folder.write("mended", "");
+    reuse(&folder, body, &first).succeeds();
+    assert_same(&folder.read("out"), &[a, b].concat());
+}
+
+#[test]
+#[ignore = "needs root and bindfs"]
+fn a_cache_that_stops_answering_after_the_lookup_does_not_hold_the_run() {
+    let folder = Folder::new();
+    ["real", "mount"].iter().for_each(|name| fs::create_dir(folder.path(name)).unwrap());
+    let mut disk = folder.command("bindfs").args(["-f", "real", "mount"]).spawn().unwrap();
+    let ask = |line: &[&str]| folder.command(line[0]).args(&line[1..]).status().unwrap().success();
+    wait_until("the disk was mounted", || ask(&["mountpoint", "-q", "mount"]));
+    let mut run =
+        start(&folder, r#"sh('''hold it''', cache: true) | write("out")"#, "--cache mount/cache --timeout 60s");
+    run.until_held("it", 1);
+    folder.signal(disk.id(), processes::Signal::STOP);
+    folder.release("it");
+    run.until("the run had ended", |events| !events.of("run_finished").is_empty());
+    folder.signal(disk.id(), processes::Signal::CONT);
+    let ended = run.exits();
+    assert!(ask(&["umount", "-l", "mount"]) && disk.wait().is_ok());
+    assert_eq!(ended.outcome["status"], "succeeded");
+    assert!(ended.stderr.contains("without some of the cache"), "{}", ended.stderr);
+}
+
+#[test]
+fn a_result_from_another_time_zone_is_neither_a_hit_nor_reused() {
+    let folder = Folder::new();
+    folder.write(
+        "main.flow",
+        r#"treatment main() {
+            concat(sh('''date -d @0 +%H''', cache: true), "" | bytes() | sh('''cat; date -d @0 +%H''')) | write("out")
+        }"#,
+    );
+    for (zone, options, hours) in [("UTC0", "--state first", "00\n00\n"), ("EAST-9", "--reuse first", "09\n09\n")] {
+        let mut run = folder.command(&crate::places::binary());
+        assert!(
+            run.args(["run", "-q", "main.flow"]).args(options.split(' ')).env("TZ", zone).status().unwrap().success()
+        );
+        assert_eq!(folder.text("out"), hours);
+    }
+}
