@@ -15,6 +15,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const DISK_JOBS_MAX: usize = 4;
 /// Counted apart, so that removing large trees never holds up a start.
 const REMOVALS_MAX: usize = 2;
+/// Each holds its attempt in memory, and its files on the disk.
+const FINISHED_UNREMOVED_MAX: usize = 64;
 
 /// A pipe that has carried this much is worth growing.
 const BUSY_PIPE_BYTES: usize = 1 << 20;
@@ -32,6 +34,12 @@ pub struct Resources {
     /// For `cache_folders`.
     pub folders: OnceLock<(offshoot_folders::Host, FolderLine)>,
     pub locale: OnceLock<offshoot_os::Locale>,
+    /// The turn to have the lists of some `cache_folders` in memory.
+    pub folder_lists: Semaphore,
+    /// The turn to have a worker's large item or line in memory.
+    pub large_text: Semaphore,
+    /// An attempt needs one from before it counts as finished until its folder is gone.
+    pub unremoved: Semaphore,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -40,8 +48,23 @@ pub struct Resources {
 impl Resources {
     pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
+        let [folder_lists, large_text, unremoved] = [1, 1, FINISHED_UNREMOVED_MAX].map(Semaphore::new);
         let (workplace, activity, workers, folders, locale) = Default::default();
-        Self { scratch, workplace, grace, activity, workers, folders, locale, disk_jobs, removals, grown_pipes }
+        Self {
+            scratch,
+            workplace,
+            grace,
+            activity,
+            workers,
+            folders,
+            locale,
+            folder_lists,
+            large_text,
+            unremoved,
+            disk_jobs,
+            removals,
+            grown_pipes,
+        }
     }
 
     /// The folder for attempts under this guard. It blocks.

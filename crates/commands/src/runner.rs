@@ -145,6 +145,12 @@ impl Runner {
         lock(&self.state).commands.get_mut(&id).map(Controls::stop);
     }
 
+    /// If its process still runs, it is signalled as by [`Self::stop`], but all that it prints still comes, and the outcome
+    /// is `Lost`. One whose last process has exited by itself ends as usual.
+    pub fn interrupt(&self, id: u64) {
+        self.control(id, Controls::interrupt);
+    }
+
     /// Removes some `shared` files, once the commands that use them have ended.
     pub fn unshare(&self, tree: u64) {
         lock(&self.state).trees.remove(&tree);

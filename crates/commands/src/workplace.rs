@@ -83,4 +83,5 @@ pub fn clear_abandoned(parent: &Path) {
         }
         _ = remove_tree(&folder);
     }
+    offshoot_folders::clear_abandoned(parent);
 }

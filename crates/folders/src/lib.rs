@@ -17,4 +17,5 @@ mod visit;
 
 pub use depot::{Depot, Digest, Reply, Request};
 pub use packs::PACK_BYTES;
+pub use slot::clear_abandoned;
 pub use visit::{Host, Visit, Wish};

@@ -49,6 +49,14 @@ impl Hashes {
         Ok(())
     }
 
+    /// The paths of each file that has several.
+    pub fn hard_links(&self) -> Vec<Vec<&Bytes>> {
+        let mut files = Vec::from_iter(self.0.iter().map(|(path, (stamp, _))| (stamp, path)));
+        files.sort_unstable();
+        let linked = files.chunk_by(|one, other| one.0 == other.0).filter(|names| names.len() > 1);
+        linked.map(|names| names.iter().map(|&(_, path)| path).collect()).collect()
+    }
+
     /// Whether a file is no longer as it was when it was hashed.
     pub fn is_touched(&self, root: &Path, path: &Bytes) -> bool {
         let now = on_disk(root, path).symlink_metadata().ok().map(|metadata| stamp(&metadata));
@@ -67,6 +75,10 @@ impl Hashes {
             };
             let (mode, time) = (file_mode(&metadata), file_identity(&metadata).modified_ns);
             if metadata.is_dir() {
+                // What is there isn't the command's to save, and bringing the folders back would change it.
+                if offshoot_os::supervise::is_mount_point(&place) {
+                    return Err(io::Error::other(format!("something is mounted at {}", shown(&path))));
+                }
                 for child in fs::read_dir(&place).map_err(about(&path))? {
                     open.push([&path[..], b"/", os_str_bytes(&child?.file_name())].concat().into());
                 }

@@ -7,6 +7,7 @@
 //! | `kept` | The folders, between commands |
 //! | `manifest` | A copy of the last that was saved from here |
 //! | `hashes` | What is known of the files in them |
+//! | `lists` | What the command that is running started with |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
 
 use crate::Digest;
@@ -19,6 +20,7 @@ use std::time::{Duration, SystemTime};
 
 /// The number is the version of this layout. A name is short, since a socket's path may have only about 100 bytes.
 const PREFIX: &str = "osf1-";
+const AT: &str = "at";
 const KEY_DIGITS: usize = 16;
 const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Two readings of when the machine started differ by less than this, unless it has started again.
@@ -61,7 +63,7 @@ impl Slot {
     }
 
     pub fn at(&self) -> PathBuf {
-        self.folder.join("at")
+        self.folder.join(AT)
     }
 
     pub fn kept(&self) -> PathBuf {
@@ -70,6 +72,10 @@ impl Slot {
 
     pub fn manifest(&self) -> PathBuf {
         self.folder.join("manifest")
+    }
+
+    pub fn lists(&self) -> PathBuf {
+        self.folder.join("lists")
     }
 
     /// By the file system's own clock, which dates what the command writes.
@@ -87,16 +93,20 @@ impl Slot {
         decoded.filter(|(boot, _)| boot.abs_diff(boot_time()) < BOOT_SLACK_S).unwrap_or_default().1
     }
 
-    pub fn leave(&self, hashes: &Hashes, bytes: u64) -> io::Result<()> {
+    pub fn keep_hashes(&self, hashes: &Hashes) -> io::Result<()> {
         let encoded = postcard::to_stdvec(&(boot_time(), hashes)).map_err(io::Error::other)?;
-        fs::write(self.folder.join("hashes"), [&blake3::hash(&encoded).as_bytes()[..], &encoded].concat())?;
+        fs::write(self.folder.join("hashes"), [&blake3::hash(&encoded).as_bytes()[..], &encoded].concat())
+    }
+
+    pub fn leave(&self, bytes: u64) -> io::Result<()> {
+        remove_tree(&self.lists())?;
         fs::write(self.folder.join("bytes"), bytes.to_string())
     }
 
     /// The lock goes last, so that nobody begins here while the rest is being removed.
     pub fn remove(&self) {
         for entry in self.folder.read_dir().into_iter().flatten().flatten().filter(|it| it.file_name() != "lock") {
-            _ = fs::remove_file(entry.path()).or_else(|_| remove_tree(&entry.path()));
+            _ = remove_tree(&entry.path());
         }
         _ = fs::remove_file(self.folder.join("lock"));
         _ = fs::remove_dir(&self.folder);
@@ -114,8 +124,18 @@ fn boot_time() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(offshoot_os::now()).as_secs()
 }
 
+/// Removes what commands whose engines died have left in this user's slots in `base`, such as a key in their `HOME`.
+pub fn clear_abandoned(base: &Path) {
+    let entries = base.read_dir().into_iter().flatten().flatten();
+    let slots = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_slot_name)).map(|entry| entry.path());
+    for slot in slots.filter(|folder| folder.join(AT).exists()).filter_map(|folder| Slot::lock(folder).ok()?) {
+        _ = remove_tree(&slot.at());
+    }
+}
+
 /// Removes this user's idle slots in `base` that are long unused, and the least recently used beyond `bytes_max`.
 pub fn trim(base: &Path, bytes_max: u64) {
+    clear_abandoned(base);
     let entries = base.read_dir().into_iter().flatten().flatten();
     let described = |entry: fs::DirEntry| {
         let note = entry.path().join("bytes");

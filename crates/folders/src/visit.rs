@@ -8,6 +8,7 @@ use crate::slot::{self, Slot};
 use crate::{Depot, Digest, Reply, Request, dating, restore};
 use bytes::Bytes;
 use offshoot_filetree::{check_relative, remove_tree};
+use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -67,13 +68,18 @@ pub struct Visit {
     entries_max: usize,
     /// The cache's limit and the packs of the step's manifest, or why the cache isn't used.
     cache: Result<(u64, Vec<Digest>), String>,
-    /// Of the files in the folders.
-    hashes: Hashes,
+    /// Whether the command has the folders. Meanwhile its [`Lists`] are on the disk.
+    has_folders: bool,
+    kept_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lists {
     /// What the folders started from, unless it can't be relied on.
     earlier: Option<Manifest>,
     /// As the command got them, once they are dated.
-    inputs: Option<(Tree, Hashes)>,
-    kept_bytes: u64,
+    inputs: Tree,
+    input_hashes: Hashes,
 }
 
 impl Visit {
@@ -98,14 +104,18 @@ impl Visit {
             return if wish.same_path { Ok(None) } else { Err(io::Error::other("too many commands are using them")) };
         };
         let (folders, entries_max) = (wish.folders.clone(), (host.memory_bytes / ENTRY_BYTES) as usize);
-        let (hashes, earlier, inputs) = (slot.hashes(), None, None);
         let command = blake3::keyed_hash(&key, &wish.command).into();
-        Ok(Some(Self { slot, folders, command, depot, entries_max, cache, hashes, earlier, inputs, kept_bytes: 0 }))
+        Ok(Some(Self { slot, folders, command, depot, entries_max, cache, has_folders: false, kept_bytes: 0 }))
     }
 
     /// Where the command's `work` and `home` go.
     pub fn root(&self) -> PathBuf {
         self.slot.at()
+    }
+
+    /// The folder that holds its slot.
+    pub fn base(&self) -> &Path {
+        self.slot.folder.parent().expect("it was made in one")
     }
 
     /// Follows the laying out of the inputs. It says what it did, for the log. After an error the command can't run.
@@ -117,15 +127,23 @@ impl Visit {
             Err(why) => return Ok(format!("they start empty, since {why}")),
         };
         let (given, now) = (inputs.clone(), self.slot.now()?);
-        let report = match self.restore(&mut inputs, now) {
+        let mut earlier = None;
+        let report = match self.restore(&mut inputs, &mut earlier, now) {
             Ok(report) => report,
             Err(why) => {
-                remove_tree(&self.slot.kept())?;
+                if let Err(why) = remove_tree(&self.slot.kept()) {
+                    return Ok(format!("they start empty, and won't be saved, since the last can't be removed: {why}"));
+                }
                 inputs = given.clone();
                 dating::date(&mut inputs, None, &mut Tree::new(), now);
                 format!("they start empty, since {why}")
             }
         };
+        // One file has one time, and is changed if any of its names is.
+        for names in input_hashes.hard_links() {
+            let latest = names.iter().map(|&name| inputs[name].time).max().expect("it has names");
+            names.iter().for_each(|&name| inputs.get_mut(name).expect("it was scanned").time = latest);
+        }
         for folder in &self.folders {
             move_folder(&self.slot.kept(), &root, folder).map_err(about(folder))?;
         }
@@ -141,12 +159,15 @@ impl Visit {
                 input_hashes.note(&root, path, digest)?;
             }
         }
-        self.inputs = Some((inputs, input_hashes));
+        drop(given);
+        let lists = postcard::to_stdvec(&Lists { earlier, inputs, input_hashes }).map_err(io::Error::other)?;
+        fs::write(self.slot.lists(), lists)?;
+        self.has_folders = true;
         Ok(report)
     }
 
     /// Brings the slot's copy up to date, and works out the inputs' times.
-    fn restore(&mut self, inputs: &mut Tree, now: i64) -> io::Result<String> {
+    fn restore(&mut self, inputs: &mut Tree, earlier: &mut Option<Manifest>, now: i64) -> io::Result<String> {
         let (carrier, kept) = (Carrier::new(&self.depot), self.slot.kept());
         let names = self.cache.as_ref().ok().map(|(_, names)| names).filter(|names| !names.is_empty());
         let names = names.ok_or(io::Error::other("the cache has none of this step"))?;
@@ -155,32 +176,36 @@ impl Visit {
             return Err(io::Error::other("the cache's list of them makes no sense"));
         }
         if let Some(why) = dating::objection(inputs, &manifest.inputs) {
-            self.earlier = Some(manifest);
+            *earlier = Some(manifest);
             return Err(io::Error::other(why));
         }
         // `make` doesn't notice other flags, so to another command every input is new.
         let is_same_command = manifest.command == self.command;
         let known = Some(std::mem::take(&mut manifest.inputs)).filter(|_| is_same_command).unwrap_or_default();
         dating::date(inputs, Some(&known), &mut manifest.kept, now);
-        let found = match self.hashes.scan(&kept, &self.folders, self.entries_max) {
+        let mut hashes = self.slot.hashes();
+        let found = match hashes.scan(&kept, &self.folders, self.entries_max.saturating_sub(inputs.len())) {
             Ok(found) => found,
             Err(_) => remove_tree(&kept).map(|()| Tree::new())?,
         };
         self.folders.iter().filter_map(parent).try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
-        restore::restore(&kept, &found, &manifest, &mut self.hashes, &carrier)?;
+        restore::restore(&kept, &found, &manifest, &mut hashes, &carrier)?;
+        self.slot.keep_hashes(&hashes)?;
         self.kept_bytes = bytes_of(&std::mem::take(&mut manifest.kept));
-        self.earlier = Some(manifest);
+        *earlier = Some(manifest);
         let dated = if is_same_command { "" } else { "all inputs are dated now, since the command or `env` changed. " };
         Ok(format!("{dated}{} bytes are back, for {} fetched", self.kept_bytes, carrier.moved_bytes()))
     }
 
     /// Follows the command's success. It says what it did, for the log, if there was anything to do.
     pub fn save(&mut self) -> Option<String> {
-        let (inputs, hashes) = self.inputs.take()?;
-        Some(self.send(inputs, &hashes).unwrap_or_else(|why| format!("they are not saved, since {why}")))
+        let sent = std::mem::take(&mut self.has_folders).then(|| self.send())?;
+        Some(sent.unwrap_or_else(|why| format!("they are not saved, since {why}")))
     }
 
-    fn send(&mut self, mut inputs: Tree, input_hashes: &Hashes) -> io::Result<String> {
+    fn send(&mut self) -> io::Result<String> {
+        let Lists { earlier, mut inputs, input_hashes } =
+            postcard::from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)?;
         let root = self.root();
         // What was built from an input that the command rewrote isn't built from that input.
         for (path, input) in &mut inputs {
@@ -191,13 +216,17 @@ impl Visit {
             }
         }
         self.put_away()?;
-        let kept = self.hashes.scan(&self.slot.kept(), &self.folders, self.entries_max)?;
+        drop(input_hashes);
+        let mut hashes = self.slot.hashes();
+        let kept = hashes.scan(&self.slot.kept(), &self.folders, self.entries_max.saturating_sub(inputs.len()))?;
+        self.slot.keep_hashes(&hashes)?;
+        drop(hashes);
         self.kept_bytes = bytes_of(&kept);
         if self.cache.as_ref().is_ok_and(|(bytes_max, _)| self.kept_bytes > *bytes_max) {
             return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
         }
         let carrier = Carrier::new(&self.depot);
-        let manifest = carrier.save(&self.slot.kept(), kept, inputs, self.command, self.earlier.as_ref())?;
+        let manifest = carrier.save(&self.slot.kept(), kept, inputs, self.command, earlier.as_ref())?;
         _ = fs::write(self.slot.manifest(), manifest);
         Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes()))
     }
@@ -212,13 +241,13 @@ impl Visit {
 impl Drop for Visit {
     /// What a failed command leaves stays too, since most of it is as the next attempt will want it.
     fn drop(&mut self) {
-        let is_put_away = self.inputs.is_none() || self.put_away().is_ok();
+        let is_put_away = !self.has_folders || self.put_away().is_ok();
         let bytes_max = self.cache.as_ref().map_or(0, |(bytes_max, _)| *bytes_max);
         let stays = is_put_away && !self.folders.is_empty() && bytes_max > 0 && self.kept_bytes <= bytes_max;
-        if !stays || remove_tree(&self.root()).and_then(|()| self.slot.leave(&self.hashes, self.kept_bytes)).is_err() {
+        if !stays || remove_tree(&self.root()).and_then(|()| self.slot.leave(self.kept_bytes)).is_err() {
             self.slot.remove();
-        } else if let Some(base) = self.slot.folder.parent() {
-            slot::trim(base, bytes_max);
+        } else {
+            slot::trim(self.base(), bytes_max);
         }
     }
 }

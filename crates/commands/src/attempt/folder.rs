@@ -2,10 +2,9 @@
 
 use super::lasting::Lasting;
 use super::worker::{FilesHash, Kind};
-use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
+use super::{Attempt, Feed, Feeds, Step, failure, trouble};
 use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
-use offshoot_graph::CommandEvent;
 use offshoot_os::supervise::is_shortage;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,9 +19,8 @@ pub struct Folder {
 
 impl Folder {
     /// Its name is short, like the workplace's.
-    pub(super) async fn create(attempt: &Arc<Attempt>) -> Step<Self> {
+    pub(super) async fn create(attempt: &Arc<Attempt>, lasting: Option<Lasting>) -> Step<Self> {
         static NEXT: AtomicU64 = AtomicU64::new(1);
-        let lasting = attempt.take_lasting().await?;
         let mut shortage = Shortage::new(&attempt.resources.activity);
         loop {
             let (own, lasting) = (attempt.clone(), lasting.clone());
@@ -68,17 +66,16 @@ impl Folder {
     }
 
     /// For a worker, it gives a hash of the files.
-    pub(super) async fn lay_out(&self, attempt: &Attempt, (input, mut feeds): Feeds) -> Step<Option<Kind>> {
+    pub(super) async fn lay_out(&self, attempt: &Attempt, mut feeds: Feeds) -> Step<Option<Kind>> {
         let failed = |error| failure("its files could not be laid out", error);
         let mut writer = TreeWriter::new(self.work());
         let mut hash = attempt.spec.worker.then(FilesHash::default);
-        while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
+        while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
             attempt.modes.note(&pieces);
             hash.iter_mut().for_each(|hash| hash.add(&pieces));
             let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
             let written = attempt.resources.on_disk(write).await;
             writer = written.map_err(failed)?;
-            attempt.emit(CommandEvent::Fed { input });
         }
         attempt.resources.on_disk(move || writer.finish()).await.map_err(failed)?;
         Ok(hash.map(FilesHash::finish))

@@ -1,6 +1,6 @@
 //! Feeds `stdin` or one named pipe.
 
-use super::{Attempt, Feed, Feeds};
+use super::{Attempt, Feed, Feeds, KILLED, Step, broken_pipe};
 use crate::guard::Process;
 use crate::resources::PipeGrowth;
 use offshoot_graph::{CommandEvent, Piece};
@@ -21,7 +21,7 @@ pub struct Input {
 }
 
 impl Input {
-    pub async fn run(self, attempt: Arc<Attempt>, process: Arc<Process>, mut feeds: Feeds) -> io::Result<()> {
+    pub async fn run(self, attempt: Arc<Attempt>, process: Arc<Process>, mut feeds: Feeds) -> Step<()> {
         let ended = tokio::select! {
             biased;
             ended = self.feed_all(&attempt, &mut feeds) => ended,
@@ -29,12 +29,12 @@ impl Input {
         };
         match ended {
             Ok(true) => process.end_input(self.writer),
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            Err(outcome) if outcome != KILLED => {
                 attempt.abandoned.set(()).ok();
-                return Err(error);
+                return Err(outcome);
             }
             Ok(false) | Err(_) => {
-                attempt.emit(CommandEvent::Closed { input: feeds.0 });
+                attempt.emit(CommandEvent::Closed { input: feeds.input });
                 return Ok(());
             }
         }
@@ -49,15 +49,16 @@ impl Input {
     }
 
     /// Gives whether the input came to its end.
-    async fn feed_all(&self, attempt: &Attempt, (input, feeds): &mut Feeds) -> io::Result<bool> {
+    async fn feed_all(&self, attempt: &Attempt, feeds: &mut Feeds) -> Step<bool> {
         let _open = attempt.resources.activity.waiting.one();
         let mut growth = attempt.resources.pipe_growth();
-        while let Some(feed) = feeds.recv().await {
-            let Feed::Pieces(pieces) = feed else { return Ok(true) };
-            self.write_all(pieces, &mut growth).await?;
-            attempt.emit(CommandEvent::Fed { input: *input });
+        while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
+            match self.write_all(pieces, &mut growth).await {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(false),
+                written => written.map_err(broken_pipe)?,
+            }
         }
-        Ok(false)
+        Ok(true)
     }
 
     async fn write_all(&self, pieces: Vec<Piece>, growth: &mut PipeGrowth<'_>) -> io::Result<()> {

@@ -3,13 +3,20 @@
 use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate, refuse_braces};
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, Piece};
-use std::fs::File;
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, FileKind, Piece};
+use std::fs::{File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 
 /// What a file costs in memory besides its header and body, so that a batch of empty files is bounded too.
 const FILE_OVERHEAD_BYTES: usize = 3 * size_of::<Piece>();
+
+/// A file's length and time.
+pub type Stamp = (u64, i64);
+
+pub fn stamp_of(metadata: &Metadata) -> Stamp {
+    (metadata.len(), offshoot_os::file_identity(metadata).modified_ns)
+}
 
 pub struct Keep {
     all: Glob,
@@ -22,7 +29,11 @@ pub struct Keep {
 struct Kept {
     reader: TreeReader,
     left_out: Vec<Glob>,
+    /// `emit` sends no empty folder, so none is left out.
+    has_all_folders: bool,
     modes: std::sync::Arc<super::modes::Modes>,
+    /// How its one file must stay until it has been read.
+    stamp: Option<Stamp>,
     /// The file that is next, or under way. It is found ahead, so that the end is known without a request.
     current: Option<Current>,
 }
@@ -56,20 +67,22 @@ impl Keep {
         keep().map_err(CommandOutcome::Failed)
     }
 
-    /// Follows a command's exit. It sends nothing unless every required glob matches or the command has failed.
+    /// Follows a command's exit. Unless it is salvaged, nothing is sent if a required glob has no match.
     pub async fn collect(self, attempt: &Attempt, work: PathBuf, result: &Step<i64>, reads: &mut Reads) -> Step<()> {
         let (spec, Self { all, required, emitted }) = (&attempt.spec, self);
-        let has_succeeded = result.as_ref().is_ok_and(|&status| status == 0 || spec.check.is_some());
+        let has_succeeded = result.is_ok() && (spec.check.is_some() || !attempt.is_flawed.initialized());
+        let mut matched = Ok(());
         if has_succeeded && !required.is_empty() && !attempt.abandoned.initialized() {
             let work = work.clone();
             let missing = attempt.resources.on_disk(move || unmatched(&required, &work)).await.map_err(uncollected)?;
-            missing.map_or(Ok(()), |why| Err(CommandOutcome::Failed(why)))?;
+            matched = missing.map_or(Ok(()), |why| Err(CommandOutcome::Failed(why)));
         }
-        if !spec.read[CommandOutput::Files as usize] || spec.keep.is_empty() && spec.keep_optional.is_empty() {
-            return Ok(());
+        let is_read = spec.read[CommandOutput::Files as usize] && (matched.is_ok() || spec.salvage);
+        if !is_read || spec.keep.is_empty() && spec.keep_optional.is_empty() {
+            return matched;
         }
-        let reader = TreeReader::new(all.walk(&work, None), spec.kept_form, fastrand::u64(1..));
-        send(attempt, reader.leaving(work), emitted, reads).await
+        let reader = TreeReader::new(all.walk(&work, None), spec.kept_form, attempt.origin);
+        send(attempt, reader.leaving(work), emitted, None, reads).await.and(matched)
     }
 }
 
@@ -111,8 +124,15 @@ fn satisfies(found: &Found, glob: &[u8]) -> bool {
     }
 }
 
-pub async fn send(attempt: &Attempt, reader: TreeReader, left_out: Vec<Glob>, reads: &mut Reads) -> Step<()> {
-    let mut kept = Kept { reader, left_out, modes: attempt.modes.clone(), current: None };
+pub async fn send(
+    attempt: &Attempt,
+    reader: TreeReader,
+    left_out: Vec<Glob>,
+    stamp: Option<Stamp>,
+    reads: &mut Reads,
+) -> Step<()> {
+    let has_all_folders = super::emit::is_faithful(&attempt.spec);
+    let mut kept = Kept { reader, left_out, has_all_folders, stamp, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -127,7 +147,10 @@ pub async fn send(attempt: &Attempt, reader: TreeReader, left_out: Vec<Glob>, re
 impl Kept {
     fn find_next(&mut self) -> io::Result<()> {
         self.current = None;
-        let is_left_out = |entry: &Entry| self.left_out.iter().any(|glob| glob.matches(&entry.header.path));
+        let is_left_out = |entry: &Entry| {
+            !(self.has_all_folders && entry.header.kind == FileKind::Folder)
+                && self.left_out.iter().any(|glob| glob.matches(&entry.header.path))
+        };
         let Some(mut entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
             return Ok(());
         };
@@ -162,6 +185,11 @@ impl Kept {
             }
             if current.sent < current.length {
                 break;
+            }
+            if let Some((file, stamp)) = current.file.as_ref().zip(self.stamp)
+                && stamp_of(&file.metadata()?) != stamp
+            {
+                return Err(current.about(io::Error::other("it was changed after it was complete")));
             }
             pieces.push(Piece::FileEnd);
             self.find_next()?;

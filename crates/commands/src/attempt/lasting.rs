@@ -1,11 +1,12 @@
 //! Runs an attempt that has `cache_folders` or `same_path` in a folder that outlasts the engine.
 
-use super::{Attempt, KILLED, Step, trouble};
+use super::feeds::set_aside;
+use super::{Attempt, Feeds, KILLED, Step, trouble};
 use crate::mask::masked;
 use crate::resources::on_thread;
 use crate::runner::lock;
 use offshoot_folders::{Digest, Host, Reply, Request, Visit, Wish};
-use offshoot_graph::CommandOutcome;
+use offshoot_graph::{CommandEvent, CommandOutcome};
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -25,7 +26,10 @@ pub struct Lasting {
 
 impl Attempt {
     /// `None` if it asks for no such folder, or can do without one that can't be had.
-    pub(super) async fn take_lasting(self: &Arc<Self>) -> Step<Option<Lasting>> {
+    ///
+    /// While it waits for its path it goes on taking its inputs, since their producers may hold other paths, which the
+    /// holder of this one waits for.
+    pub(super) async fn take_lasting(self: &Arc<Self>, feeds: &mut [Feeds]) -> Step<Option<Lasting>> {
         let (Some(about), Some((host, line))) = (&self.spec.step, self.resources.folders.get()) else {
             return Ok(None);
         };
@@ -35,12 +39,19 @@ impl Attempt {
             .map_err(CommandOutcome::Failed)?;
         let about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
+        if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {
+            self.await_leave_without_path(feeds).await?;
+        }
         while !self.abandoned.initialized() {
             match self.begin_visit(host.clone(), wish.clone(), step, line.clone()).await {
                 Ok(Some(visit)) => {
+                    self.guard.entrust_slots(visit.base());
                     return Ok(Some(Lasting { root: visit.root(), visit: Arc::new(Some(visit).into()) }));
                 }
-                Ok(None) if std::mem::replace(&mut has_waited, true) => tokio::time::sleep(PATH_LOOK_EVERY).await,
+                Ok(None) if std::mem::replace(&mut has_waited, true) => {
+                    let until = tokio::time::Instant::now() + PATH_LOOK_EVERY;
+                    while set_aside(self, feeds, tokio::time::sleep_until(until)).await? {}
+                }
                 Ok(None) => self.say("[same_path: it waits for another attempt at this step on this machine]").await,
                 Err(error) if self.spec.same_path => return Err(trouble("its `same_path` could not be made", error)),
                 Err(error) => {
@@ -50,6 +61,16 @@ impl Attempt {
             }
         }
         Err(KILLED)
+    }
+
+    /// Whoever has the turn that it waits for may need a path too.
+    async fn await_leave_without_path(&self, feeds: &mut [Feeds]) -> Step<()> {
+        while self.spec.files && !feeds[usize::from(self.spec.stdin)].is_all_aside {
+            set_aside(self, feeds, std::future::pending()).await?;
+        }
+        self.emit(CommandEvent::Ready);
+        while set_aside(self, feeds, async { _ = self.allowed.wait().await }).await? {}
+        Ok(())
     }
 
     async fn begin_visit(
@@ -67,7 +88,7 @@ impl Attempt {
     /// Follows the laying out of its files.
     pub(super) async fn bring_back(&self, lasting: Option<&Lasting>) -> Step<()> {
         let Some(lasting) = lasting.filter(|_| !self.spec.cache_folders.is_empty()) else { return Ok(()) };
-        let report = lasting.with(Visit::bring_back).await;
+        let report = self.with_lists(lasting, Visit::bring_back).await;
         let report = report.map_err(|error| trouble("its `cache_folders` could not be put in place", error))?;
         self.say(&format!("[cache_folders: {report}]")).await;
         Ok(())
@@ -76,23 +97,23 @@ impl Attempt {
     /// It must come before the attempt's last event, so that a retry finds the folder free.
     pub(super) async fn leave_lasting(&self, lasting: Lasting, has_succeeded: bool) {
         if has_succeeded
+            && !self.spec.cache_folders.is_empty()
             && !self.abandoned.initialized()
-            && let Some(report) = lasting.with(Visit::save).await
+            && let Some(report) = self.with_lists(&lasting, Visit::save).await
         {
             self.say(&format!("[cache_folders: {report}]")).await;
         }
         on_thread(move || drop(lock(&lasting.visit).take())).await;
     }
 
-    async fn say(&self, line: &str) {
+    pub(super) async fn say(&self, line: &str) {
         self.turn_to_log().await;
         self.log(masked(format!("{line}\n").into(), &self.secrets).into());
     }
-}
 
-impl Lasting {
-    async fn with<T: Send + 'static>(&self, work: fn(&mut Visit) -> T) -> T {
-        let visit = self.visit.clone();
+    /// The lists of one command's folders may take most of `--memory`, so commands take turns to have them.
+    async fn with_lists<T: Send + 'static>(&self, lasting: &Lasting, work: fn(&mut Visit) -> T) -> T {
+        let (visit, _turn) = (lasting.visit.clone(), self.resources.folder_lists.acquire().await);
         on_thread(move || work(lock(&visit).as_mut().expect("it hasn't been left"))).await
     }
 }

@@ -104,8 +104,9 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         match try_launch(attempt, folder, step, argv).await? {
             Ok(launched) => return Ok(launched),
             Err(error) if is_shortage(&error) => {
-                let names: Vec<_> = spec.pipes.iter().filter(|_| step == 0).map(|name| work.join(name)).collect();
-                attempt.resources.on_disk(move || names.iter().for_each(|name| NamedPipe::remove(name))).await;
+                if step == 0 {
+                    remove_pipes(attempt, folder).await;
+                }
                 shortage.wait(&error).await?;
             }
             Err(error) if !folder.root.exists() => return Err(trouble("its folder has been removed", error)),
@@ -116,6 +117,12 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         }
     }
     Err(KILLED)
+}
+
+/// Whoever opened a named pipe that has no writer any more would wait for ever.
+pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
+    let names: Vec<_> = attempt.spec.pipes.iter().map(|name| folder.work().join(name)).collect();
+    attempt.resources.on_disk(move || names.iter().for_each(|name| NamedPipe::remove(name))).await;
 }
 
 /// The inner error is a shortage, or the system's reason for not starting the program.
@@ -129,7 +136,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
             Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
         }
     }
-    let mut timer = Timer::new(spec.timeout);
+    let mut timer = Timer::default();
     let Pipes { inputs, outputs, ends } = match Pipes::new(spec, step, named, &mut timer) {
         Ok(pipes) => pipes,
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
@@ -157,14 +164,19 @@ impl Pipes {
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: vec![stdin_end] };
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
-            timer.watch_output(&end)?;
+            // A worker's later items may have a timeout.
+            if spec.timeout.is_some() || spec.worker {
+                timer.watch_output(&end)?;
+            }
             pipes.outputs.push(Output { name, pipe, logged, step });
             pipes.ends.push(end);
         }
         let stdin = (spec.stdin && step == 0).then_some((None, stdin));
         for (name, pipe) in stdin.into_iter().chain(named.into_iter().map(|(name, pipe)| (Some(name), pipe))) {
             let pipe = Arc::new(pipe);
-            timer.watch_input(&pipe);
+            if !spec.worker {
+                timer.watch_input(&pipe);
+            }
             pipes.ends.push(pipe.duplicate()?);
             pipes.inputs.push(Input { writer: pipes.inputs.len(), pipe, name });
         }

@@ -4,7 +4,9 @@
 //! no buffer while it waits.
 
 mod diagnosis;
+mod disk;
 mod emit;
+mod feeds;
 mod folder;
 mod input;
 mod keep;
@@ -14,37 +16,31 @@ mod modes;
 mod output;
 mod services;
 mod shared;
+mod spill;
+mod steps;
 mod tail;
 mod timeout;
 mod worker;
 
+pub use feeds::Feed;
 pub use lasting::FolderLine;
 pub use shared::SharedTree;
 pub use worker::IdleWorkers;
 
-use crate::guard::{Exit, Guard, Process};
+use crate::guard::Guard;
 use crate::mask::{SecretForms, masked};
 use crate::resources::Resources;
-use crate::script;
 use bytes::Bytes;
+use feeds::Feeds;
 use folder::Folder;
-use launch::Launched;
-use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec, Piece};
+use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
-use tokio::task::JoinSet;
 
 pub type Events = Arc<dyn Fn(u64, CommandEvent) + Send + Sync>;
 /// The error is the outcome that cuts the attempt short.
 type Step<T> = Result<T, CommandOutcome>;
-
-type PipeTasks = JoinSet<io::Result<()>>;
-
-pub enum Feed {
-    Pieces(Vec<Piece>),
-    End,
-}
 
 /// The caller's side. It may have one feed or read outstanding on each of these, which bounds them.
 pub struct Controls {
@@ -62,12 +58,10 @@ pub struct Inbox {
 impl Inbox {
     fn take_feeds(&mut self, spec: &CommandSpec, option: CommandOption) -> Option<Feeds> {
         let input = spec.inputs().iter().position(|&other| other == option)?;
-        Some(self.feeds.remove(self.feeds.iter().position(|feeds| feeds.0 == input)?))
+        Some(self.feeds.remove(self.feeds.iter().position(|feeds| feeds.input == input)?))
     }
 }
 
-/// One input's number, and what is fed to it.
-type Feeds = (usize, mpsc::UnboundedReceiver<Feed>);
 /// The most bytes that each request for an output allows.
 type Reads = mpsc::UnboundedReceiver<usize>;
 
@@ -79,16 +73,25 @@ pub struct Attempt {
     events: Events,
     secrets: Arc<SecretForms>,
     modes: Arc<modes::Modes>,
+    /// As in [`offshoot_graph::FileNotes::origin`], for all the files that it gives.
+    origin: u64,
     /// The caller lets a `held` command start.
     allowed: SetOnce<()>,
     /// Holds a permit while no `Log` event awaits its confirmation.
     log_is_free: Notify,
+    /// Its process is to be stopped, but what that prints is still wanted.
+    interrupted: SetOnce<()>,
     /// The caller wants no more events.
     killed: SetOnce<()>,
     /// It can no longer be accepted, so what it prints goes only to the log.
     abandoned: SetOnce<()>,
     /// For each step: its whole tree is gone, so its pipes hold all that they ever will. It says whether the step passed.
     exited: Vec<SetOnce<bool>>,
+    /// Some step has ended with a status other than 0, even if that was accepted.
+    is_flawed: SetOnce<()>,
+    has_cut_service: SetOnce<()>,
+    /// Set once its scratch disk has been seen to take no more.
+    disk_trouble: SetOnce<CommandOutcome>,
 }
 
 impl Controls {
@@ -114,6 +117,10 @@ impl Controls {
         self.reads.clear();
     }
 
+    pub fn interrupt(&self) {
+        self.attempt.interrupted.set(()).ok();
+    }
+
     pub fn kill(mut self) {
         self.attempt.killed.set(()).ok();
         self.stop();
@@ -135,7 +142,7 @@ impl Attempt {
         let input_count = spec.inputs().len();
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
-        let [allowed, killed, abandoned] = Default::default();
+        let [allowed, interrupted, killed, abandoned, is_flawed, has_cut_service] = Default::default();
         let secrets = Arc::new(SecretForms::new(&spec.secrets));
         let exited = (0..=spec.later_steps.len()).map(|_| SetOnce::new()).collect();
         let log_is_free = Notify::new();
@@ -148,15 +155,20 @@ impl Attempt {
             events,
             secrets,
             modes: Arc::default(),
+            origin: fastrand::u64(1..),
             allowed,
             log_is_free,
+            interrupted,
             killed,
             abandoned,
             exited,
+            is_flawed,
+            has_cut_service,
+            disk_trouble: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox {
-            feeds: feeds.into_iter().enumerate().collect(),
+            feeds: feeds.into_iter().enumerate().map(|(input, receiver)| Feeds::new(input, receiver)).collect(),
             reads: [stdout.1, stderr.1, files.1],
             shared: None,
         };
@@ -173,14 +185,15 @@ impl Attempt {
         shared::keep_tree(self.clone(), feeds, maker)
     }
 
-    pub async fn run(self: &Arc<Self>, inbox: Inbox) {
-        let folder = Folder::create(self).await;
+    pub async fn run(self: &Arc<Self>, mut inbox: Inbox) {
+        let folder = async { Folder::create(self, self.take_lasting(&mut inbox.feeds).await?).await }.await;
         let result = match &folder {
             Ok(folder) => self.run_with_shared(folder, inbox).await,
             Err(outcome) => Err(outcome.clone()),
         };
         if let Some(lasting) = folder.as_ref().ok().and_then(|folder| folder.lasting.clone()) {
-            self.leave_lasting(lasting, result == Ok(0)).await;
+            let is_whole = result == Ok(0) && !self.is_flawed.initialized() && !self.has_cut_service.initialized();
+            self.leave_lasting(lasting, is_whole).await;
         }
         let mut outcome = result.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
         if let CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) =
@@ -188,6 +201,7 @@ impl Attempt {
         {
             *why = String::from_utf8_lossy(&masked(std::mem::take(why).into(), &self.secrets)).into();
         }
+        let _place = self.resources.unremoved.acquire().await;
         self.emit(CommandEvent::Finished(outcome));
         if let Some(root) = folder.ok().and_then(Folder::into_own) {
             self.resources.remove(root).await;
@@ -213,8 +227,8 @@ impl Attempt {
             files = folder.lay_out(self, feeds.remove(self.spec.stdin.into())).await?;
         }
         self.bring_back(folder.lasting.as_ref()).await?;
-        let emitter = if emitted.is_empty() { None } else { Some(emit::Emitter::start(self, folder, emitted).await?) };
-        if self.spec.held {
+        let (emitter, cues) = emit::Emitter::start(self, folder, emitted).await?;
+        if self.spec.held && !self.allowed.initialized() {
             self.emit(CommandEvent::Ready);
             tokio::select! {
                 _ = self.allowed.wait() => {}
@@ -222,140 +236,75 @@ impl Attempt {
             }
         }
         if self.spec.worker {
-            return self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]).await;
+            let asked = self.ask_worker(folder, &argvs[0], files, feeds.pop(), [stdout_reads, stderr_reads]);
+            return self.blame_disk(&folder.root, Box::pin(asked).await).await;
         }
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
-        let (ended, unwanted) = (SetOnce::new(), SetOnce::new());
+        let unwanted = SetOnce::new();
         let run = async {
-            let mut services = services::Services::default();
-            let ran = async {
-                services.start(self, folder).await?;
-                self.run_steps(folder, &argvs, feeds, &reads).await
-            };
-            let ran = match (ran.await, services.stop().await) {
-                (Ok((_, tasks)), Err(outcome)) => Ok((Err(outcome), tasks)),
-                (ran, stopped) => stopped.and(ran),
-            };
-            let succeeded = matches!(ran, Ok((Ok(status), _)) if status == 0 || self.spec.check.is_some());
-            if self.spec.reports_exit && matches!(ran, Ok((Ok(_), _))) && !self.abandoned.initialized() {
-                self.emit(CommandEvent::Exited);
+            let cues = cues;
+            let (result, tasks) = self.run_with_services(folder, &argvs, feeds, &reads, &cues).await;
+            let was_cut_short = self.abandoned.initialized();
+            if result.is_ok() && !was_cut_short {
+                cues.accepted();
+                if self.spec.reports_exit {
+                    self.emit(CommandEvent::Exited);
+                }
             }
-            ended.set(succeeded && !self.abandoned.initialized()).ok();
-            if !ran.as_ref().is_ok_and(|(result, _)| self.wants_outputs(result)) {
+            if self.abandon_if_unwanted(&result) {
                 unwanted.set(()).ok();
             }
-            ran
+            (result, tasks, was_cut_short)
         };
         let emit = async {
-            let Some(emitter) = emitter else { return Ok(()) };
-            let emitted = tokio::select! {
+            let Some(emitter) = emitter else { return Ok(Ok(())) };
+            tokio::select! {
                 biased;
-                emitted = emitter.run(self, &ended, &mut file_reads) => emitted,
-                _ = unwanted.wait() => Ok(()),
-            };
-            emitted.inspect_err(|_| _ = self.abandoned.set(()))
+                emitted = emitter.run(self, &mut file_reads) => emitted,
+                _ = unwanted.wait() => Ok(Ok(())),
+            }
         };
-        let (ran, emitted) = tokio::join!(run, emit);
-        let (mut result, tasks) = ran.map_err(|outcome| emitted.clone().err().unwrap_or(outcome))?;
-        result = emitted.and(result);
-        if self.wants_outputs(&result)
+        let ((result, tasks, was_cut_short), emitted) = tokio::join!(run, emit);
+        let is_between_files = emitted.is_ok();
+        let mut result = match result {
+            // As it dies it may break its series, which is then no failure of its own.
+            Err(CommandOutcome::Lost | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_)) => result,
+            _ => emitted.flatten().and(result),
+        };
+        if is_between_files
+            && self.wants_outputs(&result)
             && let Err(outcome) = keep.collect(self, folder.work(), &result, &mut file_reads).await
         {
-            self.abandoned.set(()).ok();
             result = Err(outcome);
         }
-        let moved = drain(tasks).await;
-        result.and_then(|status| moved.map(|()| status))
-    }
-
-    /// Gives the result of the last step that ran, and the tasks that still carry its output.
-    async fn run_steps(
-        self: &Arc<Self>,
-        folder: &Folder,
-        argvs: &[Vec<Bytes>],
-        feeds: Vec<Feeds>,
-        reads: &[Arc<Mutex<Reads>>; 2],
-    ) -> Step<(Step<i64>, PipeTasks)> {
-        let (mut result, mut tasks) = self.run_step(folder, 0, &argvs[0], feeds, reads).await?;
-        for (step, argv) in argvs.iter().enumerate().skip(1) {
-            let Ok(status) = result else { break };
-            drain(tasks).await?;
-            if self.abandoned.initialized() {
-                return Err(KILLED);
-            }
-            self.emit(CommandEvent::NextStep(status));
-            (result, tasks) = self.run_step(folder, step, argv, Vec::new(), reads).await?;
-        }
-        Ok((result, tasks))
-    }
-
-    /// Runs one process until it exits. The tasks still carry what it left in its pipes.
-    async fn run_step(
-        self: &Arc<Self>,
-        folder: &Folder,
-        step: usize,
-        argv: &[Bytes],
-        feeds: Vec<Feeds>,
-        reads: &[Arc<Mutex<Reads>>; 2],
-    ) -> Step<(Step<i64>, PipeTasks)> {
-        let Launched { process, inputs, outputs, timer } = launch::launch(self, folder, step, argv).await?;
-        let _running = self.resources.activity.running.one();
-        let mut tasks = JoinSet::new();
-        for (input, feeds) in inputs.into_iter().zip(feeds) {
-            tasks.spawn(input.run(self.clone(), process.clone(), feeds));
-        }
-        for (output, reads) in outputs.into_iter().zip(reads) {
-            tasks.spawn(output.run(self.clone(), reads.clone()));
-        }
-        let mut result = self.await_status(&process, timer).await;
-        if script::may_leave_note(argv) {
-            let work = folder.work();
-            if let (Some(status), Ok(0)) = (self.resources.on_disk(move || script::take_note(&work)).await, &result) {
-                result = self.judge(Exit { status, cut_off: None });
-            }
-        }
-        if !self.wants_outputs(&result) {
-            self.abandoned.set(()).ok();
-        }
-        self.exited[step].set(result.is_ok()).ok();
-        Ok((result, tasks))
+        self.abandon_if_unwanted(&result);
+        let moved = steps::drain(tasks).await;
+        let status = result.and_then(|status| moved.map(|()| status))?;
+        if was_cut_short { Err(KILLED) } else { Ok(status) }
     }
 
     fn wants_outputs(&self, result: &Step<i64>) -> bool {
         match result {
             Ok(_) => true,
-            Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)) => self.spec.salvage,
+            Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_) | CommandOutcome::Failed(_)) => {
+                self.spec.salvage
+            }
             Err(_) => false,
         }
     }
 
-    /// Stops the process if it must, and gives its status if that is accepted.
-    async fn await_status(&self, process: &Process, timer: timeout::Timer) -> Step<i64> {
-        tokio::select! {
-            biased;
-            exit = process.exited() => return self.judge(exit?),
-            // It was killed, or one of its pipes broke.
-            _ = self.abandoned.wait() => {}
-            () = timer.expired() => {}
+    /// Gives whether it did.
+    fn abandon_if_unwanted(&self, result: &Step<i64>) -> bool {
+        let is_wanted = match result {
+            Err(CommandOutcome::Lost) => self.interrupted.initialized(),
+            // What it has printed can't be made again.
+            Err(CommandOutcome::Rejected(_) | CommandOutcome::TimedOut(_)) if self.spec.live => true,
+            _ => self.wants_outputs(result),
+        };
+        if !is_wanted {
+            self.abandoned.set(()).ok();
         }
-        let timed_out = self.abandoned.set(()).is_ok();
-        process.stop();
-        let status = process.exited().await?.status;
-        if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
-    }
-
-    fn judge(&self, Exit { status, cut_off }: Exit) -> Step<i64> {
-        match cut_off {
-            _ if self.spec.check.as_ref().is_some_and(|accepted| !accepted.contains(&status)) => {
-                Err(CommandOutcome::Rejected(status))
-            }
-            Some(program) => Err(CommandOutcome::Failed(format!(
-                "`{program}` was still reading what the command wrote {:?} after it had exited, and was killed. \
-                 Have the command `wait` for it, or start a daemon with `</dev/null`",
-                self.resources.grace
-            ))),
-            None => Ok(status),
-        }
+        !is_wanted
     }
 
     /// Waits until the last piece of the log is confirmed. [`Self::log`] must follow.
@@ -378,9 +327,8 @@ impl Attempt {
     }
 }
 
-async fn drain(tasks: PipeTasks) -> Step<()> {
-    let moved: io::Result<()> = tasks.join_all().await.into_iter().collect();
-    moved.map_err(|error| failure("a pipe to it broke", error))
+fn broken_pipe(error: io::Error) -> CommandOutcome {
+    failure("a pipe to it broke", error)
 }
 
 /// For an error that the command or its files may have caused. Any that they can't have is the engine's.

@@ -1,7 +1,7 @@
 //! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them.
 
 use super::tail::Tail;
-use super::{Attempt, Reads};
+use super::{Attempt, Reads, Step, broken_pipe};
 use crate::mask::Mask;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutput, Piece};
@@ -26,8 +26,8 @@ enum Record {
 }
 
 impl Output {
-    pub async fn run(self, attempt: Arc<Attempt>, reads: Arc<Mutex<Reads>>) -> io::Result<()> {
-        self.carry_all(&attempt, &mut *reads.lock().await).await.inspect_err(|_| {
+    pub async fn run(self, attempt: Arc<Attempt>, reads: Arc<Mutex<Reads>>) -> Step<()> {
+        self.carry_all(&attempt, &mut *reads.lock().await).await.map_err(broken_pipe).inspect_err(|_| {
             attempt.abandoned.set(()).ok();
         })
     }

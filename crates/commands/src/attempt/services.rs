@@ -3,11 +3,11 @@
 use super::folder::Folder;
 use super::launch::{Launched, launch};
 use super::{Attempt, KILLED, Step};
-use crate::guard::Process;
+use crate::guard::{Exit, Process};
 use crate::mask::Mask;
 use crate::script;
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, Service, ServiceProgram};
+use offshoot_graph::{CommandOutcome, CommandOutput, Service, ServiceProgram};
 use offshoot_os::supervise::PipeReader;
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,9 +82,12 @@ async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals:
             tokio::select! { _ = signals.unwanted.wait() => {}, _ = attempt.abandoned.wait() => {} }
         };
         let ended = match run_until(&process, unwanted).await {
-            Ok(None) => Ok(()),
-            Ok(Some(0)) if signals.ready.initialized() => Ok(()),
-            Ok(Some(status)) => {
+            Ok(End::Stopped(exit)) if exit.outlasted_grace && !attempt.abandoned.initialized() => {
+                killed(&attempt, &name).await
+            }
+            Ok(End::Stopped(_)) => Ok(()),
+            Ok(End::Own(0)) if signals.ready.initialized() => Ok(()),
+            Ok(End::Own(status)) => {
                 let advice = if status == 0 { ". It must stay in the foreground" } else { "" };
                 Err(CommandOutcome::Failed(format!("its service `{name}` ended with status {status}{advice}")))
             }
@@ -101,14 +104,33 @@ async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals:
     .0
 }
 
-/// Gives its status, unless it had to be stopped. Either way its whole tree is gone.
-async fn run_until(process: &Process, unwanted: impl Future<Output = ()>) -> Step<Option<i64>> {
+/// What the service was writing may be cut off, so no file of the attempt's counts as whole.
+async fn killed(attempt: &Attempt, name: &str) -> Step<()> {
+    let why =
+        format!("its service `{name}` was still running {:?} after SIGTERM, and was killed", attempt.resources.grace);
+    attempt.has_cut_service.set(()).ok();
+    if attempt.spec.read[CommandOutput::Files as usize] {
+        return Err(CommandOutcome::Failed(format!(
+            "{why}, so its files may be cut off. Have it end, or raise --grace"
+        )));
+    }
+    attempt.say(&format!("[{why}]")).await;
+    Ok(())
+}
+
+enum End {
+    Own(i64),
+    Stopped(Exit),
+}
+
+/// However it ends, its whole tree is gone.
+async fn run_until(process: &Process, unwanted: impl Future<Output = ()>) -> Step<End> {
     tokio::select! {
         biased;
-        exit = process.exited() => return Ok(Some(exit?.status)),
+        exit = process.exited() => return Ok(End::Own(exit?.status)),
         () = unwanted => process.stop(),
     }
-    process.exited().await.map(|_| None)
+    process.exited().await.map(End::Stopped)
 }
 
 /// `None` once the pipe is empty and its writers are gone.
@@ -160,9 +182,9 @@ async fn await_ready(attempt: &Attempt, folder: &Folder, service: &Service) -> S
             beginning(attempt, &outputs[1].pipe, &gone)
         );
         match status? {
-            Some(0) => return Ok(()),
-            Some(_) => said = [out, error].concat(),
-            None => {}
+            End::Own(0) => return Ok(()),
+            End::Own(_) => said = [out, error].concat(),
+            End::Stopped(_) => {}
         }
         at_most(pause).await;
         pause = (pause * 3 / 2).min(PROBE_PAUSE_MAX);

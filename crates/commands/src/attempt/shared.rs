@@ -7,8 +7,8 @@ use super::folder::Folder;
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure};
 use crate::resources::Resources;
 use offshoot_filetree::{TreeWriter, hard_link};
-use offshoot_graph::{CommandEvent, CommandOutcome};
-use offshoot_os::{file_identity, file_mode, set_file_mode};
+use offshoot_graph::CommandOutcome;
+use offshoot_os::{file_identity, file_mode, set_file_mode, set_modified};
 use std::fs::{self, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -30,7 +30,8 @@ pub struct Tree {
 }
 
 enum Entry {
-    Folder,
+    /// With its mode and time.
+    Folder(u32, i64),
     Link(PathBuf),
     File(Outline),
 }
@@ -44,7 +45,7 @@ fn outline(metadata: &Metadata) -> Outline {
 
 /// Lays the tree out from what is fed to `attempt`, which it may outlive, and removes it when it has no more users.
 pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
-    let (resources, folder) = (attempt.resources.clone(), Folder::create(&attempt).await);
+    let (resources, folder) = (attempt.resources.clone(), Folder::create(&attempt, None).await);
     let made = match &folder {
         Ok(folder) => lay_out(&attempt, folder, feeds).await,
         Err(outcome) => Err(outcome.clone()),
@@ -57,13 +58,12 @@ pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
     }
 }
 
-async fn lay_out(attempt: &Attempt, folder: &Folder, (input, mut feeds): Feeds) -> Step<Arc<Tree>> {
+async fn lay_out(attempt: &Attempt, folder: &Folder, mut feeds: Feeds) -> Step<Arc<Tree>> {
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
     let mut writer = TreeWriter::new(&root);
-    while let Feed::Pieces(pieces) = feeds.recv().await.ok_or(KILLED)? {
+    while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
         let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
         writer = attempt.resources.on_disk(write).await.map_err(failed)?;
-        attempt.emit(CommandEvent::Fed { input });
     }
     attempt
         .resources
@@ -80,8 +80,8 @@ pub async fn link(
     feeds: Option<Feeds>,
     folder: &Folder,
 ) -> Step<Arc<Tree>> {
-    if let Some((_, mut feeds)) = feeds {
-        feeds.recv().await.ok_or(KILLED)?;
+    if let Some(mut feeds) = feeds {
+        feeds.next(attempt).await?;
     }
     let made = shared.wait_for(Option::is_some).await.map_err(|_| KILLED)?.clone();
     let tree = made.expect("it was waited for")?;
@@ -104,7 +104,7 @@ impl Tree {
                 if metadata.is_dir() {
                     set_file_mode(&on_disk, 0o700)?;
                     unlisted.push(path.clone());
-                    entries.push((path, Entry::Folder));
+                    entries.push((path, Entry::Folder(file_mode(&metadata), file_identity(&metadata).modified_ns)));
                 } else if metadata.is_symlink() {
                     entries.push((path, Entry::Link(fs::read_link(&on_disk)?)));
                 } else {
@@ -122,9 +122,14 @@ impl Tree {
 
     fn link_into(&self, work: &Path) -> io::Result<()> {
         self.entries.iter().try_for_each(|(path, entry)| match entry {
-            Entry::Folder => fs::create_dir(work.join(path)),
+            Entry::Folder(..) => fs::create_dir(work.join(path)),
             Entry::Link(target) => offshoot_os::symlink(target, &work.join(path)),
             Entry::File(_) => hard_link(&self.root.join(path), &work.join(path)),
+        })?;
+        self.entries.iter().try_for_each(|(path, entry)| {
+            let &Entry::Folder(mode, time) = entry else { return Ok(()) };
+            // Its owner may always replace the links in it.
+            set_file_mode(&work.join(path), mode | 0o700).and_then(|()| set_modified(&work.join(path), time))
         })
     }
 

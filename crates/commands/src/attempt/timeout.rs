@@ -14,7 +14,6 @@ const SAMPLE_PERIOD_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Timer {
-    limit: Option<Duration>,
     pid: u32,
     /// Each is gone once its input has ended.
     inputs: Vec<Weak<PipeWriter>>,
@@ -22,18 +21,12 @@ pub struct Timer {
 }
 
 impl Timer {
-    pub fn new(limit: Option<Duration>) -> Self {
-        Self { limit, ..Self::default() }
-    }
-
     pub fn watch_input(&mut self, pipe: &Arc<PipeWriter>) {
         self.inputs.push(Arc::downgrade(pipe));
     }
 
     pub fn watch_output(&mut self, commands_end: &PipeEnd) -> io::Result<()> {
-        if self.limit.is_some() {
-            self.outputs.push(commands_end.try_clone()?);
-        }
+        self.outputs.push(commands_end.try_clone()?);
         Ok(())
     }
 
@@ -41,8 +34,8 @@ impl Timer {
         Self { pid, ..self }
     }
 
-    pub async fn expired(self) {
-        let Some(mut left) = self.limit else { return std::future::pending().await };
+    pub async fn expired(&self, limit: Option<Duration>) {
+        let Some(mut left) = limit else { return std::future::pending().await };
         let period = (left / SAMPLES_PER_TIMEOUT).clamp(SAMPLE_PERIOD_MIN, SAMPLE_PERIOD_MAX);
         let (mut sampled_at, mut cpu_before) = (Instant::now(), Duration::ZERO);
         while !left.is_zero() {

@@ -1,6 +1,6 @@
 //! The engine's handle on one guard process, and on the commands that it runs.
 
-use super::protocol::{Launch, Report, Request, decode, encode};
+use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
 use crate::resources::on_thread;
 use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
@@ -46,12 +46,6 @@ pub struct Process {
     reports: tokio::sync::Mutex<mpsc::UnboundedReceiver<Report>>,
 }
 
-pub struct Exit {
-    pub status: i64,
-    /// A program that was killed while it still worked on what the command wrote.
-    pub cut_off: Option<String>,
-}
-
 /// All of a guard's tags, if this could be its first.
 pub fn tags_from(first: u64) -> Option<RangeInclusive<u64>> {
     (first.trailing_zeros() >= 32 && (1..1 << 63).contains(&first)).then(|| first..=first + u64::from(u32::MAX))
@@ -91,6 +85,11 @@ impl Guard {
         self.send(Request::Folder(offshoot_os::path_bytes(folder).to_vec()), Vec::new());
     }
 
+    /// Has it clear what commands leave in the slots here, once the engine is gone.
+    pub fn entrust_slots(&self, base: &Path) {
+        self.send(Request::Slots(offshoot_os::path_bytes(base).to_vec()), Vec::new());
+    }
+
     pub fn is_alive(&self) -> bool {
         self.alive.load(Ordering::Relaxed)
     }
@@ -111,10 +110,15 @@ impl Guard {
 
     /// `ends` are as [`Request::Start`] says.
     pub fn launch(self: &Arc<Self>, launch: Launch, ends: Vec<PipeEnd>) -> Process {
+        self.ask(|tag| Request::Start { tag, launch }, ends)
+    }
+
+    /// Sends a request under a new tag, and listens for that.
+    fn ask(self: &Arc<Self>, request: impl FnOnce(u64) -> Request, ends: Vec<PipeEnd>) -> Process {
         let tag = self.tags.start() + u64::from(self.started.fetch_add(1, Ordering::Relaxed));
         let (listener, reports) = mpsc::unbounded_channel();
         lock(&self.listeners).insert(tag, listener);
-        self.send(Request::Start { tag, launch }, ends);
+        self.send(request(tag), ends);
         Process { guard: self.clone(), tag, reports: reports.into() }
     }
 
@@ -210,16 +214,22 @@ impl Process {
             Report::NotStarted { os_error, message } => {
                 Ok(Err(os_error.map_or_else(|| io::Error::other(message), io::Error::from_raw_os_error)))
             }
-            Report::Exited { .. } | Report::Lost => Err(CommandOutcome::Lost),
+            _ => Err(CommandOutcome::Lost),
         }
     }
 
     /// Gives its status once its whole tree is gone. Cancelling this loses nothing.
     pub async fn exited(&self) -> Result<Exit, CommandOutcome> {
         match self.next_report().await? {
-            Report::Exited { status, cut_off } => Ok(Exit { status, cut_off }),
+            Report::Exited(exit) => Ok(exit),
             _ => Err(CommandOutcome::Lost),
         }
+    }
+
+    /// As the guard sees it at some time after this call.
+    pub async fn standing(&self) -> Standing {
+        let question = self.guard.ask(|question| Request::Look { tag: self.tag, question }, Vec::new());
+        if let Ok(Report::Looked(standing)) = question.next_report().await { standing } else { Standing::Lost }
     }
 
     pub fn end_input(&self, writer: usize) {

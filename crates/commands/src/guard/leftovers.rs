@@ -3,6 +3,7 @@
 //! Most are daemons, and are killed. One that reads a pipe, like the `gzip` of `cmd > >(gzip > out)`, may still be
 //! writing the command's result, so it is given time to finish.
 
+use crate::script::READER_NAME;
 use offshoot_os::supervise::Survivor;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,6 +24,8 @@ pub struct Leftovers {
     /// When one of those was last seen at work.
     active_at: Duration,
     cpu_time: Duration,
+    /// When the daemons among those were killed, which may have kept a `>(...)` from seeing its end.
+    cleared_at: Option<Duration>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -38,7 +41,7 @@ pub enum Verdict {
 impl Leftovers {
     pub fn new(exited_at: Duration, grace: Duration) -> Self {
         let (spared, cpu_time) = (BTreeMap::new(), Duration::ZERO);
-        Self { exited_at, grace, is_settled: false, spared, active_at: exited_at, cpu_time }
+        Self { exited_at, grace, is_settled: false, spared, active_at: exited_at, cpu_time, cleared_at: None }
     }
 
     /// In `survivors`, parents come before their children.
@@ -49,6 +52,7 @@ impl Leftovers {
             self.spare_readers(survivors);
             self.is_settled = waited >= SETTLING_MAX.min(self.grace) || !survivors.iter().any(|it| it.is_running);
         }
+        self.spared.extend(survivors.iter().filter(|it| it.name == READER_NAME).map(|it| (it.pid, true)));
         self.spare_children(survivors);
         let (spared, daemons): (Vec<_>, Vec<_>) = survivors.iter().partition(|it| self.spared.contains_key(&it.pid));
         let cpu_time = spared.iter().map(|survivor| survivor.cpu_time).sum();
@@ -65,7 +69,26 @@ impl Leftovers {
             Verdict::Wait(daemons.iter().map(|daemon| daemon.pid).collect())
         } else {
             let unfinished = spared.iter().rfind(|it| is_active || (is_owed(it) && it.has_unread_input));
-            unfinished.map_or(Verdict::Over, |survivor| Verdict::CutOff(survivor.name.clone()))
+            match unfinished.filter(|_| self.cleared_at.is_none()) {
+                Some(survivor) => Verdict::CutOff(survivor.name.clone()),
+                None => self.judge_idle(now, survivors),
+            }
+        }
+    }
+
+    /// One that is idle after its grace is taken for a daemon, unless it is in a script's `>(...)`.
+    fn judge_idle(&mut self, now: Duration, survivors: &[Survivor]) -> Verdict {
+        let mut readers = BTreeSet::new();
+        let (inside, daemons): (Vec<_>, Vec<_>) = survivors
+            .iter()
+            .partition(|it| (it.name == READER_NAME || readers.contains(&it.parent)) && readers.insert(it.pid));
+        self.cleared_at = self.cleared_at.or((!daemons.is_empty()).then_some(now));
+        match inside.last() {
+            None => Verdict::Over,
+            Some(_) if self.cleared_at.is_some_and(|at| now < at + self.grace) => {
+                Verdict::Wait(daemons.iter().map(|daemon| daemon.pid).collect())
+            }
+            Some(reader) => Verdict::CutOff(reader.name.clone()),
         }
     }
 

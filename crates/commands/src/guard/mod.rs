@@ -5,6 +5,6 @@ mod leftovers;
 mod protocol;
 mod server;
 
-pub use client::{Exit, Guard, Process, tags_from};
-pub use protocol::Launch;
+pub use client::{Guard, Process, tags_from};
+pub use protocol::{Exit, Launch, Standing};
 pub use server::guard_main;

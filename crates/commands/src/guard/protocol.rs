@@ -10,6 +10,8 @@ use std::time::Duration;
 pub enum Request {
     /// What to remove once the engine is gone.
     Folder(Vec<u8>),
+    /// Where a command has taken a folder that outlasts the engine.
+    Slots(Vec<u8>),
     Lease {
         until: Duration,
     },
@@ -25,6 +27,11 @@ pub enum Request {
     },
     Stop {
         tag: u64,
+    },
+    /// Asks for a command's [`Standing`]. The answer is sent with `question` for its tag.
+    Look {
+        tag: u64,
+        question: u64,
     },
 }
 
@@ -43,19 +50,31 @@ pub struct Launch {
 /// Sent with a command's tag. Each but `Started` is the last for that command, and means that its whole tree is gone.
 #[derive(Serialize, Deserialize)]
 pub enum Report {
-    Started {
-        pid: u32,
-    },
-    NotStarted {
-        os_error: Option<i32>,
-        message: String,
-    },
-    /// With the name of a program that was killed while it still worked on what the command wrote.
-    Exited {
-        status: i64,
-        cut_off: Option<String>,
-    },
+    Started { pid: u32 },
+    NotStarted { os_error: Option<i32>, message: String },
+    Exited(Exit),
     Lost,
+    Looked(Standing),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Its own process still runs, and nothing has begun to end it. So all that it has done was of its own accord.
+    Undisturbed,
+    /// Or it has ended.
+    Ending,
+    Lost,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Exit {
+    pub status: i64,
+    /// A program that was killed while it still worked on what the command wrote.
+    pub cut_off: Option<String>,
+    /// The engine's request to stop it came before it was over.
+    pub was_stopped: bool,
+    /// And some of it was still there when its grace ended.
+    pub outlasted_grace: bool,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

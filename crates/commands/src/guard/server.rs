@@ -1,10 +1,10 @@
 //! The guard process: one thread that starts commands, and sees to it that all they started is gone when they are over.
 
 use super::leftovers::{Leftovers, Verdict};
-use super::protocol::{Launch, Report, Request, decode, encode};
+use super::protocol::{Exit, Launch, Report, Request, Standing, decode, encode};
 use offshoot_os::supervise::{EngineLine, PipeEnd, ProcessTrees};
 use offshoot_os::{now, os_string_from_bytes, path_from_bytes};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -18,6 +18,11 @@ const LAST_SWEEP_PERIOD: Duration = Duration::from_millis(1);
 /// A process that is stuck in the kernel, or belongs to another user, may outlast SIGKILL.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
 const KILLED_STATUS: i64 = 128 + 9;
+const TERMINATED_STATUS: i64 = 128 + 15;
+/// A shutdown signals every process, one after another. Nothing starts for this long after the guard's signal.
+const SHUTDOWN_SPREAD: Duration = Duration::from_secs(2);
+/// A command that SIGTERM has killed is reported this much later, in case the guard's own is on its way.
+const OWN_SIGNAL_WAIT: Duration = Duration::from_millis(300);
 
 /// Serves the engine that started this process, and exits once that engine is gone.
 pub fn guard_main() -> ! {
@@ -33,7 +38,9 @@ pub fn guard_main() -> ! {
 fn serve() -> io::Result<()> {
     let line = EngineLine::accept()?;
     offshoot_os::raise_open_file_limit()?;
-    let mut server = Server { line, trees: ProcessTrees::new()?, commands: HashMap::new(), lease: None, folder: None };
+    let (commands, lease, folder, slots, signals_seen, starts_from, postponed) = Default::default();
+    let trees = ProcessTrees::new()?;
+    let mut server = Server { line, trees, commands, lease, folder, slots, signals_seen, starts_from, postponed };
     let reason = loop {
         if let Err(error) = server.step() {
             break error;
@@ -49,6 +56,11 @@ struct Server {
     commands: HashMap<u64, Running>,
     lease: Option<Duration>,
     folder: Option<PathBuf>,
+    slots: BTreeSet<PathBuf>,
+    signals_seen: u32,
+    starts_from: Duration,
+    /// The starts that wait for that time.
+    postponed: Vec<(Request, Vec<PipeEnd>)>,
 }
 
 #[derive(Default)]
@@ -64,6 +76,11 @@ struct Running {
     cut_off: Option<String>,
     /// Set once it is ending: when whatever is left of it gets SIGKILL.
     kill_at: Option<Duration>,
+    /// The engine asked for that.
+    is_stopped: bool,
+    outlasted_grace: bool,
+    reported_from: Duration,
+    /// How it ends will say nothing about the command.
     lost: bool,
 }
 
@@ -78,6 +95,9 @@ impl Server {
         for message in self.line.wait(self.longest_wait())? {
             self.handle(decode(&message.bytes)?, message.ends);
         }
+        for (request, ends) in std::mem::take(&mut self.postponed) {
+            self.handle(request, ends);
+        }
         if self.lease_is_over() {
             self.lose_all();
         }
@@ -89,7 +109,17 @@ impl Server {
         let lease = self.lease.map(|until| until.saturating_sub(now()).min(LEASE_CHECK_PERIOD));
         let waits =
             self.commands.values().filter_map(|command| if command.is_ending() { Some(SWEEP_PERIOD) } else { lease });
-        waits.min()
+        waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).min()
+    }
+
+    /// A drain signals only the engine. So a signal to the guard is a shutdown or the like, which may have reached the
+    /// commands too, and one that cleans up and exits with 0 can't be told from one that has finished.
+    fn heed_signals(&mut self) {
+        let signals = self.line.stop_signals();
+        if std::mem::replace(&mut self.signals_seen, signals) != signals {
+            self.commands.values_mut().for_each(|command| command.lost = true);
+            self.starts_from = now() + SHUTDOWN_SPREAD;
+        }
     }
 
     fn lease_is_over(&self) -> bool {
@@ -97,10 +127,13 @@ impl Server {
     }
 
     fn handle(&mut self, request: Request, ends: Vec<PipeEnd>) {
+        self.heed_signals();
         match request {
             Request::Folder(path) => self.folder = Some(path_from_bytes(&path)),
+            Request::Slots(path) => _ = self.slots.insert(path_from_bytes(&path)),
             Request::Lease { until } => self.lease = Some(until),
             Request::Start { tag, .. } if self.lease_is_over() => self.report(tag, Report::Lost),
+            Request::Start { .. } if now() < self.starts_from => self.postponed.push((request, ends)),
             Request::Start { tag, launch } => {
                 let report = match self.start(tag, launch, ends) {
                     Ok(pid) => Report::Started { pid },
@@ -112,11 +145,23 @@ impl Server {
                 self.commands.get_mut(&tag).and_then(|command| command.input_writers.get_mut(writer)?.take());
             }
             Request::Stop { tag } => {
+                // It may have just exited by itself.
+                self.note_exits();
                 if let Some(command) = self.commands.get_mut(&tag).filter(|command| command.kill_at.is_none()) {
                     command.kill_at = Some(now().saturating_add(command.grace));
                     self.trees.survey();
+                    command.is_stopped = !self.trees.is_gone(tag);
                     self.trees.terminate(tag);
                 }
+            }
+            Request::Look { tag, question } => {
+                self.note_exits();
+                let standing = match self.commands.get(&tag) {
+                    Some(command) if command.lost => Standing::Lost,
+                    Some(command) if !command.is_ending() => Standing::Undisturbed,
+                    _ => Standing::Ending,
+                };
+                self.report(question, Report::Looked(standing));
             }
         }
     }
@@ -149,15 +194,24 @@ impl Server {
         }
     }
 
-    /// Notes exits, kills what is due, and reports the commands of which nothing is left.
-    fn sweep(&mut self) {
+    fn note_exits(&mut self) {
         let now = now();
         for (tag, status) in self.trees.reap() {
             if let Some(command) = self.commands.get_mut(&tag) {
                 command.status = Some(status);
                 command.leftovers = Some(Leftovers::new(now, command.grace));
+                if status == TERMINATED_STATUS && !command.is_stopped {
+                    command.reported_from = now + OWN_SIGNAL_WAIT;
+                }
             }
         }
+    }
+
+    /// Notes exits, kills what is due, and reports the commands of which nothing is left.
+    fn sweep(&mut self) {
+        self.heed_signals();
+        self.note_exits();
+        let now = now();
         if !self.commands.values().any(Running::is_ending) {
             return;
         }
@@ -169,10 +223,12 @@ impl Server {
         let strays_remain = all_due && self.trees.kill_strays();
         for (tag, kill_at) in ending {
             let gone = self.trees.is_gone(tag);
+            let command = self.commands.get_mut(&tag).expect("it is ending");
             if !gone && kill_at <= now {
+                command.outlasted_grace = command.is_stopped;
                 self.trees.kill(tag);
             }
-            if (gone && !strays_remain) || now.saturating_sub(kill_at) > KILL_PATIENCE {
+            if (gone && !strays_remain && command.reported_from <= now) || now.saturating_sub(kill_at) > KILL_PATIENCE {
                 self.finish(tag);
             }
         }
@@ -191,10 +247,12 @@ impl Server {
     }
 
     fn finish(&mut self, tag: u64) {
+        self.heed_signals();
         self.trees.forget(tag);
         match self.commands.remove(&tag) {
-            Some(Running { lost: false, status, cut_off, .. }) => {
-                self.report(tag, Report::Exited { status: status.unwrap_or(KILLED_STATUS), cut_off });
+            Some(Running { lost: false, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. }) => {
+                let status = status.unwrap_or(KILLED_STATUS);
+                self.report(tag, Report::Exited(Exit { status, cut_off, was_stopped, outlasted_grace }));
             }
             _ => self.report(tag, Report::Lost),
         }
@@ -217,5 +275,6 @@ impl Server {
             // Nobody is left to tell.
             offshoot_filetree::remove_tree(folder).ok();
         }
+        self.slots.iter().for_each(|base| offshoot_folders::clear_abandoned(base));
     }
 }

@@ -46,7 +46,8 @@ impl SecretForms {
             // Each line counts too, since tools indent lines and change their ends.
             let lines = value.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
             forms.extend(lines.chain([&value[..]]).map(|text| Form { text: text.into(), wraps: false }));
-            forms.extend(in_base64(value).map(|text| Form { text, wraps: true }));
+            // Tools drop its last line end, or find one in its file that it doesn't have here.
+            forms.extend(in_base64(value).chain(in_base64(value.trim_ascii())).map(|text| Form { text, wraps: true }));
         }
         let forms: Vec<_> = forms.into_iter().filter(|form| form.text.len() >= PART_BYTES_MIN).collect();
         let mut starts = vec![Vec::new(); if forms.is_empty() { 0 } else { 256 }];
@@ -87,6 +88,16 @@ impl Form {
                 (_, Some(b'\r' | b'\n')) if self.wraps => {
                     readings.extend((matched >= PART_BYTES_MIN).then_some((matched, at + 1)));
                 }
+                // Such a line end in a quoted string.
+                (_, Some(b'\\')) if self.wraps && matches!(text.get(at + 1), None | Some(b'\\' | b'r' | b'n')) => {
+                    found.is_open |= matched >= PART_BYTES_MIN && at + 1 == text.len();
+                    let next = text.get(at + 1).map(|&byte| at + if byte == b'\\' { 1 } else { 2 });
+                    readings.extend(next.filter(|_| matched >= PART_BYTES_MIN).map(|at| (matched, at)));
+                    // Or the start of an escape for the next letter.
+                    if !self.text[matched].is_ascii_alphanumeric() {
+                        readings.insert((matched, at + 1));
+                    }
+                }
                 (Some(wanted), _) if wanted.is_ascii_alphanumeric() => {}
                 (Some(wanted), Some(seen)) => {
                     readings.extend((wanted == seen).then_some((matched + 1, at + 1)));
@@ -110,21 +121,25 @@ impl Form {
 fn spellings(text: &[u8], opener: u8) -> Vec<(usize, String)> {
     let byte = text[0];
     let named = |names: &[(u8, &str)]| names.iter().filter(|it| it.0 == byte).map(|it| (1, it.1.into())).collect();
+    let letter = || text[..text.len().min(4)].utf8_chunks().next().and_then(|chunk| chunk.valid().chars().next());
     match opener {
         b'%' => vec![(1, format!("%{byte:02x}")), (1, format!("%25{byte:02x}"))],
         b'+' => named(&[(b' ', "+")]),
         b'\'' => named(&[(b'\'', r"'\''"), (b'\'', r"'\\''"), (b'\'', r#"'"'"'"#), (b'\'', "''")]),
         b'"' => named(&[(b'"', "\"\"")]),
         b'&' => {
-            let mut all: Vec<_> = named(&[(b'&', "&amp;"), (b'<', "&lt;"), (b'>', "&gt;"), (b'"', "&quot;")]);
-            all.extend([(1, format!("&#{byte};")), (1, format!("&#x{byte:x};"))]);
+            let mut all: Vec<_> =
+                named(&[(b'&', "&amp;"), (b'<', "&lt;"), (b'>', "&gt;"), (b'"', "&quot;"), (b'\'', "&apos;")]);
+            let numbers = [(1, byte.into())].into_iter().chain(letter().map(|it| (it.len_utf8(), u32::from(it))));
+            for ((length, number), digits) in numbers.flat_map(|number| (1..=4).map(move |digits| (number, digits))) {
+                all.extend([(length, format!("&#{number:0digits$};")), (length, format!("&#x{number:0digits$x};"))]);
+            }
             all
         }
         b'\\' => {
             let mut all: Vec<_> = named(&[(b'\n', r"\n"), (b'\r', r"\r"), (b'\t', r"\t"), (8, r"\b"), (12, r"\f")]);
             all.extend([(1, format!(r"\x{byte:02x}")), (1, format!(r"\{byte:03o}"))]);
-            let letter = text[..text.len().min(4)].utf8_chunks().next().and_then(|chunk| chunk.valid().chars().next());
-            all.extend(letter.map(|letter| {
+            all.extend(letter().map(|letter| {
                 let units = letter.encode_utf16(&mut [0; 2]).iter().map(|unit| format!(r"\u{unit:04x}")).collect();
                 (letter.len_utf8(), units)
             }));

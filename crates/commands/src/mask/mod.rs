@@ -134,6 +134,7 @@ mod tests {
             "%24it%27s%20%22a%2F%C3%A9%5C%F0%9F%98%80",
             "%24it's+%22a/%c3%a9%5c%f0%9f%98%80",
             r"$it&#39;s &quot;a/é\😀",
+            r"$it&apos;s &#034;a/&#233;\&#x1F600;",
         ] {
             assert_eq!(shown(&[r#"$it's "a/é\😀"#], &format!("<{text}>")), "<***>", "{text}");
         }
@@ -158,6 +159,17 @@ mod tests {
             let shown = shown(&[SECRET], &(lines.join("\n") + "\n")).replace('\n', "");
             let (start, end) = shown.split_once("***").unwrap();
             assert!(start.len() <= before * 4 / 3 + 4 && end.len() <= 5, "{shown}");
+        }
+    }
+
+    #[test]
+    fn a_key_is_hidden_in_base64_without_its_last_line_end_and_in_a_quoted_string() {
+        const KEY: &str = "-----BEGIN KEY-----\nsome lines of\nkey material\n-----END KEY-----\n";
+        let encoded = BASE64_STANDARD.encode(KEY.trim_end());
+        let lines: Vec<_> = encoded.as_bytes().chunks(16).map(|line| str::from_utf8(line).unwrap()).collect();
+        for line_end in ["", r"\n", r"\r\n", r"\\n"] {
+            let shown = shown(&[KEY], &format!("<{}>", lines.join(line_end)));
+            assert!(shown.starts_with("<***") && shown.len() <= 8 + line_end.len(), "{shown}");
         }
     }
 

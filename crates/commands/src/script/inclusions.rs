@@ -1,16 +1,28 @@
-//! Reaches the pipelines in text that a script runs with `eval` or `source`, which is known only then.
+//! Reaches the pipelines in text that a script runs with `eval`, `source` or `trap`, which is known only then.
 //!
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
-//! replaces them with words for the wrapped text.
+//! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
-use super::{WATCH, wrapped};
-use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
-use std::ffi::OsString;
-use std::io::Write;
+use super::scan::{self, Inclusion};
+use super::{Part, WATCH, has, wrapped};
+use offshoot_os::{path_bytes, path_from_bytes};
+use std::io::{self, Read, Write};
+use std::ops::Range;
 
-pub const START: &str = "{ _sh_status=$? _sh_words=(";
+/// A plain assignment would take the status of a `$(...)` among the words.
+const START: &[u8] = b"{ declare _sh_status=$? _sh_words=(";
 /// A function that was exported to another shell finds no hook there, and runs as it was written.
-pub const END: &str = "); { ${_sh_hook:-:} && :; } 2>&-; \"${_sh_words[@]}\"; } ";
+const HOOK: &[u8] = b"); { ${_sh_hook:-:} && :; } 2>&-; ";
+const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
+/// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
+const PIPED: &[u8] = b"/dev/fd/61";
+
+/// As [`wrapped`] takes them.
+pub fn edits(script: &[u8], Inclusion { prefix, end, is_piped }: &Inclusion) -> [(Range<usize>, u8, Vec<u8>); 2] {
+    let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
+    let after = [word, HOOK, &script[prefix.clone()], RUN, redirection].concat();
+    [(prefix.clone(), 5, START.into()), (*end..*end, 0, after)]
+}
 
 /// Defines the function. Text that can hold neither a pipeline nor another inclusion costs no process.
 pub fn hook() -> Vec<u8> {
@@ -19,52 +31,71 @@ pub fn hook() -> Vec<u8> {
         true => b"/proc/$PPID/exe".to_vec(),
         false => quoted(path_bytes(&std::env::current_exe().unwrap_or_default())),
     };
-    let start = "_sh_hook=_sh_wrap; _sh_wrap() { local code; \
-        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in eval:*[\\|.]* | eval:*[\\<\\>]\\(* | *eval*eval* | *source* | .:*) code=$(";
-    let end = b" script \"${_sh_words[@]}\" 2>/dev/null </dev/null) || code=";
+    let start = "_sh_hook=_sh_wrap; _sh_wrap() { local code; case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
+        [et]*:*[\\|.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
+        code=$(builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
+    let end = b" script 2>/dev/null) || code=";
     [start.as_bytes(), &program, end, &quoted(WATCH.as_bytes()), b"; eval \"$code\";; esac; return $_sh_status; }; "]
         .concat()
 }
 
-/// Prints the code for these words, and exits. It fails if their pipelines can't be reached.
-pub fn script_main(words: &[OsString]) -> ! {
-    let words: Vec<_> = words.iter().map(|word| os_str_bytes(word)).collect();
-    let printed = replacement(&words).is_some_and(|code| {
-        let mut out = std::io::stdout();
-        out.write_all(&code).and_then(|()| out.flush()).is_ok()
-    });
-    std::process::exit(i32::from(!printed))
+/// Prints the code for the words on its input, and exits. It fails if their pipelines can't be reached.
+pub fn script_main() -> ! {
+    let print = || {
+        let (mut input, mut out) = (Vec::new(), io::stdout());
+        io::stdin().read_to_end(&mut input).ok()?;
+        let words = Vec::from_iter(input.strip_suffix(&[0])?.split(|&byte| byte == 0));
+        out.write_all(&replacement(&words)?).and_then(|()| out.flush()).ok()
+    };
+    std::process::exit(i32::from(print().is_none()))
 }
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
-    let text = match words {
-        [b"eval", b"--", parts @ ..] | [b"eval", parts @ ..] => parts.join(&b' '),
-        [_, file, ..] => sourced(file)?,
+    let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
+    let if_changed = |text: &[u8], part| Some(wrapped(text, part).unwrap_or_else(refusal)).filter(|new| new != text);
+    let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');
+    let new_words = match words {
+        [b"eval", b"--", parts @ ..] | [b"eval", parts @ ..] => {
+            if_changed(&parts.join(&b' '), Part::Included).map(|new| all_quoted(&[b"eval", &new]))
+        }
+        [b"trap", b"--", text, signals @ ..] | [b"trap", text, signals @ ..] => {
+            if_changed(text, Part::Included).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
+        }
+        [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
+            let (path, text) = sourced(name)?;
+            let variable = format!("_sh_source_{}", &blake3::hash(&path).to_hex()[..16]);
+            let is_piped = *name == PIPED;
+            if !is_piped && if_changed(&text, Part::Included).is_none() {
+                return Some(Vec::new());
+            }
+            // A file that does more with its own name than to expand it must be read under that name.
+            let own_names = scan::outline(&text).map_or(0, |outline| outline.own_names.len());
+            if !is_piped && own_names != has(&text, "BASH_SOURCE") {
+                return None;
+            }
+            let new = if_changed(&text, Part::File(&variable)).unwrap_or(text);
+            let naming = [variable.as_bytes(), b"=", &quoted(&path), b"; "].concat();
+            let new = if own_names > 0 { [naming, new].concat() } else { new };
+            let command = [b". /dev/fd/62 ", &all_quoted(arguments)[..], b" 62<<<", &quoted(&new)].concat();
+            Some(all_quoted(&[b"eval", &command]))
+        }
         _ => return None,
     };
-    let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let new = wrapped(&text, false).unwrap_or_else(refusal);
-    let command = match words {
-        _ if new == text => return Some(Vec::new()),
-        [b"eval", ..] => new,
-        // A file that asks for its own name must be read under it.
-        _ if text.windows(11).any(|word| word == b"BASH_SOURCE") => return None,
-        _ => {
-            let arguments = words[2..].iter().map(|argument| quoted(argument));
-            let words = [b". /dev/fd/62".to_vec()].into_iter().chain(arguments).chain([b"62<<<".into(), quoted(&new)]);
-            Vec::from_iter(words).join(&b' ')
-        }
-    };
-    Some([b"_sh_words=(eval ", &quoted(&command)[..], b")"].concat())
+    Some(new_words.map_or_else(Vec::new, |words| [b"_sh_words=(", &words[..], b")"].concat()))
 }
 
-/// The file that `source` would read, if reading it here takes nothing away.
-fn sourced(name: &[u8]) -> Option<Vec<u8>> {
+/// The file that `source` would read, and its text, unless reading it here would take that away.
+fn sourced(name: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    if name == PIPED {
+        let text = std::fs::read(path_from_bytes(name)).ok()?;
+        return Some((name.into(), text.into_iter().filter(|&byte| byte != 0).collect()));
+    }
     let (path, search) = (path_from_bytes(name), std::env::var_os("PATH").unwrap_or_default());
     let on_path = std::env::split_paths(&search).filter(|_| !name.contains(&b'/')).map(|folder| folder.join(&path));
     let file = on_path.chain([path.clone()]).find(|file| file.is_file())?;
     let is_descriptor = file.starts_with("/dev") || file.starts_with("/proc");
-    std::fs::read(file).ok().filter(|text| !is_descriptor && !text.contains(&0))
+    let text = std::fs::read(&file).ok().filter(|text| !is_descriptor && !text.contains(&0))?;
+    Some((path_bytes(&file).into(), text))
 }
 
 fn quoted(text: &[u8]) -> Vec<u8> {

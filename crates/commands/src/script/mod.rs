@@ -4,15 +4,24 @@
 //! exception, and no trap can change a pipeline's status afterwards. So each stage but the last is put in a wrapper that
 //! turns SIGPIPE into success. No line moves. See `journal/pipelines.md`.
 
+/// A wrapper's test of whether its body has only lost its reader. Any program may exit with 141, or meet another broken
+/// pipe. But the writing end of a pipe counts as readable only once it has no reader, and `read -t 0` just looks.
+macro_rules! lost_reader {
+    () => {
+        "[[ $_sh_status = 141 && -p /dev/stdout ]] && builtin read -t 0 <&1"
+    };
+}
+
 mod inclusions;
 mod scan;
 mod substitutions;
 
 pub use inclusions::script_main;
-pub use substitutions::{may_leave_note, take_note};
+pub use substitutions::{READER_NAME, may_leave_note, take_note};
 
 use bytes::Bytes;
 use scan::{Outline, Stop};
+use std::ops::Range;
 
 /// Makes `$(a; b)` stop if `a` fails. Bash has had it since 4.4.
 const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
@@ -21,7 +30,11 @@ const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
 /// signals, `$_` and `$?` that it would have had. Closing `stderr` keeps all this out of `set -x`.
 const STAGE_START: &str = "{ ( { _sh_status=$? _sh_word=$_; trap - ERR INT QUIT; : \"$_sh_word\"; \
     ((!_sh_status)) || (exit $_sh_status) && ((1)); } 2>&-; ";
-const STAGE_END: &str = " ) <&0 & { wait $! || exit $(($? == 141 ? 0 : $?)); } 2>&-; } ";
+const STAGE_END: &str = concat!(
+    " ) <&0 & { wait $! || { _sh_status=$?; if ",
+    lost_reader!(),
+    "; then exit 0; fi; exit $_sh_status; }; } 2>&-; } "
+);
 
 /// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
 /// made a condition false. The trap on returns only makes the other one run.
@@ -30,13 +43,25 @@ const WATCH: &str = "set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIP
     >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; ";
 
 pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
-    let text = wrapped(script, true)?;
+    let text = wrapped(script, Part::Whole)?;
     Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
 }
 
-/// A whole script starts with what its wrappers need, and those of any text that it includes.
-fn wrapped(script: &[u8], is_whole: bool) -> Result<Vec<u8>, String> {
-    let Outline { early_stages, inclusions, substitutions, is_partial } = match scan::outline(script) {
+#[derive(Clone, Copy, PartialEq)]
+enum Part<'a> {
+    /// It starts with what its wrappers need, and those of any text that it includes.
+    Whole,
+    Included,
+    /// Likewise, with the variable that stands in for its `BASH_SOURCE`.
+    File(&'a str),
+}
+
+fn has(text: &[u8], word: &str) -> usize {
+    text.windows(word.len()).filter(|it| *it == word.as_bytes()).count()
+}
+
+fn wrapped(script: &[u8], part: Part<'_>) -> Result<Vec<u8>, String> {
+    let outline = match scan::outline(script) {
         Ok(outline) => outline,
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
         Err(Stop::Unended(last_line)) => {
@@ -46,23 +71,36 @@ fn wrapped(script: &[u8], is_whole: bool) -> Result<Vec<u8>, String> {
             ));
         }
     };
-    // The numbers order what meets at one place.
-    let stages = early_stages.iter().flat_map(|it| [(it.start, 4, STAGE_START), (it.end, 1, STAGE_END)]);
-    let substituted = substitutions.iter().flat_map(|it| [(it.start, 2, STAGE_START), (it.end, 3, substitutions::END)]);
-    let included = inclusions.iter().flat_map(|it| [(it.start, 5, inclusions::START), (it.end, 0, inclusions::END)]);
-    let mut edges: Vec<_> = stages.chain(substituted).chain(included).chain([(script.len(), 6, "")]).collect();
-    edges.sort();
+    let Outline { early_stages, inclusions, substitutions, own_names, is_partial } = outline;
+    // A signal to a job would hit its wrappers, and not its programs.
+    let may_signal = part != Part::Whole || !inclusions.is_empty() || has(script, "kill") + has(script, "jobs") > 0;
+    // Each is a part of the script, a number that orders what meets at one place, and what replaces that part.
+    let mut edits: Vec<(Range<usize>, u8, Vec<u8>)> = vec![(script.len()..script.len(), 7, Vec::new())];
+    let mut insert = |at: usize, order, parts: &[&str]| edits.push((at..at, order, parts.concat().into()));
+    for stage in early_stages.iter().filter(|stage| !(stage.is_job && may_signal)) {
+        insert(stage.text.start, 4, &[STAGE_START, if stage.is_time { "\\" } else { "" }]);
+        insert(stage.text.end, 1, &[if stage.joins_stderr { " 2>&1" } else { "" }, STAGE_END]);
+    }
+    for inside in &substitutions {
+        insert(inside.start, 2, &[STAGE_START]);
+        insert(inside.end, 3, &substitutions::end(script[inside.start - 2] == b'>'));
+    }
+    edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));
+    if let Part::File(variable) = part {
+        edits.extend(own_names.into_iter().map(|name| (name, 6, variable.into())));
+    }
+    edits.sort_by_key(|(place, order, _)| (place.start, *order));
     let (mut text, mut copied) = (Vec::new(), 0);
-    if is_whole {
+    if part == Part::Whole {
         let may_substitute = !substitutions.is_empty() || !inclusions.is_empty();
         text.extend(if may_substitute { substitutions::PRELUDE } else { "" }.bytes());
         text.extend(STRICT_SUBSTITUTIONS.bytes());
         text.extend(if inclusions.is_empty() { Vec::new() } else { inclusions::hook() });
     }
     text.extend(if is_partial { WATCH } else { "" }.bytes());
-    for (at, _, wrapper) in edges {
-        text.extend([&script[copied..at], wrapper.as_bytes()].concat());
-        copied = at;
+    for (place, _, new) in edits {
+        text.extend([&script[copied..place.start], &new].concat());
+        copied = place.end;
     }
     Ok(text)
 }

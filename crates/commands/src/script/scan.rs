@@ -1,5 +1,6 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
+use super::has;
 use std::ops::Range;
 
 /// The scanner recurses. No script that a person wrote comes near this.
@@ -7,14 +8,42 @@ const DEPTH_MAX: usize = 100;
 
 #[derive(Default)]
 pub struct Outline {
-    /// Each stage of a pipeline but its last, up to the `|`. They may nest.
-    pub early_stages: Vec<Range<usize>>,
-    /// Each `eval` or `source`, without its redirections.
-    pub inclusions: Vec<Range<usize>>,
+    /// Each stage of a pipeline but its last. They may nest.
+    pub early_stages: Vec<Stage>,
+    pub inclusions: Vec<Inclusion>,
+    /// Each `BASH_SOURCE` that is expanded to the name of this very text's file.
+    pub own_names: Vec<Range<usize>>,
     /// The inside of each `<(...)` and `>(...)`.
     pub substitutions: Vec<Range<usize>>,
     /// Whether it may run pipelines that none of those leads to.
     pub is_partial: bool,
+}
+
+impl Outline {
+    fn count(&self) -> usize {
+        self.early_stages.len() + self.inclusions.len() + self.own_names.len() + self.substitutions.len()
+    }
+}
+
+pub struct Stage {
+    /// Up to the `|`.
+    pub text: Range<usize>,
+    /// It starts with the program `time`, which is a keyword only at the start of a pipeline.
+    pub is_time: bool,
+    /// It is followed by `|&`.
+    pub joins_stderr: bool,
+    /// Its pipeline is followed by `&`.
+    pub is_job: bool,
+}
+
+/// An `eval`, `source` or `trap`.
+pub struct Inclusion {
+    /// The assignments and the like before its name.
+    pub prefix: Range<usize>,
+    /// Of its words, without the redirections after them.
+    pub end: usize,
+    /// What follows that is the `<(...)` that it reads.
+    pub is_piped: bool,
 }
 
 pub enum Stop {
@@ -39,11 +68,14 @@ struct Scanner<'t> {
     depth: usize,
     /// Those whose bodies follow the current line.
     awaited: Vec<HereDocument>,
+    /// Where the last `=(` outside quotes was, or 0.
+    last_array: usize,
     outline: Outline,
 }
 
 pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
-    let mut scanner = Scanner { text, at: 0, depth: 0, awaited: Vec::new(), outline: Outline::default() };
+    let mut scanner =
+        Scanner { text, at: 0, depth: 0, awaited: Vec::new(), last_array: 0, outline: Outline::default() };
     scanner.list("")?;
     scanner.here_bodies()?;
     Ok(scanner.outline)
@@ -51,6 +83,19 @@ pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
 
 fn ends_word(byte: &u8) -> bool {
     b" \t\n;&|()<>".contains(byte)
+}
+
+fn is_in_name(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_'
+}
+
+/// The length of the `2` or `{name}` that a redirection may start with.
+fn descriptor_length(text: &[u8]) -> usize {
+    let name = text.iter().skip(1).take_while(|&&byte| is_in_name(byte)).count();
+    match text {
+        [b'{', ..] if name > 0 && text.get(name + 1) == Some(&b'}') => name + 2,
+        _ => text.iter().take_while(|byte| byte.is_ascii_digit()).count(),
+    }
 }
 
 impl<'t> Scanner<'t> {
@@ -89,8 +134,9 @@ impl<'t> Scanner<'t> {
         let (whole, awaited, start) = (self.text, std::mem::take(&mut self.awaited), self.at);
         self.text = &whole[..end];
         if self.nested(scan).is_err() {
-            self.outline.early_stages.retain(|stage| stage.start < start);
-            self.outline.inclusions.retain(|inclusion| inclusion.start < start);
+            self.outline.early_stages.retain(|stage| stage.text.start < start);
+            self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
+            self.outline.own_names.retain(|name| name.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
             self.outline.is_partial = true;
         }
@@ -136,34 +182,89 @@ impl<'t> Scanner<'t> {
                 || self.eat("&&")
                 || (!self.sees("&>") && self.eat("&")))
             {
-                self.nested(Self::stage)?;
+                self.nested(Self::pipeline)?;
             }
         }
     }
 
-    fn stage(&mut self) -> Scanned {
-        let (start, first) = (self.at, self.keyword());
-        let is_compound = self.compound()?;
-        let words_end = self.words(is_compound)?;
-        let stage = start..self.at;
-        if stage.is_empty() {
-            return Err(Stop::Unknown);
-        }
-        if matches!(first, "eval" | "source" | ".") {
-            // The words will be put in an array, where these would mean something else.
-            let fits = |&end: &usize| !self.text[start..end].windows(2).any(|pair| matches!(pair, b"<(" | b"=("));
-            match words_end.filter(fits) {
-                Some(end) => self.outline.inclusions.push(start..end),
-                None => self.outline.is_partial = true,
+    fn pipeline(&mut self) -> Scanned {
+        let mut stages = Vec::new();
+        loop {
+            let (start, first) = (self.at, self.keyword());
+            let is_compound = self.compound()?;
+            if is_compound {
+                self.words(true).map(drop)?
+            } else {
+                self.simple_command()?
             }
-        }
-        if !self.sees("||") && (self.eat("|&") || self.eat("|")) {
+            let (text, joins_stderr) = (start..self.at, self.sees("|&"));
+            if text.is_empty() {
+                return Err(Stop::Unknown);
+            } else if self.sees("||") || !(self.eat("|&") || self.eat("|")) {
+                break;
+            }
             // These report on the shell itself, and would see another from inside a subshell.
-            let looks_at_shell = matches!(first, "jobs" | "trap")
-                || (!is_compound && self.text[stage.clone()].windows(10).any(|word| word == b"PIPESTATUS"));
-            self.outline.early_stages.extend((!looks_at_shell).then_some(stage));
+            let looks_at_shell =
+                matches!(first, "jobs" | "trap") || (!is_compound && has(&self.text[text.clone()], "PIPESTATUS") > 0);
+            let stage = Stage { text, is_time: first == "time", joins_stderr, is_job: false };
+            stages.extend((!looks_at_shell).then_some(stage));
+            self.gaps()?;
+        }
+        let is_job = self.sees("&") && !self.sees("&&");
+        self.outline.early_stages.extend(stages.into_iter().map(|stage| Stage { is_job, ..stage }));
+        Ok(())
+    }
+
+    fn simple_command(&mut self) -> Scanned {
+        let (start, found_before) = (self.at, self.outline.count());
+        self.prefix()?;
+        // It is to be moved behind the words.
+        let (prefix, is_movable) = (start..self.at, self.outline.count() == found_before);
+        let name = self.keyword().replace(['\\', '\'', '"'], "");
+        let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
+        let words_end = self.words(false)?;
+        let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
+        let may_hold_code = match &name[..] {
+            "eval" | "source" | "." => true,
+            "trap" => words.iter().any(|byte| b"|$`(.".contains(byte)) || has(words, "eval") + has(words, "source") > 0,
+            _ => false,
+        };
+        if !may_hold_code {
+            return Ok(());
+        }
+        let is_sole_argument =
+            |inside: &Range<usize>| inside.start == arguments + 2 && words_end == Some(inside.end + 1);
+        let pipes = self.outline.substitutions.iter().rev().take_while(|inside| inside.start > prefix.end);
+        let pipes = pipes.filter(|inside| words_end.is_none_or(|end| inside.start < end));
+        let is_piped = matches!(&name[..], "source" | ".") && pipes.clone().any(is_sole_argument);
+        // The words will be put in an array, where these would mean something else.
+        let fits = is_piped || (pipes.count() == 0 && self.last_array < prefix.end.max(1));
+        match words_end.filter(|_| is_movable && fits) {
+            Some(end) => self.outline.inclusions.push(Inclusion {
+                prefix,
+                end: if is_piped { arguments } else { end },
+                is_piped,
+            }),
+            None => self.outline.is_partial = true,
         }
         Ok(())
+    }
+
+    /// Passes what may come before a command's name.
+    fn prefix(&mut self) -> Scanned {
+        loop {
+            self.blanks();
+            let (rest, descriptor) = (self.rest(), descriptor_length(self.rest()));
+            let name = rest.iter().take_while(|&&byte| is_in_name(byte)).count();
+            if matches!(rest[descriptor..], [b'<' | b'>', next, ..] if next != b'(') {
+                self.at += descriptor;
+                self.redirection()?;
+            } else if name > 0 && matches!(rest[name..], [b'=', ..] | [b'+', b'=', ..]) {
+                self.word()?;
+            } else if !(self.eat_keyword("command") || self.eat_keyword("builtin")) {
+                return Ok(());
+            }
+        }
     }
 
     /// Scans a compound command, if one is next.
@@ -236,7 +337,7 @@ impl<'t> Scanner<'t> {
         let (mut words_end, mut is_redirected) = (None, false);
         loop {
             self.blanks();
-            let descriptor = self.rest().iter().take_while(|byte| byte.is_ascii_digit()).count();
+            let descriptor = descriptor_length(self.rest());
             match self.rest()[descriptor..] {
                 [b'<' | b'>', b'(', ..] => {}
                 [b'<' | b'>', ..] | [b'&', b'>', ..] => {
@@ -324,6 +425,7 @@ impl<'t> Scanner<'t> {
     }
 
     fn array(&mut self) -> Scanned {
+        self.last_array = self.at;
         self.at += 1;
         loop {
             self.gaps()?;
@@ -358,6 +460,7 @@ impl<'t> Scanner<'t> {
 
     /// One byte, escape, quotation or expansion.
     fn unit(&mut self, quoted: bool) -> Scanned {
+        self.note_own_name();
         let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
             [] => return Err(Stop::Unknown),
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
@@ -372,6 +475,17 @@ impl<'t> Scanner<'t> {
         };
         self.at += length;
         self.nested(scan)
+    }
+
+    fn note_own_name(&mut self) {
+        const NAME: &[u8] = b"BASH_SOURCE";
+        let ([b'$', b'{', name @ ..] | [b'$', name @ ..]) = self.rest() else { return };
+        let is_own =
+            |after: &[u8]| after.starts_with(b"[0]") || !after.first().is_some_and(|&it| it == b'[' || is_in_name(it));
+        if name.strip_prefix(NAME).is_some_and(is_own) {
+            let start = self.text.len() - name.len();
+            self.outline.own_names.push(start..start + NAME.len());
+        }
     }
 
     fn substitution(&mut self) -> Scanned {

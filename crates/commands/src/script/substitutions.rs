@@ -18,14 +18,26 @@ pub const PRELUDE: &str = concat!(
     "; trap '{ [[ ! -s $_sh_note ]] || { read _sh_status <\"$_sh_note\"; exit $_sh_status; }; } 2>&-' URG; "
 );
 
-/// Follows the body of a stage's wrapper. A lost reader, a `kill $!` and the guard's SIGKILL after the shell's exit are
-/// no failures. The `false` finds out whether `-e` holds here, which it doesn't in a condition. An exported function has
-/// no note to write.
-pub const END: &str = ") <&0 & { trap 'kill $!' TERM; wait $! && exit; _sh_status=$?; \
-    ((_sh_status != 137)) || kill -0 $$ || exit; \
-    case $_sh_status:${_sh_note:+noted}$(trap - ERR; false; echo lax) in 14[13]:*) ;; *:noted) \
-    echo $_sh_status >> \"$_sh_note\"; kill -URG $$;; esac; \
-    exit $_sh_status; } 2>&-; } ";
+/// What the wrapper of a `>(...)` calls its process, by which the guard knows that it is no daemon.
+pub const READER_NAME: &str = "sh-reader";
+
+/// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
+/// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
+/// it doesn't in a condition. An exported function has no note to write.
+pub fn end(is_reader: bool) -> Vec<&'static str> {
+    let start = ") <&0 & { _sh_killed=; trap '_sh_killed=1; kill $!' TERM; ";
+    let wait = concat!(
+        "wait $! && exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
+        lost_reader!(),
+        "; }; then exit $_sh_status; fi; "
+    );
+    let tell = "case ${_sh_note:+noted}$(trap - ERR; false; echo lax) in noted) \
+        echo $_sh_status >> \"$_sh_note\"; kill -URG $$;; esac; exit $_sh_status; } 2>&-; } ";
+    match is_reader {
+        true => vec![start, "printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; ", wait, tell],
+        false => vec![start, wait, "((_sh_status != 137)) || kill -0 $$ || exit; ", tell],
+    }
+}
 
 /// Whether the script that these arguments run may leave a note.
 pub fn may_leave_note(argv: &[bytes::Bytes]) -> bool {

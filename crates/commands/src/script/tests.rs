@@ -36,6 +36,8 @@ fn a_pipeline_fails_if_any_stage_does() {
         ("if false | cat; then echo yes; else echo no; fi", 0, "no"),
         ("set +o pipefail; false | cat; echo on", 0, "on"),
         ("eval 'false | cat'; echo on", 1, ""),
+        ("{ echo a; exit 141; } | cat; echo on", 141, "a"),
+        ("bash -c 'yes > >(true)' | cat; echo on", 141, ""),
     ] {
         assert_eq!(result(script), (Some(status), printed.into()), "{script}");
     }
@@ -80,6 +82,8 @@ fn a_failed_process_substitution_stops_the_script_wherever_a_failed_command_woul
         ("echo a | tee >(cat; exit 6) | cat; echo on", 6, "a a"),
         ("trap 'echo bye' EXIT; cat <(exit 7); echo on", 7, "bye"),
         ("cat <(kill -KILL $BASHPID); echo on", 137, ""),
+        ("cat <(echo a; exit 141); echo on", 141, "a"),
+        ("cat <(echo a; sh -c 'kill $$'); echo on", 143, "a"),
         ("head -1 <(yes); sleep 0.1; echo on", 0, "y on"),
         ("cat <(false || true); echo on", 0, "on"),
         ("if cat <(false); then echo yes; fi; cat <(false) || echo no; echo on", 0, "yes on"),
@@ -126,6 +130,14 @@ fn all_else_is_as_in_plain_bash() {
         "i=0; eval x$((i++))=1 2>&1; (exit 3) || eval 'echo $? $i $x0' | cat; f() { eval local y=2; echo $y; }; f",
         "f() { eval 'echo a'; }; export -f f; bash -ec f; eval a=(1 2); . <(echo 'echo ${a[1]}')",
         "echo before\necho 'unclosed | cat",
+        "mkdir b; printf '#!/bin/sh\\necho timed; cat' > b/time; chmod +x b/time; PATH=b:$PATH; echo a | time | cat",
+        "touch e; eval \"$(grep x e)\"; echo on",
+        "seq 3 > f; while read -u $fd n; do echo $n; done {fd}<f | sort -r",
+        "ls missing 2>/dev/null |& wc -l",
+        "echo 'echo $A $1' > lib; A=1 . ./lib b; 2>&1 command \\. ./lib c; echo ${A-unset}",
+        "trap 'echo \"$? $A\"' EXIT; A=a; exit 3",
+        "r() { trap 'echo trailer >> f; exit' TERM; echo header > f; for n in $(seq 3000); do sleep 0.01; done; }
+         r | cat & until [ -s f ]; do sleep 0.01; done; kill $(jobs -p); wait; cat f",
     ] {
         let (ours, plain) = (run(script), bash(["-eo", "pipefail", "-c", script].map(String::from)));
         assert!(!plain.stdout.is_empty(), "{script}");

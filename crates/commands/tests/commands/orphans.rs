@@ -99,12 +99,14 @@ fn a_killed_guard_loses_its_commands_and_is_replaced() {
 }
 
 #[test]
-fn the_guard_outlives_sigterm() {
+fn the_guard_outlives_sigterm_and_what_ran_then_is_lost_whatever_its_status() {
     let (bench, (_dir, notes)) = (Bench::new(), notes());
     waiting_family(&bench, 1, &notes);
     signal(notes.pid("guard"), Signal::TERM);
     notes.write("go");
-    assert_eq!(bench.finish(1, vec![]).0, Accepted(0));
+    assert_eq!(bench.finish(1, vec![]).0, Lost);
+    let (outcome, record) = bench.run(sh("echo $PPID"), vec![]);
+    assert_eq!((outcome, record.stdout().trim_end()), (Accepted(0), notes.read("guard").as_str()));
 }
 
 /// Runs a command whose input never ends, and renews a lease until the command is over.
@@ -165,12 +167,23 @@ fn a_frozen_engine_loses_its_commands_and_learns_so_when_it_wakes() {
     assert_eq!(notes.read("outcome"), "Lost");
 }
 
+fn kill_sweeper(notes: &Notes) {
+    let read = |path: std::path::PathBuf| std::fs::read_to_string(path).unwrap_or_default();
+    let threads = std::fs::read_dir(format!("/proc/{}/task", notes.pid("guard"))).unwrap();
+    let children: String = threads.map(|thread| read(thread.unwrap().path().join("children"))).collect();
+    // The guard starts it before any command.
+    let sweeper = children.split_whitespace().next().unwrap().parse().unwrap();
+    signal(sweeper, Signal::KILL);
+    all_end(&[sweeper]);
+}
+
 #[test]
 fn the_kernel_kills_a_commands_group_when_neither_engine_nor_guard_can() {
     let (_dir, notes) = notes();
     let (engine, [leader, job, orphan, daemon]) = Engine::start(&notes);
     signal(daemon, Signal::KILL);
     signal(engine.0.id(), Signal::STOP);
+    kill_sweeper(&notes);
     signal(notes.pid("guard"), Signal::KILL);
     all_end(&[leader, job, orphan]);
 }
@@ -182,6 +195,7 @@ fn what_a_dead_engine_and_guard_left_is_cleared_and_a_living_engines_is_not() {
     let folder = std::path::PathBuf::from(notes.read("folder"));
     let scratch = folder.ancestors().nth(3).unwrap();
     signal(engine.0.id(), Signal::STOP);
+    kill_sweeper(&notes);
     signal(notes.pid("guard"), Signal::KILL);
     offshoot_commands::clear_abandoned(scratch);
     assert!(runs(daemon) && folder.exists());

@@ -38,10 +38,10 @@ fn only_the_stated_environment_is_inherited() {
 }
 
 #[test]
-fn no_descriptor_is_inherited_and_stdin_is_an_empty_pipe() {
+fn no_descriptor_is_inherited_and_stdin_is_the_null_device() {
     let leak = ["sh", "-c", r#"exec "$@" 7</dev/null"#, "sh"].map(Into::into);
     let bench = Bench::with(&std::env::temp_dir(), PATIENCE, [&leak[..], &this_binary("support::guard")].concat());
-    let (outcome, record) = bench.run(sh("test -p /dev/stdin; cat; ls /proc/$$/fd"), vec![]);
+    let (outcome, record) = bench.run(sh("test /dev/stdin -ef /dev/null; cat; ls /proc/$$/fd"), vec![]);
     assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "0\n1\n2\n"));
 }
 

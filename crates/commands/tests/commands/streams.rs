@@ -111,3 +111,14 @@ fn the_log_waits_for_each_confirmation() {
     bench.runner.log_saved(1);
     assert_eq!(bench.next(), CommandEvent::Log("a\n".into()));
 }
+
+#[test]
+fn an_interrupted_command_is_lost_and_all_that_it_prints_still_comes() {
+    let (bench, (_dir, notes)) = (Bench::new(), notes());
+    let script = r#"trap 'echo last; exit 0' TERM; echo first; echo > "$NOTES/up"; while :; do sleep 0.01 || :; done"#;
+    bench.runner.spawn(1, notes.sh(script));
+    notes.read("up");
+    bench.runner.interrupt(1);
+    let (outcome, record) = bench.finish(1, vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Lost, "first\nlast\n"));
+}

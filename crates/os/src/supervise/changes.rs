@@ -10,10 +10,17 @@ pub enum Change {
     /// It was moved here, or was here before its folder was watched.
     Arrived,
     Opened,
+    /// Only for [`FolderWatch::await_write`]. All writes would soon fill the system's queue.
     Written,
+    /// By one who could only read it.
     Closed,
+    ClosedByWriter,
+    /// Its mode, owner or times were set.
+    Relabelled,
     Removed,
     NewFolder,
+    FolderRelabelled,
+    FolderMovedAway,
 }
 
 pub use system::FolderWatch;
@@ -45,13 +52,27 @@ mod system {
             Ok(Self { queue, names: HashMap::new() })
         }
 
-        /// Its entries are reported under `name`.
-        pub fn add(&mut self, folder: &Path, name: PathBuf) -> io::Result<()> {
+        /// Its entries are reported under `name`. Gives false if they already were.
+        pub fn add(&mut self, folder: &Path, name: PathBuf) -> io::Result<bool> {
             let names = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
-            let uses = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::CLOSE;
+            let uses = WatchFlags::OPEN | WatchFlags::ATTRIB | WatchFlags::CLOSE;
             let rules = WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW | WatchFlags::EXCL_UNLINK;
-            self.names.insert(inotify::add_watch(&self.queue, folder, names | uses | rules)?, name);
+            let watch = inotify::add_watch(&self.queue, folder, names | uses | rules)?;
+            Ok(self.names.insert(watch, name.clone()) != Some(name))
+        }
+
+        /// Reports the next write to a file.
+        pub fn await_write(&mut self, file: &Path, name: PathBuf) -> io::Result<()> {
+            let flags = WatchFlags::MODIFY | WatchFlags::ONESHOT | WatchFlags::DONT_FOLLOW;
+            self.names.insert(inotify::add_watch(&self.queue, file, flags)?, name);
             Ok(())
+        }
+
+        /// Reports nothing more of what was added under this name, or below it.
+        pub fn forget(&mut self, top: &Path) {
+            for (watch, _) in self.names.extract_if(|_, name| name.starts_with(top)) {
+                _ = inotify::remove_watch(&self.queue, watch);
+            }
         }
 
         /// Returns when there may be changes. Take them until there are none.
@@ -72,16 +93,28 @@ mod system {
                 let change = match () {
                     () if is(ReadFlags::QUEUE_OVERFLOW) => return Err(rustix::io::Errno::NOBUFS.into()),
                     () if is(ReadFlags::ISDIR) && is(ReadFlags::CREATE | ReadFlags::MOVED_TO) => Change::NewFolder,
+                    () if is(ReadFlags::ISDIR) && is(ReadFlags::MOVED_FROM) => Change::FolderMovedAway,
+                    () if is(ReadFlags::ISDIR) && is(ReadFlags::ATTRIB) => Change::FolderRelabelled,
                     () if is(ReadFlags::ISDIR) => continue,
+                    () if is(ReadFlags::IGNORED) => {
+                        self.names.remove(&event.wd());
+                        continue;
+                    }
                     () if is(ReadFlags::CREATE) => Change::Created,
                     () if is(ReadFlags::MOVED_TO) => Change::Arrived,
                     () if is(ReadFlags::OPEN) => Change::Opened,
                     () if is(ReadFlags::MODIFY) => Change::Written,
-                    () if is(ReadFlags::CLOSE_WRITE | ReadFlags::CLOSE_NOWRITE) => Change::Closed,
+                    () if is(ReadFlags::CLOSE_NOWRITE) => Change::Closed,
+                    () if is(ReadFlags::CLOSE_WRITE) => Change::ClosedByWriter,
+                    () if is(ReadFlags::ATTRIB) => Change::Relabelled,
                     () => Change::Removed,
                 };
-                if let (Some(folder), Some(name)) = (self.names.get(&event.wd()), event.file_name()) {
-                    changes.push((folder.join(crate::path_from_bytes(name.to_bytes())), change));
+                match (self.names.get(&event.wd()), event.file_name()) {
+                    (Some(folder), Some(name)) => {
+                        changes.push((folder.join(crate::path_from_bytes(name.to_bytes())), change));
+                    }
+                    (Some(file), None) if change == Change::Written => changes.push((file.clone(), change)),
+                    _ => {}
                 }
             }
             Ok(Some(changes).filter(|changes| !changes.is_empty()))
@@ -100,9 +133,15 @@ mod system {
             Ok(Self)
         }
 
-        pub fn add(&mut self, _folder: &Path, _name: PathBuf) -> io::Result<()> {
+        pub fn add(&mut self, _folder: &Path, _name: PathBuf) -> io::Result<bool> {
+            Ok(true)
+        }
+
+        pub fn await_write(&mut self, _file: &Path, _name: PathBuf) -> io::Result<()> {
             Ok(())
         }
+
+        pub fn forget(&mut self, _top: &Path) {}
 
         pub async fn changed(&self) -> io::Result<()> {
             std::future::pending().await

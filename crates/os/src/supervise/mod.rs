@@ -21,7 +21,7 @@ pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use system::line::{EngineLine, GuardLine};
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
-pub use system::{create_new_private_dir, is_shortage};
+pub use system::{create_new_private_dir, is_mount_point, is_shortage};
 
 /// The most pipe ends that one message can carry. Unix systems refuse at about 250.
 pub const MESSAGE_ENDS_MAX: usize = 128;

@@ -1,3 +1,8 @@
 //! What one attempt at a command is given, and what counts as its result.
 
+mod emitted;
+mod forced_ends;
+mod lasting;
+mod scripts;
 mod surroundings;
+mod workers;

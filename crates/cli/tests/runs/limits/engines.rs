@@ -134,7 +134,7 @@ fn a_cancelled_run_returns_its_places() {
     let (mut shared, folder) = (Shared::start(&["--capacity", "2"]), Folder::new());
     let body = "range(5) | each(n => sh('''hold never''') on engine(), width: 5)";
     let mut run = folder.start_body(body, &shared.option);
-    run.until("it held every place", |_| shared.folder.tally("never") == 2);
+    run.until("it held every place", |_| folder.tally("never") == 2);
     folder.signal(run.pid(), Signal::INT);
     run.ends("cancelled");
     let next = folder.start_body(FAMILIES, &format!("{} --deadline 30s", shared.option)).succeeds();

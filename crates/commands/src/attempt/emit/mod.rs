@@ -1,88 +1,75 @@
 //! Sends the files that `emit` matches while the command runs.
 
+mod follower;
 mod series;
 mod tracker;
 
+pub use follower::{Cues, StepEnd};
 pub use tracker::Pattern;
 
 use super::folder::Folder;
-use super::{Attempt, KILLED, Reads, Step, failure, keep, trouble};
+use super::{Attempt, Reads, Step, keep, trouble};
+use follower::Cue;
 use offshoot_filetree::{Glob, TreeReader};
-use offshoot_graph::{CommandOutcome, CommandOutput};
-use std::io;
+use offshoot_graph::{CommandOutput, CommandSpec, Edition};
 use std::path::PathBuf;
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::mpsc;
 use tracker::Tracker;
 
 pub struct Emitter {
     tracker: Tracker,
     aside: PathBuf,
+    /// The working folder, if links into it are made relative.
+    left: Option<PathBuf>,
+    cues: mpsc::UnboundedReceiver<Cue>,
 }
 
-fn unemitted(error: io::Error) -> CommandOutcome {
-    failure("its `emit` files could not be followed", error)
+/// Whether folders and links come as they do with `keep`. An earlier edition's run may have acknowledged them otherwise.
+pub fn is_faithful(spec: &CommandSpec) -> bool {
+    spec.edition >= Edition::Fourth
 }
 
 impl Emitter {
-    /// Call it before the command starts.
-    pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Vec<Pattern>) -> Step<Self> {
-        let (work, aside) = (folder.work(), folder.root.join("emit"));
-        let start = move || Tracker::start(patterns, work, aside.clone()).map(|tracker| Self { tracker, aside });
-        let started = attempt.resources.on_disk(start).await;
-        started.map_err(|error| trouble("its folder could not be watched (see `sysctl fs.inotify`)", error))
+    /// Call it before the command starts. There is none if there are no patterns.
+    pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Vec<Pattern>) -> Step<(Option<Self>, Cues)> {
+        let (work, aside, (sender, cues)) = (folder.work(), folder.root.join("emit"), Cues::new());
+        if patterns.is_empty() {
+            return Ok((None, sender));
+        }
+        let left = is_faithful(&attempt.spec).then(|| work.clone());
+        let start = move || {
+            let tracker = Tracker::start(patterns, work, aside.clone(), left.is_some())?;
+            Ok(Self { tracker, aside, left, cues })
+        };
+        match attempt.resources.on_disk(start).await {
+            Ok(emitter) => Ok((Some(emitter), sender)),
+            Err(error) => Err(trouble("its folder could not be watched (see `sysctl fs.inotify`)", error)),
+        }
     }
 
-    /// `ended` says whether the command succeeded. Files that aren't complete when it fails are left out.
-    pub async fn run(self, attempt: &Attempt, ended: &SetOnce<bool>, reads: &mut Reads) -> Step<()> {
+    /// Either error stops the command. After the inner one, which is about the series, no file has been sent in part.
+    pub async fn run(self, attempt: &Attempt, reads: &mut Reads) -> Step<Step<()>> {
         // Each entry is a file on the command's own disk.
         let (complete, mut queue) = mpsc::unbounded_channel();
-        let (all, origin) = (Glob::confined(["**"]).expect("it is a glob"), fastrand::u64(1..));
+        let all = Glob::confined(["**"]).expect("it is a glob");
         let send = async {
-            while let Some(number) = queue.recv().await {
+            while let Some((number, stamp)) = queue.recv().await {
                 let folder = self.aside.join(u64::to_string(&number));
                 if attempt.spec.read[CommandOutput::Files as usize] {
-                    let reader = TreeReader::new(all.walk(&folder, None), attempt.spec.kept_form, origin);
-                    keep::send(attempt, reader, Vec::new(), reads).await?;
+                    let reader = TreeReader::new(all.walk(&folder, None), attempt.spec.kept_form, attempt.origin);
+                    let reader = self.left.iter().cloned().fold(reader, TreeReader::leaving);
+                    keep::send(attempt, reader, Vec::new(), Some(stamp), reads).await?;
                 }
                 attempt.resources.remove(folder).await;
             }
             Ok(())
         };
-        tokio::try_join!(follow(self.tracker, ended, complete), send).map(drop)
-    }
-}
-
-async fn follow(mut tracker: Tracker, ended: &SetOnce<bool>, complete: mpsc::UnboundedSender<u64>) -> Step<()> {
-    let mut turn = 0;
-    loop {
-        let succeeded = ended.get().copied();
-        let catch_up = move || {
-            let had_changes = tracker.catch_up()?;
-            if !had_changes && succeeded == Some(true) {
-                tracker.complete_all()?;
-            }
-            Ok((tracker, had_changes))
+        let follow = async {
+            let followed = follower::follow(self.tracker, self.cues, complete).await;
+            let followed = followed.inspect_err(|_| _ = attempt.abandoned.set(()));
+            if attempt.spec.salvage { Ok(followed) } else { followed.map(Ok) }
         };
-        let had_changes;
-        // It doesn't queue behind other disk jobs, since the command may soon remove the file.
-        (tracker, had_changes) = crate::resources::on_thread(catch_up).await.map_err(unemitted)?;
-        let is_over = succeeded.is_some() && !had_changes;
-        // One file of each series in turn. Only at the end is it known that a series has no more.
-        while tracker.series.iter().any(|series| !series.ready.is_empty()) {
-            match tracker.series[turn].ready.pop_front() {
-                Some(number) => complete.send(number).map_err(|_| KILLED)?,
-                None if is_over => {}
-                None => break,
-            }
-            turn = (turn + 1) % tracker.series.len();
-        }
-        if is_over {
-            return Ok(());
-        } else if !had_changes {
-            tokio::select! {
-                changed = tracker.watch.changed() => changed.map_err(unemitted)?,
-                _ = ended.wait() => {}
-            }
-        }
+        let (followed, ()) = tokio::try_join!(follow, send).inspect_err(|_| _ = attempt.abandoned.set(()))?;
+        Ok(followed)
     }
 }

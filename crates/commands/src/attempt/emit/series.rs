@@ -1,7 +1,7 @@
 //! Decides which of one glob's files are complete. It goes only by the order of changes, so timing doesn't matter.
 
 use offshoot_os::supervise::Change;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// Sorts as paths do, with digits compared as numbers.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,8 +30,20 @@ struct Unfinished {
     opens: u32,
     /// It has been created, and not yet opened.
     is_new: bool,
-    /// See [`Series::ready`].
+    /// The step that is running has made it or written to it.
+    is_fresh: bool,
+    /// The last step to do so failed, so it is never given.
+    is_cut: bool,
+    was_closed_late: bool,
     number: u64,
+}
+
+pub struct Complete {
+    pub name: Name,
+    /// Under which it was set aside.
+    pub number: u64,
+    /// Its writer closed it after a later file had appeared. The writer's death looks just the same.
+    pub was_closed_late: bool,
 }
 
 #[derive(Default)]
@@ -39,8 +51,6 @@ pub struct Series {
     unfinished: BTreeMap<Name, Unfinished>,
     /// The greatest complete name. Every file up to it is complete.
     last: Option<Name>,
-    /// The complete files that are still to be sent, each by the number under which it was set aside.
-    pub ready: VecDeque<u64>,
 }
 
 impl Series {
@@ -52,47 +62,62 @@ impl Series {
         self.is_complete(name) || self.unfinished.contains_key(name)
     }
 
+    pub fn unfinished(&self) -> impl Iterator<Item = &Name> {
+        self.unfinished.iter().filter(|(_, file)| !file.is_cut).map(|(name, _)| name)
+    }
+
     /// `number` is for a file that has just appeared. The error says what the command did wrong.
     pub fn note(&mut self, name: Name, change: Change, number: u64) -> Result<(), &'static str> {
         match (change, self.is_complete(&name)) {
             (Change::Created | Change::Arrived, true) => {
                 return Err("was added or replaced after a later file was complete");
             }
-            (Change::Written, true) => return Err("was changed after it was complete"),
-            (_, true) | (Change::NewFolder, _) => {}
+            (Change::Written | Change::ClosedByWriter, true) => return Err("was changed after it was complete"),
+            (_, true)
+            | (Change::NewFolder | Change::FolderRelabelled | Change::FolderMovedAway | Change::Relabelled, _) => {}
             (Change::Created | Change::Arrived, false) => {
-                self.unfinished.insert(name, Unfinished { opens: 0, is_new: change == Change::Created, number });
+                let is_new = change == Change::Created;
+                self.unfinished.insert(name, Unfinished { is_new, is_fresh: true, number, ..Unfinished::default() });
             }
+            (Change::Removed, false) if self.unfinished.remove(&name).is_some_and(|file| file.is_cut) => {}
             (Change::Removed, false) => return Err("was removed or renamed before it was complete"),
-            (Change::Opened | Change::Written | Change::Closed, false) => {
+            (Change::Opened | Change::Written | Change::Closed | Change::ClosedByWriter, false) => {
+                let has_later = self.unfinished.last_key_value().is_some_and(|(last, _)| *last > name);
                 let Some(file) = self.unfinished.get_mut(&name) else { return Ok(()) };
                 file.is_new = false;
                 file.opens = match change {
                     Change::Opened => file.opens + 1,
-                    Change::Closed => file.opens.saturating_sub(1),
-                    // It may have been opened before its folder was watched.
-                    _ => file.opens.max(1),
+                    // It was opened before its folder was watched.
+                    Change::Written => file.opens.max(1),
+                    _ => file.opens.saturating_sub(1),
                 };
+                if change == Change::ClosedByWriter {
+                    (file.is_fresh, file.is_cut, file.was_closed_late) = (true, false, has_later);
+                }
             }
         }
         Ok(())
     }
 
-    /// Completes the files that are closed and have a later one.
-    pub fn advance(&mut self) {
-        self.complete_while(|file, count| count > 1 && file.opens == 0 && !file.is_new);
+    pub fn end_step(&mut self, has_passed: bool) {
+        for file in self.unfinished.values_mut() {
+            file.is_cut |= std::mem::take(&mut file.is_fresh) && !has_passed;
+            file.was_closed_late = false;
+        }
     }
 
-    /// The command has succeeded.
-    pub fn complete_all(&mut self) {
-        self.complete_while(|_, _| true);
-    }
-
-    fn complete_while(&mut self, is_complete: impl Fn(&Unfinished, usize) -> bool) {
-        while self.unfinished.first_key_value().is_some_and(|(_, file)| is_complete(file, self.unfinished.len())) {
-            let (name, file) = self.unfinished.pop_first().expect("there is a first");
-            self.ready.push_back(file.number);
-            self.last = Some(name);
+    /// The next file that is closed and has a later one. Once the command has succeeded, that is any.
+    pub fn next_complete(&mut self, has_succeeded: bool) -> Option<Complete> {
+        loop {
+            let (_, file) = self.unfinished.first_key_value()?;
+            if !has_succeeded && (self.unfinished.len() == 1 || file.opens > 0 || file.is_new) {
+                return None;
+            }
+            let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;
+            self.last = Some(name.clone());
+            if !is_cut {
+                return Some(Complete { name, number, was_closed_late });
+            }
         }
     }
 }

@@ -1,16 +1,22 @@
 //! Follows a working folder, and sets aside each file that `emit` matches as soon as it appears. That is a hard link, so
 //! the command may remove a complete file although its reader is slow.
 
-use super::series::{Name, Series};
+use super::series::{Complete, Name, Series};
+use crate::attempt::keep::{Stamp, stamp_of};
 use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::Edition;
 use offshoot_os::supervise::{Change, FolderWatch};
-use offshoot_os::{path_bytes, path_from_bytes};
-use std::collections::HashSet;
+use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+
+/// Setting a file aside is slower than making one, and the system's queue is short. So changes wait here.
+const BACKLOG_MAX: usize = 100_000;
+const CHANGES_PER_REFILL: usize = 32;
+const REFILLS_PER_CALL: usize = 32;
 
 pub struct Pattern {
     pub glob: Glob,
@@ -45,110 +51,235 @@ impl Pattern {
 
 pub struct Tracker {
     pub watch: FolderWatch,
-    pub series: Vec<Series>,
+    /// In the order that they became so, each with the number of its series. A change under another name shows only
+    /// in the stamp.
+    pub complete: VecDeque<(usize, Complete, Stamp)>,
+    series: Vec<Series>,
+    /// For each series, the modes that its complete files had. A name stands for all up to the next.
+    modes: Vec<BTreeMap<Name, u32>>,
+    /// Those that the folders of complete files had. They are noted only if they are given.
+    folder_modes: HashMap<PathBuf, u32>,
+    gives_folders: bool,
     patterns: Vec<Pattern>,
     work: PathBuf,
     /// File number N is the only one below `aside/N`.
     aside: PathBuf,
     numbered: u64,
+    backlog: VecDeque<(PathBuf, Change)>,
     /// Files that were found by listing a new folder, whose changes may still be reported. None completes until then.
     listed: HashSet<PathBuf>,
+    /// Those of them that a writer may have opened unseen. Its next write is reported.
+    maybe_open: HashSet<PathBuf>,
+}
+
+fn wrong(path: &Path, what: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, format!("`{}` {what}", path.display()))
 }
 
 impl Tracker {
-    pub fn start(patterns: Vec<Pattern>, work: PathBuf, aside: PathBuf) -> io::Result<Self> {
-        let (watch, series) = (FolderWatch::new()?, patterns.iter().map(|_| Series::default()).collect());
-        let mut tracker = Self { watch, series, patterns, work, aside, numbered: 0, listed: HashSet::new() };
+    pub fn start(patterns: Vec<Pattern>, work: PathBuf, aside: PathBuf, gives_folders: bool) -> io::Result<Self> {
+        let (series, modes) = patterns.iter().map(|_| Default::default()).unzip();
+        let (watch, (complete, folder_modes, numbered, backlog, listed, maybe_open)) =
+            (FolderWatch::new()?, Default::default());
+        let mut tracker = Self {
+            watch,
+            complete,
+            series,
+            modes,
+            folder_modes,
+            gives_folders,
+            patterns,
+            work,
+            aside,
+            numbered,
+            backlog,
+            listed,
+            maybe_open,
+        };
         tracker.enter(PathBuf::new())?;
         while tracker.catch_up()? {}
         Ok(tracker)
     }
 
-    /// Takes some of the changes, and gives whether there were any.
+    pub fn series_count(&self) -> usize {
+        self.series.len()
+    }
+
+    /// Takes some of the changes, and gives whether there may be more.
     pub fn catch_up(&mut self) -> io::Result<bool> {
-        let Some(changes) = self.watch.take()? else {
-            self.listed.clear();
-            self.series.iter_mut().for_each(Series::advance);
-            return Ok(false);
-        };
-        for (path, change) in changes {
-            match change {
-                Change::NewFolder => self.enter(path)?,
-                Change::Created | Change::Arrived if self.listed.contains(&path) => {}
-                change => self.note(&path, change)?,
+        for _ in 0..REFILLS_PER_CALL {
+            if self.backlog.len() < BACKLOG_MAX {
+                match self.watch.take()? {
+                    Some(changes) => changes.into_iter().for_each(|(path, change)| self.add_to_backlog(path, change)),
+                    None if self.backlog.is_empty() => {
+                        self.listed.clear();
+                        return self.advance(false).map(|()| false);
+                    }
+                    None => {}
+                }
             }
-            if self.listed.is_empty() {
-                self.series.iter_mut().for_each(Series::advance);
+            for _ in 0..CHANGES_PER_REFILL {
+                let Some((path, change)) = self.backlog.pop_front() else { break };
+                self.follow(path, change)?;
+                if self.listed.is_empty() {
+                    self.advance(false)?;
+                }
             }
         }
         Ok(true)
     }
 
-    /// The command has succeeded. The walk finds what wasn't watched.
-    pub fn complete_all(&mut self) -> io::Result<()> {
-        let mut unseen = Vec::new();
-        for found in self.patterns.iter().flat_map(|pattern| pattern.glob.walk(&self.work, None)) {
-            let found = found?;
-            unseen.extend((!found.metadata.is_dir()).then(|| Name::new(&found.path)));
+    fn add_to_backlog(&mut self, path: PathBuf, change: Change) {
+        if matches!(change, Change::NewFolder | Change::FolderRelabelled | Change::FolderMovedAway)
+            || self.series_of(path_bytes(&path)).is_some()
+        {
+            self.backlog.push_back((path, change));
         }
-        self.note_unknown(unseen)?;
-        self.series.iter_mut().for_each(Series::complete_all);
+    }
+
+    fn follow(&mut self, path: PathBuf, change: Change) -> io::Result<()> {
+        match change {
+            Change::NewFolder => return self.enter(path),
+            Change::FolderMovedAway => return self.leave(&path),
+            Change::FolderRelabelled => return self.check_mode(&path, self.folder_modes.get(&path).copied()),
+            Change::Created | Change::Arrived if self.listed.contains(&path) => return Ok(()),
+            _ => {}
+        }
+        let name = Name::new(path_bytes(&path));
+        let series = self.series_of(&name.path).expect("only such files are in the backlog");
+        let was_maybe_open = change != Change::Relabelled && self.maybe_open.remove(&path);
+        match change {
+            _ if !self.series[series].is_complete(&name) => self.note_in(series, name, change),
+            Change::ClosedByWriter if was_maybe_open => Ok(()),
+            Change::Relabelled => self.check_mode(&path, self.modes[series].range(..=name).next_back().map(|it| *it.1)),
+            _ => self.note_in(series, name, change),
+        }
+    }
+
+    fn advance(&mut self, has_succeeded: bool) -> io::Result<()> {
+        for series in 0..self.series.len() {
+            while let Some(file) = self.series[series].next_complete(has_succeeded) {
+                let path = path_from_bytes(&file.name.path);
+                let metadata = self.link(file.number, &path).symlink_metadata()?;
+                let mode = file_mode(&metadata);
+                self.copy_folders(file.number, &path)?;
+                if self.modes[series].last_key_value().is_none_or(|(_, &last)| last != mode) {
+                    self.modes[series].insert(file.name.clone(), mode);
+                }
+                self.complete.push_back((series, file, stamp_of(&metadata)));
+            }
+        }
         Ok(())
     }
 
+    /// Makes the folders around a file that is set aside like those that the command has it in.
+    fn copy_folders(&mut self, number: u64, path: &Path) -> io::Result<()> {
+        for folder in path.ancestors().skip(1).filter(|it| self.gives_folders && !it.as_os_str().is_empty()) {
+            let Ok(own) = self.work.join(folder).symlink_metadata() else { continue };
+            offshoot_os::set_modified(&self.link(number, folder), file_identity(&own).modified_ns)?;
+            offshoot_os::set_file_mode(&self.link(number, folder), file_mode(&own))?;
+            self.folder_modes.insert(folder.into(), file_mode(&own));
+        }
+        Ok(())
+    }
+
+    fn check_mode(&self, path: &Path, given: Option<u32>) -> io::Result<()> {
+        let now = self.work.join(path).symlink_metadata().ok().map(|it| file_mode(&it));
+        match given.zip(now).is_some_and(|(given, now)| given != now) {
+            true => Err(wrong(path, "got another mode after it, or a file in it, was complete")),
+            false => Ok(()),
+        }
+    }
+
+    /// Call it when it has caught up.
+    pub fn end_step(&mut self, has_passed: bool) {
+        self.series.iter_mut().for_each(|series| series.end_step(has_passed));
+    }
+
+    /// Every step has passed, so a file that wasn't watched is whole too.
+    pub fn find_unwatched(&mut self) -> io::Result<()> {
+        let mut unseen = Vec::new();
+        for found in self.patterns.iter().flat_map(|pattern| pattern.glob.walk(&self.work, None)) {
+            let found = found?;
+            let is_unseen = |name: &Name| self.series_of(&name.path).is_some_and(|it| !self.series[it].knows(name));
+            unseen.extend((!found.metadata.is_dir()).then(|| Name::new(&found.path)).filter(is_unseen));
+        }
+        self.note_arrived(unseen)
+    }
+
+    /// The command has been accepted.
+    pub fn complete_all(&mut self) -> io::Result<()> {
+        self.advance(true)
+    }
+
     fn enter(&mut self, top: PathBuf) -> io::Result<()> {
+        let has_started = !top.as_os_str().is_empty();
         let (mut folders, mut files) = (vec![top], Vec::new());
         while let Some(folder) = folders.pop() {
             if !self.patterns.iter().any(|pattern| pattern.may_match_in(&folder)) {
                 continue;
             }
             let on_disk = self.work.join(&folder);
-            let entries = match self.watch.add(&on_disk, folder.clone()).and_then(|()| on_disk.read_dir()) {
+            let is_new = self.watch.add(&on_disk, folder.clone());
+            let entries = match is_new.and_then(|is_new| is_new.then(|| on_disk.read_dir()).transpose()) {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => continue,
                 entries => entries?,
             };
-            for entry in entries.flatten() {
+            for entry in entries.into_iter().flatten().flatten() {
                 let is_folder = entry.file_type().is_ok_and(|kind| kind.is_dir());
                 (if is_folder { &mut folders } else { &mut files }).push(folder.join(entry.file_name()));
             }
         }
         files.retain(|path| self.series_of(path_bytes(path)).is_some());
-        self.note_unknown(files.iter().map(|path| Name::new(path_bytes(path))).collect())?;
+        for path in files.iter().filter(|_| has_started) {
+            // Without this, it fails the command if a writer does close it after it is complete.
+            if self.watch.await_write(&self.work.join(path), path.clone()).is_ok() {
+                self.maybe_open.insert(path.clone());
+            }
+        }
+        self.note_arrived(files.iter().map(|path| Name::new(path_bytes(path))).collect())?;
         self.listed.extend(files);
         Ok(())
     }
 
-    fn note_unknown(&mut self, mut names: Vec<Name>) -> io::Result<()> {
-        names.sort();
-        for name in names {
-            if let Some(series) = self.series_of(&name.path).filter(|&series| !self.series[series].knows(&name)) {
-                self.note_in(series, name, Change::Arrived)?;
-            }
+    fn leave(&mut self, folder: &Path) -> io::Result<()> {
+        // The one that was entered may be a later folder of that name.
+        if let Ok(false) = self.watch.add(&self.work.join(folder), folder.into()) {
+            return Ok(());
         }
-        Ok(())
+        self.watch.forget(folder);
+        self.listed.retain(|path| !path.starts_with(folder));
+        let mut paths = self.series.iter().flat_map(Series::unfinished).map(|name| path_from_bytes(&name.path));
+        let moved = paths.find(|path| path.starts_with(folder));
+        moved.map_or(Ok(()), |path| Err(wrong(&path, "was moved away with its folder before it was complete")))
+    }
+
+    fn note_arrived(&mut self, mut names: Vec<Name>) -> io::Result<()> {
+        names.sort();
+        names.into_iter().try_for_each(|name| {
+            self.series_of(&name.path).map_or(Ok(()), |series| self.note_in(series, name, Change::Arrived))
+        })
     }
 
     fn series_of(&self, path: &[u8]) -> Option<usize> {
         self.patterns.iter().position(|pattern| pattern.glob.matches(path))
     }
 
-    fn note(&mut self, path: &Path, change: Change) -> io::Result<()> {
-        let path = path_bytes(path);
-        self.series_of(path).map_or(Ok(()), |series| self.note_in(series, Name::new(path), change))
+    fn link(&self, number: u64, path: &Path) -> PathBuf {
+        self.aside.join(number.to_string()).join(path)
     }
 
     fn note_in(&mut self, series: usize, name: Name, change: Change) -> io::Result<()> {
         let path = path_from_bytes(&name.path);
-        let wrong = |what| io::Error::new(ErrorKind::InvalidInput, format!("`{}` {what}", path.display()));
         if matches!(change, Change::Created | Change::Arrived) {
             self.numbered += 1;
-            let link = self.aside.join(self.numbered.to_string()).join(&path);
+            let link = self.link(self.numbered, &path);
             link.parent().map_or(Ok(()), fs::create_dir_all)?;
             fs::hard_link(self.work.join(&path), link).map_err(|error| match error.kind() {
-                ErrorKind::NotFound => wrong("was removed or renamed too soon"),
+                ErrorKind::NotFound => wrong(&path, "was removed or renamed too soon"),
                 _ => error,
             })?;
         }
-        self.series[series].note(name, change, self.numbered).map_err(wrong)
+        self.series[series].note(name, change, self.numbered).map_err(|what| wrong(&path, what))
     }
 }

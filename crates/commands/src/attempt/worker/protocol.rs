@@ -38,8 +38,10 @@ impl Request {
         // Long enough to be in no other line, and exact in any language's numbers.
         let id = fastrand::u64(10_u64.pow(14)..10_u64.pow(15));
         // JSON has these only between its tokens.
-        let item = item.get().replace(['\r', '\n'], "");
-        Ok(Self { id, line: format!("{{\"id\":{id},\"item\":{item}}}\n").into() })
+        let (start, item) = (format!("{{\"id\":{id},\"item\":"), item.get().split(['\r', '\n']));
+        let mut line = Vec::with_capacity(start.len() + item.clone().map(str::len).sum::<usize>() + 2);
+        [&start[..]].into_iter().chain(item).chain(["}\n"]).for_each(|part| line.extend_from_slice(part.as_bytes()));
+        Ok(Self { id, line })
     }
 
     /// A line that has the id and is no answer is refused, since waiting for another might never end.
@@ -59,7 +61,7 @@ impl Request {
             Answer { id, .. } if id != self.id => Ok(Line::Log),
             Answer { error: Some(Value::String(text)), .. } => Ok(Line::Error(text)),
             Answer { error: Some(other), .. } => Ok(Line::Error(other.to_string())),
-            Answer { result: Some(result), .. } => Ok(Line::Result(format!("{result}\n").into())),
+            Answer { result: Some(result), .. } => Ok(Line::Result([result.get(), "\n"].concat().into())),
             Answer { .. } => Err(refuse(&"it has neither")),
         }
     }

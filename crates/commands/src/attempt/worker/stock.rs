@@ -1,7 +1,8 @@
 //! A worker's process, and the idle ones that an engine keeps.
 
 use crate::attempt::Step;
-use crate::guard::Process;
+use crate::attempt::timeout::Timer;
+use crate::guard::{Process, Standing};
 use crate::resources::Resources;
 use crate::runner::lock;
 use offshoot_graph::{Piece, file};
@@ -47,6 +48,7 @@ pub struct Worker {
     pub stdin: Arc<PipeWriter>,
     pub stdout: PipeReader,
     pub stderr: PipeReader,
+    pub timer: Timer,
     pub exit: OnceCell<Step<i64>>,
 }
 
@@ -54,6 +56,15 @@ impl Worker {
     /// Waits until its whole tree is gone.
     pub async fn exited(&self) -> Step<i64> {
         self.exit.get_or_init(|| async { self.process.exited().await.map(|exit| exit.status) }).await.clone()
+    }
+
+    /// Whether its guard has been signalled or has gone, so that what it has just printed doesn't count.
+    pub async fn is_lost(&self) -> bool {
+        match self.process.standing().await {
+            Standing::Undisturbed => false,
+            Standing::Ending => self.exited().await.is_err(),
+            Standing::Lost => true,
+        }
     }
 
     pub async fn stop(&self) -> Step<i64> {

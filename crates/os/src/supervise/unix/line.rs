@@ -13,13 +13,15 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::process::{Child, Command};
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MESSAGE_ENDS_MAX));
 const READ_BYTES: usize = 4096;
+
+static STOP_SIGNALS: AtomicU32 = AtomicU32::new(0);
 
 /// The engine's side. Dropping it tells the guard that the engine is gone.
 pub struct GuardLine(tokio::net::UnixStream);
@@ -91,6 +93,11 @@ impl EngineLine {
         socket.local_addr()?;
         socket.set_nonblocking(true)?;
         Ok(Self { socket, signals: catch_signals()?, inbox: Vec::new(), ends: VecDeque::new(), outbox: Vec::new() })
+    }
+
+    /// How many signals have asked this process to stop, up to this very moment.
+    pub fn stop_signals(&self) -> u32 {
+        STOP_SIGNALS.load(Ordering::SeqCst)
     }
 
     /// The message leaves during the next waits.
@@ -174,7 +181,8 @@ fn restore_signals() {
 /// Gives a socket that each signal makes readable. Caught signals, unlike ignored ones, are back to normal in commands.
 fn catch_signals() -> io::Result<UnixStream> {
     static WAKER: AtomicI32 = AtomicI32::new(-1);
-    extern "C" fn wake(_signal: libc::c_int) {
+    extern "C" fn wake(signal: libc::c_int) {
+        STOP_SIGNALS.fetch_add((signal != libc::SIGCHLD).into(), Ordering::SeqCst);
         // SAFETY: `write` is safe in a handler, and the descriptor is never closed.
         unsafe { libc::write(WAKER.load(Ordering::Relaxed), b"!".as_ptr().cast(), 1) };
     }

@@ -1,7 +1,7 @@
 //! What Linux offers for keeping track of processes.
 
 use crate::supervise::Survivor;
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxAttributes, StatxFlags};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -138,4 +138,50 @@ fn statistics(pid: Pid) -> Option<String> {
 
 fn parse_pid(text: &str) -> Option<Pid> {
     Pid::from_raw(text.parse().ok()?)
+}
+
+/// Starts a child that shares this process's table of descriptors, and so keeps them open if this one is killed. It then
+/// kills what has these tags, in any process group, before any of that can see the end of an input that was cut off.
+///
+/// The caller's other threads, if it has any, must hold no lock.
+pub fn start_sweeper(tags: RangeInclusive<u64>) -> Option<Pid> {
+    let parent = process::getpid();
+    // SAFETY: with no stack of its own this is `fork`, apart from the shared table. The copy never returns, and touches no
+    // descriptor while its parent lives. The set is filled before it is read.
+    unsafe {
+        let child = libc::syscall(
+            libc::SYS_clone,
+            libc::c_long::from(libc::CLONE_FILES | libc::SIGCHLD),
+            0_usize,
+            0_usize,
+            0_usize,
+            0_usize,
+        );
+        if child != 0 {
+            return Pid::from_raw(child.max(0) as i32);
+        }
+        let mut all = std::mem::zeroed();
+        libc::sigfillset(&mut all);
+        libc::sigprocmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+        // It outlives a kill of Offshoot's processes by their name, and wakes even if it is frozen.
+        libc::prctl(libc::PR_SET_NAME, c"osh-sweeper".as_ptr());
+        libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGCONT as libc::c_ulong);
+        while process::getppid() == Some(parent) {
+            libc::sigwaitinfo(&all, std::ptr::null_mut());
+        }
+        kill_tagged(tags);
+        libc::_exit(0)
+    }
+}
+
+pub fn is_mount_point(path: &Path) -> bool {
+    let status = rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT, StatxFlags::empty());
+    let device = |path: &Path| path.symlink_metadata().map(|metadata| metadata.dev()).ok();
+    match status {
+        Ok(status) if status.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT) => {
+            status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+        }
+        // Before Linux 5.8.
+        _ => device(path) != path.parent().and_then(device),
+    }
 }

@@ -37,6 +37,16 @@ pub fn survivor(_pid: Pid, _engines_pipes: &[u64]) -> Option<crate::supervise::S
 
 pub fn kill_tagged(_tags: RangeInclusive<u64>) {}
 
+pub fn start_sweeper(_tags: RangeInclusive<u64>) -> Option<Pid> {
+    None
+}
+
+/// It has no bind mounts, so a mount point has a device of its own.
+pub fn is_mount_point(path: &std::path::Path) -> bool {
+    let device = |path: &std::path::Path| rustix::fs::lstat(path).map(|status| status.st_dev).ok();
+    device(path) != path.parent().and_then(device)
+}
+
 pub fn children(pid: Pid) -> Vec<Pid> {
     let mut pids = vec![0_i32; CHILDREN_MAX];
     // SAFETY: the size is the buffer's, in bytes.

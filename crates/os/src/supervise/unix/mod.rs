@@ -6,6 +6,8 @@ pub mod trees;
 #[cfg_attr(target_os = "macos", path = "macos.rs")]
 mod kernel;
 
+pub use kernel::is_mount_point;
+
 use rustix::io::Errno;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;

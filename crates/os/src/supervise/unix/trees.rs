@@ -20,6 +20,7 @@ pub struct ProcessTrees {
     tags_by_leader: HashMap<Pid, u64>,
     /// As of the last survey, with each one's tag if it still has that of a tree.
     adopted: Vec<(Pid, Option<u64>)>,
+    sweeper: Option<Pid>,
 }
 
 struct Tree {
@@ -33,11 +34,14 @@ struct Tree {
 impl ProcessTrees {
     pub fn new() -> io::Result<Self> {
         kernel::adopt_orphans()?;
-        Ok(Self { trees: HashMap::new(), tags_by_leader: HashMap::new(), adopted: Vec::new() })
+        Ok(Self { trees: HashMap::new(), tags_by_leader: HashMap::new(), adopted: Vec::new(), sweeper: None })
     }
 
-    /// Gives the process id. The tag must be below 2^63, and unlikely to be in use elsewhere on the machine.
+    /// Gives the process id. The tag must be below 2^63, and unlikely to be in use elsewhere on the machine. All
+    /// tags must have the same high half.
     pub fn spawn(&mut self, tag: u64, mut command: Command) -> io::Result<u32> {
+        let low_half = u64::from(u32::MAX);
+        self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
         let tripwire = kernel::Tripwire::new()?;
         let arm = tripwire.arming();
         // SAFETY: the closure only makes system calls, and allocates nothing.
@@ -60,6 +64,7 @@ impl ProcessTrees {
     pub fn reap(&mut self) -> Vec<(u64, i64)> {
         let mut exited = Vec::new();
         while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
+            self.sweeper.take_if(|sweeper| *sweeper == pid);
             if let Some(&tag) = self.tags_by_leader.get(&pid)
                 && let Some(tree) = self.trees.get_mut(&tag).filter(|tree| tree.leader_runs)
             {
@@ -76,7 +81,7 @@ impl ProcessTrees {
         for tree in self.trees.values_mut().filter(|tree| !tree.leader_runs && tree.has_group) {
             tree.has_group = process::test_kill_process_group(tree.leader).is_ok();
         }
-        let orphans = kernel::children(process::getpid()).into_iter();
+        let orphans = kernel::children(process::getpid()).into_iter().filter(|&pid| Some(pid) != self.sweeper);
         let tag_of = |pid| {
             let by_session = process::getsid(Some(pid)).ok().and_then(|leader| self.tags_by_leader.get(&leader));
             by_session.copied().or_else(|| kernel::tag(pid).filter(|tag| self.trees.contains_key(tag)))
@@ -131,6 +136,14 @@ impl ProcessTrees {
         let _ = tree.has_group.then(|| process::kill_process_group(tree.leader, signal));
         for pid in others {
             let _ = process::kill_process(pid, signal);
+        }
+    }
+}
+
+impl Drop for ProcessTrees {
+    fn drop(&mut self) {
+        if let Some(sweeper) = self.sweeper.filter(|&sweeper| process::kill_process(sweeper, Signal::KILL).is_ok()) {
+            let _ = process::waitpid(Some(sweeper), WaitOptions::empty());
         }
     }
 }

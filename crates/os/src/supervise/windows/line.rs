@@ -79,6 +79,11 @@ impl EngineLine {
         Ok(Self { requests, reports, inbox: Vec::new(), outbox: Vec::new() })
     }
 
+    /// Windows has no such signals.
+    pub fn stop_signals(&self) -> u32 {
+        0
+    }
+
     pub fn send(&mut self, bytes: &[u8]) {
         self.outbox.extend(frame::encode(bytes, &[]));
     }

@@ -20,3 +20,8 @@ pub fn is_shortage(error: &io::Error) -> bool {
 pub fn create_new_private_dir(path: &std::path::Path) -> io::Result<()> {
     std::fs::create_dir(path)
 }
+
+/// One counts as a link there, so it is never entered.
+pub fn is_mount_point(_path: &std::path::Path) -> bool {
+    false
+}

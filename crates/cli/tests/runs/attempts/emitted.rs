@@ -1,0 +1,95 @@
+//! `emit` gives only whole files, and gives them as `keep` would.
+
+use crate::support::processes::Signal;
+use crate::support::*;
+use std::os::unix::fs::PermissionsExt;
+
+/// The files that a call gives in a `try`, each with its content.
+fn given(call: &str) -> String {
+    let body = format!(
+        r#"let made = try {{ {call} }}
+        concat(made.files | each(it => concat("{{it.path}}=" | bytes(), it.data)), "{{made.ok}}" | bytes()) | stdout()"#
+    );
+    Folder::new().start_body(&body, "").succeeds().text().replace('\n', " ")
+}
+
+#[test]
+fn files_that_a_kill_closes_are_not_given() {
+    let writers = "for n in 1 2 3; do { echo half; hold $n; } > $n.ts & until [ -s $n.ts ]; do sleep 0.01; done; done";
+    assert_eq!(given(&format!("sh('''{writers}; wait''', emit: [\"*.ts\"], timeout: 3s)")), "false");
+    assert_eq!(given(&format!("sh('''{writers}; exit 1''', emit: [\"*.ts\"])")), "false");
+    assert_eq!(given("sh('''exec 3> 1.ts 4> 2.ts; echo half >&3; kill -SEGV $$''', emit: [\"*.ts\"])"), "false");
+}
+
+#[test]
+fn a_failed_steps_last_file_is_not_given_though_a_later_step_succeeds() {
+    let call = r#"steps((a: '''echo whole > 1.ts; echo half > 2.ts; exit 1''', b: '''echo later > 3.ts'''),
+        emit: ["*.ts"], keep: ["never made"], check: false)"#;
+    assert_eq!(given(call), "1.ts=whole 3.ts=later true");
+}
+
+/// Runs a script whose `hold seen` ends once `o/1.ts` has been given.
+fn after_the_first(rest: &str, status: &str) -> Ended {
+    let body = format!(
+        r#"sh('''mkdir o; echo 1 > o/1.ts; echo draft > o/2.ts; hold seen; {rest}''', emit: ["o/*.ts"]).files
+            | each(it => it.data | sh('''release seen; cat''')) | stdout()"#
+    );
+    Folder::new().start_body(&body, "").ends(status)
+}
+
+#[test]
+fn a_new_mode_or_folder_for_a_file_fails_the_command() {
+    after_the_first("chmod 700 o/*.ts", "failed").assert_says("`o/1.ts` got another mode");
+    after_the_first("chmod 500 o", "failed").assert_says("`o` got another mode");
+    after_the_first("mkdir new; echo final > new/2.ts; mv o old; mv new o", "failed").assert_says("`o/2.ts` was moved");
+    assert_eq!(after_the_first("chmod -R u+r o", "succeeded").text(), "1\ndraft\n");
+}
+
+#[test]
+fn a_complete_file_that_is_written_under_another_name_is_not_given() {
+    // The series that stays empty holds `1.c` back until the end.
+    let body = r#"sh('''
+        echo > 1.c; echo > 2.c; echo > 1.a; echo > 2.a
+        hold seen; mv 1.c spare; echo recycled > spare
+    ''', emit: ["*.a", "*.none", "*.c"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()"#;
+    Folder::new().start_body(body, "").ends("failed").assert_says("changed after it was complete");
+}
+
+#[test]
+fn folders_and_links_come_as_with_keep() {
+    let folder = Folder::new();
+    let body = r#"sh('''mkdir -m 700 o; mkdir o/empty; echo 1 > o/1.ts; ln -s "$PWD/o/1.ts" o/latest''',
+        emit: ["o/**"], keep: ["o"]).files | write_files("out")"#;
+    folder.start_body(body, "").succeeds();
+    let mode = folder.path("out/o").metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!((mode, folder.has("out/o/empty"), folder.has("out/o/latest")), (0o700, true, true));
+}
+
+#[test]
+fn many_writes_while_the_engine_is_paused_do_no_harm() {
+    let body = r#"sh('''
+        echo one > 1.ts; exec 3> a.tmp 4> b.tmp; hold start
+        for n in {1..20000}; do echo >&3; echo >&4; done
+        tally written; echo two > 2.ts
+    ''', emit: ["*.ts"]).files | each(it => it.data) | stdout()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "");
+    run.until_held("start", 1);
+    folder.signal(run.pid(), Signal::STOP);
+    folder.release("start");
+    run.until_held("written", 1);
+    folder.signal(run.pid(), Signal::CONT);
+    assert_eq!(run.succeeds().text(), "one\ntwo\n");
+}
+
+#[test]
+fn a_cached_reader_of_emitted_and_kept_files_hits_in_the_second_run() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        let made = sh('''echo 1 > 1.ts; echo 2 > list''', emit: ["*.ts"], keep: ["list"], cache: true)
+        sh('''tally reader''', files: made.files, cache: true)
+    }"#;
+    folder.write("p.flow", program);
+    (0..2).for_each(|_| drop(folder.start_file("p.flow", "").succeeds()));
+    assert_eq!(folder.tally("reader"), 1);
+}

@@ -1,0 +1,84 @@
+//! An end that was forced is never a result.
+
+use crate::support::namespace::isolated;
+use crate::support::processes::{Signal, children};
+use crate::support::*;
+
+fn tree(pid: u32) -> Vec<u32> {
+    [pid].into_iter().chain(children(pid).into_iter().flat_map(tree)).collect()
+}
+
+#[test]
+fn a_command_that_is_signalled_with_its_engine_runs_again() {
+    for (start, options) in [("trap 'exit 0' TERM", ""), (":", ""), (":", ", check: false")] {
+        let script = format!("{start}; echo first; if [ $(tally runs) = 1 ]; then hold first & wait $!; fi; echo last");
+        let folder = Folder::new();
+        let mut run =
+            folder.start_body(&format!("sh('''{script}'''{options}) on engine() | write(\"out\")"), "--delay 1..1");
+        run.until_held("first", 1);
+        tree(run.engine_at(1).pid).into_iter().for_each(|pid| _ = folder.try_signal(pid, Signal::TERM));
+        run.succeeds();
+        assert_eq!(folder.text("out"), "first\nlast\n", "{start}{options}");
+    }
+}
+
+#[test]
+fn a_reader_in_another_process_group_sees_no_end_when_engine_and_guard_are_killed() {
+    let body = r#"sh('''echo half; hold rest''') | sh('''
+        timeout 600 sh -c 'echo $$ > "$LC_TEST_FOLDER/reader"; read line; tally read; cat; tally ended'; echo done
+    ''') on engine()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "--attempts 1");
+    run.until_held("read", 1);
+    let (engine, reader) = (run.engine_at(1).pid, folder.text("reader").trim().parse().unwrap());
+    folder.signal(engine, Signal::STOP);
+    children(engine).into_iter().chain([engine]).for_each(|pid| folder.kill(pid));
+    wait_until("the reader was gone", || !folder.is_alive(reader));
+    assert_eq!(folder.tally("ended"), 0);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_failure_on_a_full_scratch_disk_is_never_caught() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 8);
+        let body = r#"
+            let tests = try { sh('''head -c 10000000 /dev/zero > work.tmp''') }
+            "{tests.ok}" | bytes() | write("out")"#;
+        let ended = folder.start_body(body, "--scratch disk/scratch").ends("over_limit");
+        ended.assert_says("scratch disk");
+        namespace.resize_disk(folder, "disk", 32);
+        folder.resume(&ended.state, "").succeeds();
+        assert_eq!(folder.text("out"), "true");
+    });
+}
+
+#[test]
+fn a_service_that_had_to_be_killed_fails_a_command_that_gives_files() {
+    let command = r#"sh(''':''', keep: ["dump"], services: (db: (
+        run: '''trap 'echo half > dump; hold never' TERM; touch dump; while :; do sleep 0.05 || :; done''',
+        ready: '''test -e dump''')))"#;
+    let folder = Folder::new();
+    let run = folder.start_body(&format!("{command}.files | write_files(\"out\")"), "--grace 1s");
+    run.ends("failed").assert_says("its service `db` was still running");
+    assert!(!folder.has("out/dump"));
+    folder.start_body(command, "--grace 1s").succeeds();
+}
+
+#[test]
+fn a_caught_command_gives_its_files_whatever_made_it_fail() {
+    for (script, missing) in [("release crash; hold never", "report"), (":", "missing")] {
+        let body = format!(
+            r#"let tests = try {{ sh('''echo 41 > report; {script}''', keep: ["report", "{missing}"],
+                services: (db: (run: '''hold crash; exit 3''', ready: ''':'''))) }}
+            concat("{{tests.ok}} " | bytes(), tests.files | each(it => it.data)) | stdout()"#
+        );
+        assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "false 41\n");
+    }
+}
+
+#[test]
+fn a_later_step_finds_no_named_pipe_to_wait_at() {
+    let body = r#"steps((first: ["true"], second: '''test ! -e video'''), pipes: (video: "hello" | bytes()))"#;
+    Folder::new().start_body(body, "").succeeds();
+}

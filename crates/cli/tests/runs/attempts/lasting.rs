@@ -1,0 +1,115 @@
+//! Commands whose folders outlast them: `cache_folders`, `same_path` and `shared`.
+
+use crate::support::namespace::isolated;
+use crate::support::*;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+fn with_program(body: &str) -> Folder {
+    let folder = Folder::new();
+    folder.write("p.flow", format!("treatment main() {{\n{body}\n}}"));
+    folder
+}
+
+fn run(folder: &Folder) -> String {
+    folder.start_file("p.flow", "--scratch scratch").succeeds().text().into()
+}
+
+#[test]
+fn folders_are_saved_only_if_every_step_exits_with_0() {
+    let folder = with_program(
+        r#"steps((build: '''mkdir -p t; ls t; touch t/half; exit 1''', report: ["true"]),
+            check: false, cache_folders: ["t"]) | stdout()"#,
+    );
+    assert_eq!([run(&folder), run(&folder)], ["", ""]);
+}
+
+#[test]
+fn a_changed_input_is_new_though_it_is_a_hard_link_to_an_unchanged_one() {
+    let folder = with_program(
+        r#"sh('''mkdir -p t; [ t/app -nt config ] || cp config t/app; cat t/app''',
+            files: read_files("in/*"), cache_folders: ["t"]) | stdout()"#,
+    );
+    folder.write("in/config", "debug");
+    folder.write("in/release", "release");
+    for (name, seconds) in [("in/config", 100), ("in/release", 200)] {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+        fs::File::open(folder.path(name)).unwrap().set_modified(time).unwrap();
+    }
+    assert_eq!(run(&folder), "debug");
+    fs::remove_file(folder.path("in/config")).unwrap();
+    fs::hard_link(folder.path("in/release"), folder.path("in/config")).unwrap();
+    assert_eq!(run(&folder), "release");
+}
+
+#[test]
+fn a_killed_engines_command_leaves_no_home_in_its_slot() {
+    let folder =
+        with_program(r#"sh('''echo key > ~/key; echo ~ > "$LC_TEST_FOLDER/home"; hold on''', cache_folders: ["t"])"#);
+    let mut run = folder.start_file("p.flow", "--scratch scratch");
+    run.until_held("on", 1);
+    run.crash();
+    folder.assert_no_process_is_left();
+    assert!(!Path::new(folder.text("home").trim_end()).exists());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn what_is_left_mounted_in_a_cached_folder_is_neither_saved_nor_changed() {
+    isolated(|_, folder| {
+        let program = r#"treatment main() {
+            sh('''mkdir -p t/m; [ $(tally runs) != 2 ] || { mount --bind "$LC_TEST_FOLDER/mine" t/m; exit 1; }''',
+                check: false, cache_folders: ["t"])
+        }"#;
+        folder.write("p.flow", program);
+        folder.write("mine/file", "mine");
+        (0..3).for_each(|_| drop(run(folder)));
+        assert_eq!(folder.files("mine"), ["file"]);
+    });
+}
+
+#[test]
+fn shared_folders_keep_their_modes_and_go_with_same_path() {
+    for options in ["", ", same_path: true"] {
+        let folder = with_program(&format!(
+            "let tree = read_files(\"in/**\")\nexec([\"stat\", \"-c\", \"%a\", \"private\"], shared: tree{options}) | stdout()"
+        ));
+        folder.write("in/private/key", "key");
+        fs::set_permissions(folder.path("in/private"), fs::Permissions::from_mode(0o700)).unwrap();
+        assert_eq!(folder.start_file("p.flow", "--timeout 60s").succeeds().text(), "700\n");
+    }
+}
+
+#[test]
+fn two_runs_that_each_hold_one_steps_path_both_end() {
+    let program = r#"treatment main(name: String) {
+        let build = sh('''hold build; head -c 100000000 /dev/zero > app''', keep: ["app"], same_path: true)
+        let gate = exec(["hold", name])
+        sh('''wc -c < app''', files: build.files, after: [gate], same_path: true) | stdout()
+    }"#;
+    let folder = Folder::new();
+    folder.write("p.flow", program);
+    let mut first = folder.start_file("p.flow", "name=first --memory 64MiB");
+    first.until_held("build", 1);
+    folder.release("second");
+    let mut second = folder.start_file("p.flow", "name=second --memory 64MiB");
+    second.until("its last step started", |events| events.of("command_started").len() == 3);
+    wait_until("its build waited", || second.stderr().contains("same_path"));
+    ["first", "build"].into_iter().for_each(|name| folder.release(name));
+    for ended in [first.exits(), second.exits()] {
+        assert_eq!((ended.status.as_str(), ended.text()), ("succeeded", "100000000\n"));
+    }
+}
+
+#[test]
+fn the_lists_of_several_commands_folders_fit_in_memory() {
+    let folder = with_program(
+        r#"range(6) | each(n => sh('''
+            mkdir -p modules/some/package/with/a/long/name; cd $_
+            seq -f 'some-module-of-that-package-%07g.js' 40000 | xargs touch
+            if [ $(tally made) -ge 6 ]; then release all; fi; hold all
+        ''', cache_folders: ["modules"]), width: 6)"#,
+    );
+    folder.start_file("p.flow", "--scratch scratch --memory 64MiB").succeeds().assert_kept_to(64);
+}

@@ -1,0 +1,57 @@
+//! The text that a script includes, which only the real program can wrap.
+
+use crate::support::*;
+
+const SEARCH: &str = "if seq 200000 | grep -q '^7$'; then echo found; else echo absent; fi";
+const UNPACK: &str = "sort <(exit 3)";
+
+fn run(script: &str, library: &str, status: &str) -> Ended {
+    let folder = Folder::new();
+    folder.write("in/lib", library);
+    folder.start_body(&format!("sh('''{script}\n''', files: read_files(\"in/*\")) | stdout()"), "").ends(status)
+}
+
+#[test]
+fn included_text_is_strict_however_it_is_included() {
+    for script in [
+        "MODE=ci . ./lib",
+        r"\. ./lib",
+        "command . ./lib",
+        "2>&1 builtin source lib",
+        "trap \"$(cat lib)\" EXIT",
+        ". <(cat lib)",
+        "echo ': ${BASH_SOURCE[0]}' >> lib; . ./lib",
+    ] {
+        assert_eq!(run(script, &format!("{SEARCH}\n"), "succeeded").text(), "found\n", "{script}");
+        assert_eq!(run(script, &format!("{UNPACK}\n"), "failed").outcome["exit_code"], 3, "{script}");
+    }
+}
+
+#[test]
+fn included_text_sees_what_it_would_in_bash() {
+    let library = "echo $A $1 ${BASH_SOURCE[0]} ${BASH_SOURCE%/*} | cat";
+    assert_eq!(run("A=a . ./lib b; echo ${A-unset}", library, "succeeded").text(), "a b ./lib .\nunset\n");
+    let script = ". <(echo a=1); say() { :; }; f() { echo $a > t; trap 'rm -f t' RETURN; say; cat t; }; f";
+    assert_eq!(run(script, "", "succeeded").text(), "1\n");
+    let script = "trap 'echo $? | cat; exit 0' EXIT; exit 4";
+    assert_eq!(run(script, "", "succeeded").text(), "4\n");
+}
+
+#[test]
+fn included_text_is_on_no_command_line() {
+    // A command line takes no word of this length, and text that isn't wrapped ends the script at this pipeline.
+    let script = r#"eval "long='$(head -c 200000 /dev/zero | tr '\0' .)'; yes | grep -q y"; echo ${#long}"#;
+    assert_eq!(run(script, "", "succeeded").text(), "200000\n");
+}
+
+#[test]
+fn a_failed_substitution_counts_after_exec_whatever_status_follows() {
+    let body = "sh('''exec grep -c x <(exit 2)''', check: [0, 1]) | stdout()";
+    assert_eq!(Folder::new().start_body(body, "").ends("failed").outcome["exit_code"], 2);
+}
+
+#[test]
+fn an_idle_reader_that_outlasts_its_grace_fails_the_command() {
+    let body = "sh('''seq 10 > >(all=$(cat); echo half; sleep 300)''') | stdout()";
+    Folder::new().start_body(body, "--grace 1s").ends("failed").assert_says("was still reading");
+}

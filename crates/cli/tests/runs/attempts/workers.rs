@@ -1,0 +1,39 @@
+//! What a worker's items cost their engine, and when their time is up.
+
+use crate::support::processes::Signal;
+use crate::support::*;
+
+/// For each item it runs `item.sh`, which prints the result.
+const WORKER: &str = r#"while read -r line; do id=${line#*:}; printf '{"id": %s, "result": %s}\n' "${id%%,*}" "$(. "$LC_TEST_FOLDER/item.sh")"; done"#;
+
+fn worker(folder: &Folder, script: &str) -> &'static str {
+    folder.write("bin/worker.sh", WORKER);
+    folder.write("item.sh", script);
+    r#"to_json() | exec(["bash", "worker.sh"], worker: true"#
+}
+
+#[test]
+fn large_answers_that_come_together_fit_in_memory() {
+    let folder = Folder::new();
+    let script =
+        r#"head -c 12000000 /dev/zero | tr '\0' 1; if [ $(tally ready) -ge 12 ]; then release all; fi; hold all"#;
+    let ask = worker(&folder, script);
+    let body = format!("range(12) | each(n => items([n]) | {ask}), width: 12) | write(\"out\")");
+    folder.start_body(&body, "--memory 96MiB").succeeds().assert_kept_to(96);
+    assert_eq!(folder.path("out").metadata().unwrap().len(), 12 * 12_000_001);
+}
+
+#[test]
+fn an_answer_counts_though_the_log_waits_for_longer_than_the_timeout() {
+    let folder = Folder::new();
+    let ask = worker(&folder, "hold start; for n in 1 2 3; do echo $n >&2; sleep 0.1; done; tally answered");
+    let mut run =
+        folder.start_body(&format!("items([1]) | {ask}, timeout: 10s) on engine() | stdout()"), "--lease 100s");
+    run.until_held("start", 1);
+    folder.signal(run.pid(), Signal::STOP);
+    folder.release("start");
+    run.until_held("answered", 1);
+    keep_up_for(11.0);
+    folder.signal(run.pid(), Signal::CONT);
+    assert_eq!(run.succeeds().text(), "1\n");
+}

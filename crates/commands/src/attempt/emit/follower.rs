@@ -1,0 +1,183 @@
+//! Decides which of the files that look complete are given, and in what order.
+//!
+//! A kill closes files too. So a file is given only once the guard has said, afterwards, that the command is undisturbed,
+//! or once its step has ended in a way that leaves no doubt.
+
+use super::tracker::Tracker;
+use crate::attempt::keep::Stamp;
+use crate::attempt::{Step, failure, trouble};
+use crate::guard::{Process, Standing};
+use crate::resources::on_thread;
+use offshoot_graph::CommandOutcome;
+use offshoot_os::supervise::is_shortage;
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+
+/// For a writer's death to end its command.
+const LATE_CLOSE_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum StepEnd {
+    Passed,
+    /// By itself.
+    Failed,
+    Stopped,
+}
+
+pub enum Cue {
+    Began(Arc<Process>),
+    Ended(StepEnd, oneshot::Sender<()>),
+    Accepted,
+}
+
+/// Tells of the command's steps. Dropping it says that the command is over.
+pub struct Cues(mpsc::UnboundedSender<Cue>);
+
+impl Cues {
+    pub(super) fn new() -> (Self, mpsc::UnboundedReceiver<Cue>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    pub fn began(&self, process: &Arc<Process>) {
+        _ = self.0.send(Cue::Began(process.clone()));
+    }
+
+    /// Returns once nothing that a later step does can be taken for this one's.
+    pub async fn ended(&self, end: StepEnd) {
+        let (noted, answer) = oneshot::channel();
+        _ = self.0.send(Cue::Ended(end, noted));
+        _ = answer.await;
+    }
+
+    pub fn accepted(&self) {
+        _ = self.0.send(Cue::Accepted);
+    }
+}
+
+/// Gives one file of each series in turn.
+struct Turns {
+    ready: Vec<VecDeque<(u64, Stamp)>>,
+    turn: usize,
+    given: mpsc::UnboundedSender<(u64, Stamp)>,
+}
+
+impl Turns {
+    /// Takes the first `count` of the tracker's complete files.
+    fn take(&mut self, tracker: &mut Tracker, count: usize) {
+        tracker
+            .complete
+            .drain(..count)
+            .for_each(|(series, file, stamp)| self.ready[series].push_back((file.number, stamp)));
+        self.give(false);
+    }
+
+    /// Only at the end is it known that a series has no more.
+    fn give(&mut self, is_over: bool) {
+        while self.ready.iter().any(|series| !series.is_empty()) {
+            match self.ready[self.turn].pop_front() {
+                Some(file) => _ = self.given.send(file),
+                None if is_over => {}
+                None => break,
+            }
+            self.turn = (self.turn + 1) % self.ready.len();
+        }
+    }
+}
+
+fn unfollowed(error: io::Error) -> CommandOutcome {
+    match is_shortage(&error) {
+        true => trouble("its `emit` files could not be followed (see `sysctl fs.inotify.max_queued_events`)", error),
+        false => failure("its `emit` files could not be followed", error),
+    }
+}
+
+/// It doesn't queue behind other disk jobs, since the command may soon remove a file.
+async fn with<T: Send + 'static>(
+    mut tracker: Tracker,
+    work: impl FnOnce(&mut Tracker) -> io::Result<T> + Send + 'static,
+) -> Step<(Tracker, T)> {
+    on_thread(move || work(&mut tracker).map(|result| (tracker, result))).await.map_err(unfollowed)
+}
+
+/// Gives how many files the guard vouches for.
+type Question = Pin<Box<dyn Future<Output = Option<usize>> + Send>>;
+
+fn ask(process: Arc<Process>, tracker: &Tracker) -> Question {
+    let (count, must_wait) = (tracker.complete.len(), tracker.complete.iter().any(|(_, file, _)| file.was_closed_late));
+    Box::pin(async move {
+        if must_wait {
+            tokio::time::sleep(LATE_CLOSE_WAIT).await;
+        }
+        (process.standing().await == Standing::Undisturbed).then_some(count)
+    })
+}
+
+/// Of the files that the guard hasn't vouched for, drops those that the step's end may have closed.
+fn drop_doubtful(tracker: &mut Tracker, end: StepEnd) {
+    let mut is_doubtful = vec![end == StepEnd::Stopped; tracker.series_count()];
+    tracker.complete.retain(|(series, file, _)| {
+        is_doubtful[*series] |= end == StepEnd::Failed && file.was_closed_late;
+        !is_doubtful[*series]
+    });
+}
+
+/// Sends the number and stamp of each file that is to be given.
+pub async fn follow(
+    mut tracker: Tracker,
+    mut cues: mpsc::UnboundedReceiver<Cue>,
+    given: mpsc::UnboundedSender<(u64, Stamp)>,
+) -> Step<()> {
+    let mut turns = Turns { ready: vec![VecDeque::new(); tracker.series_count()], turn: 0, given };
+    let (mut running, mut question, mut cue, mut have_all_passed) = (None, None::<Question>, None, true);
+    loop {
+        let has_more;
+        (tracker, has_more) = with(tracker, Tracker::catch_up).await?;
+        match cue.take_if(|cue| !has_more || matches!(cue, Cue::Began(_))) {
+            None => {}
+            Some(Cue::Began(process)) => running = Some(process),
+            Some(Cue::Ended(end, _noted)) => {
+                (running, question) = (None, None);
+                have_all_passed &= end == StepEnd::Passed;
+                drop_doubtful(&mut tracker, end);
+                tracker.end_step(end == StepEnd::Passed);
+                let count = tracker.complete.len();
+                turns.take(&mut tracker, count);
+            }
+            Some(Cue::Accepted) => {
+                let complete_all = move |tracker: &mut Tracker| {
+                    have_all_passed.then(|| tracker.find_unwatched()).transpose()?;
+                    tracker.complete_all().map(|()| tracker.complete.len())
+                };
+                let (mut tracker, count) = with(tracker, complete_all).await?;
+                turns.take(&mut tracker, count);
+                break;
+            }
+        }
+        if question.is_none() && !tracker.complete.is_empty() {
+            question = running.clone().map(|process| ask(process, &tracker));
+        }
+        tokio::select! {
+            biased;
+            vouched = async { question.as_mut().expect("it is enabled").await }, if question.is_some() => {
+                question = None;
+                match vouched {
+                    Some(count) => turns.take(&mut tracker, count),
+                    None => running = None,
+                }
+            }
+            next = cues.recv(), if cue.is_none() => match next {
+                None => break,
+                next => cue = next,
+            },
+            () = async {}, if has_more => {}
+            changed = tracker.watch.changed() => changed.map_err(unfollowed)?,
+        }
+    }
+    turns.give(true);
+    Ok(())
+}
