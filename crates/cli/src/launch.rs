@@ -9,7 +9,7 @@ use offshoot_graph::{Op, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
 use offshoot_run::turn::Turn;
-use offshoot_run::{Briefing, Ending, Options, Record};
+use offshoot_run::{Briefing, Cause, Ending, Options, Record};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
@@ -26,14 +26,23 @@ pub struct Served {
 }
 
 impl Served {
-    pub fn briefing(&self) -> Result<Option<Briefing>> {
+    pub fn briefing(&self, state: &Path) -> Result<Option<Briefing>> {
+        if self.is_served() {
+            offshoot_os::watch_room(&offshoot_run::folder::local(state));
+        }
         Ok(self.briefing.as_deref().map(Briefing::take).transpose()?)
+    }
+
+    pub fn is_served(&self) -> bool {
+        self.briefing.is_some()
     }
 
     /// Tells the service why its root never began. No other root uses a folder that a service keeps.
     pub fn reject(&self, state: &Path, error: Error) -> Error {
-        if self.briefing.is_some() {
-            _ = Ending::save(state, error.outcome(), true);
+        if self.is_served() {
+            let (outcome, owes_finally) = (error.outcome(), offshoot_run::is_interrupted(state));
+            let cause = Cause::of(&outcome, state);
+            _ = Ending::now(outcome, cause, owes_finally).save(state, true);
         }
         error
     }
@@ -67,6 +76,13 @@ impl Prepared {
     pub fn get_ready(self, state: &Path, resumed: bool) -> Result<Ready> {
         let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
+        if let Some(place) = record.sent_secrets.iter().find(|place| briefing.is_some() && !sent.contains_key(*place)) {
+            return Err(Error::invalid(format!(
+                "the secret `{place}` was sent to the service that began this run, and has stayed there. Carry on where \
+                 that secret is set, with: offshoot resume {}",
+                crate::shell_word(state)
+            )));
+        }
         let secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;
         let cannot = |action: String| move |error| Error::invalid(format!("cannot {action}: {error}"));
         TcpListener::bind((options.listen, 0)).map_err(cannot(format!("listen on {}", options.listen)))?;
@@ -114,10 +130,12 @@ impl Ready {
             events,
             echo: progress.as_ref().map_or_else(|| Box::new(std::io::sink()) as _, Progress::stderr),
             is_served: briefing.is_some(),
+            turn: briefing.and_then(|briefing| briefing.turn),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),
             cache: offshoot_run::cache::results(&record.sources.main, &options, &record.working_directory),
             name: record.sources.main,
+            id: record.id,
             program,
             arguments,
             registry: treatments.on(root.store()),
@@ -193,7 +211,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
         text += &format!("\nThe last lines that {name} printed:\n{tail}\n");
     }
     text += &format!("The run ended as `{}`.", status.name());
-    if served.briefing.is_none() {
+    if !served.is_served() {
         text += &format!(" {}", crate::next_step::after(&outcome, state));
     }
     Err(Error { status, text, coloured: None })

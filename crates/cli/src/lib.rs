@@ -73,6 +73,7 @@ impl Treatments<'_> {
 pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
     // The loader's tables, which are megabytes, aren't read again.
     offshoot_os::release_code_pages();
+    offshoot_os::unblock_signals();
     offshoot_run::secrets::conceal_credentials();
     offshoot_os::supervise::leave_an_init_behind();
     let result = match parse_command() {
@@ -106,7 +107,7 @@ fn print(text: impl AsRef<[u8]>) -> Result {
 }
 
 fn print_error(text: &str) {
-    _ = offshoot_os::Patient(io::stderr()).write_all(format!("{}\n", text.trim_end()).as_bytes());
+    _ = offshoot_os::Stderr.write_all(format!("{}\n", text.trim_end()).as_bytes());
 }
 
 /// A path as one word of a command that the user can paste.

@@ -7,9 +7,11 @@ use std::path::Path;
 
 pub fn after(Outcome { status, message, recurs, .. }: &Outcome, state: &Path) -> String {
     let resume = format!("To carry on: offshoot resume {}", shell_word(state));
-    let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`"));
+    let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`")).filter(|_| !recurs);
     match again {
-        Some((name, _)) => format!("{resume} --again {}", shell_word(name.as_ref())),
+        Some((names, _)) => names
+            .split("' --again '")
+            .fold(resume, |line, name| format!("{line} --again {}", shell_word(name.as_ref()))),
         None if *recurs || *status == Status::Diverged || crate::error::needs_new_run(message) => {
             new_run(state).map(|command| format!("To run what is left or has changed: {command}")).unwrap_or_default()
         }
@@ -31,8 +33,20 @@ fn new_run(state: &Path) -> Option<String> {
         })
     };
     let options = options.words().filter(|option| !option.starts_with("--reuse="));
-    let pairs = record.arguments.iter().cloned().chain(options).map(|it| pair(&it));
+    let argument = |argument: &String| match argument.split_once('=') {
+        // A shell refuses the line until the user has filled this in.
+        Some((name, value)) if is_secret_url(value) => format!("{name}=\"${{{name}:?give this URL again}}\""),
+        _ => pair(argument),
+    };
+    let pairs = record.arguments.iter().map(argument).chain(options.map(|option| pair(&option)));
     let words: Vec<_> = [word(&record.sources.main)].into_iter().chain(pairs).collect();
     let change = if is_here { String::new() } else { format!("cd {} && ", shell_word(&record.working_directory)) };
     Some(format!("{change}offshoot run {} --reuse {}", words.join(" "), shell_word(&earlier)))
+}
+
+/// A URL's password or query may be a secret.
+fn is_secret_url(value: &str) -> bool {
+    value
+        .split_once("://")
+        .is_some_and(|(scheme, rest)| !scheme.eq_ignore_ascii_case("s3") && rest.contains(['@', '?']))
 }

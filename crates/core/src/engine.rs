@@ -358,6 +358,11 @@ impl Engine {
         Some(self.coordinator.as_ref()?.experience(complete))
     }
 
+    /// Root only: how `main` has ended, while `finally` is still to start.
+    pub fn outcome_before_finally(&self) -> Option<&Outcome> {
+        self.coordinator.as_ref()?.outcome_before_finally()
+    }
+
     /// How many of its hand-offs wait for an engine, if they are more than those at work.
     pub fn backlog(&self) -> u64 {
         let placement = self.execution.placement();

@@ -22,10 +22,7 @@ pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader};
 pub use root::{Launch, Orchestrator, REPLACED, Root, Successor};
 
-/// Tells the user. A standard error that has gone away is no reason to stop.
+/// Tells the user. It may be called under the core's lock.
 fn warn(message: impl std::fmt::Display) {
-    _ = std::io::Write::write_all(
-        &mut offshoot_os::Patient(std::io::stderr()),
-        format!("offshoot: {message}\n").as_bytes(),
-    );
+    offshoot_os::Stderr::notify(format!("offshoot: {message}\n").as_bytes());
 }

@@ -44,11 +44,6 @@ fn explained(folder: &Path, made: io::Result<()>) -> io::Result<()> {
     }
 }
 
-/// Whether the disk, or the user's quota on it, has no room left.
-pub fn is_disk_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
-
 /// Asks for a written range to start on its way to the disk, so that a later sync is short. Only Linux has this.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn start_writeback(file: &File, offset: u64, length: u64) {

@@ -14,10 +14,12 @@ mod names;
 mod predecessor;
 mod process;
 mod readers;
+mod room;
 mod session;
 mod signals;
 mod socket;
 mod staging;
+mod stderr;
 mod stdio;
 pub mod supervise;
 mod trees;
@@ -25,7 +27,7 @@ mod trees;
 pub use access::{create_most_open_file, have_one_owner, is_user_name, pass_access_on, why_irreplaceable};
 pub use clock::now;
 pub use files::{
-    FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes, is_disk_full,
+    FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes,
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
@@ -40,9 +42,11 @@ pub use names::{
 pub use predecessor::lock_after_predecessor;
 pub use process::{kill_process, raise_open_file_limit, terminate_process};
 pub use readers::{is_link_loop, may_all_read, mode_without_acl};
+pub use room::{disk_bytes, has_lacked_room, is_disk_full, lacks_room, watch_room};
 pub use session::lead_own_session;
-pub use signals::{Stop, StopSignals};
+pub use signals::{Stop, StopSignals, unblock_signals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{can_sync_disk_of, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
+pub use stderr::Stderr;
 pub use stdio::{Patient, file_behind, grow_stdin_pipe, reopen_stdout};
 pub use trees::{may_have_holes, name_count, next_data, set_modified};

@@ -38,6 +38,17 @@ impl StopSignals {
     }
 }
 
+/// A process inherits the signals that its parent had blocked, and would never hear them. Call it before any thread starts.
+pub fn unblock_signals() {
+    #[cfg(unix)]
+    // SAFETY: the set is initialised before it is used, and the old mask isn't asked for.
+    unsafe {
+        let mut none = std::mem::zeroed();
+        libc::sigemptyset(&mut none);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &none, std::ptr::null_mut());
+    }
+}
+
 #[cfg(unix)]
 mod system {
     use super::*;

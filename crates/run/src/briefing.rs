@@ -4,8 +4,9 @@ use crate::error::{Error, Result};
 use crate::turn::Turn;
 use crate::{Options, secrets};
 use offshoot_core::Outcome;
+use offshoot_graph::Edition;
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -13,11 +14,15 @@ use std::{fs, io};
 pub struct Briefing {
     /// The parameters of a new run, each as `NAME=VALUE`.
     pub arguments: Vec<String>,
+    /// That in which a new run was accepted.
+    pub edition: Option<Edition>,
     pub secrets: secrets::Sent,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
     /// If the run's state is in object storage.
     pub turn: Option<Turn>,
+    /// How the path of the working directory ends if a service made one for the run, and where this service keeps that.
+    pub own_directory: Option<(PathBuf, PathBuf)>,
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
@@ -38,6 +43,14 @@ impl Briefing {
             Ok(serde_json::from_slice(&content)?)
         };
         read().map_err(|error| Error::invalid(format!("cannot read `{}`: {error}", path.display())))
+    }
+
+    /// Whether the run began in a folder of a service's that isn't this one's, as after its data folder was moved.
+    pub fn has_left(&self, working_directory: &Path) -> bool {
+        self.own_directory.as_ref().is_some_and(|(end, here)| {
+            working_directory.ends_with(end)
+                && working_directory.canonicalize().as_deref().unwrap_or(working_directory) != here
+        })
     }
 
     pub fn cap(&self, options: &mut Options) {

@@ -1,5 +1,6 @@
 //! Where runs are kept on this machine, and the names in a state folder.
 
+use offshoot_storage::STATE_NAMES;
 pub use offshoot_storage::{LOCAL_STATE_VARIABLE, local_folder as local};
 use std::path::Path;
 
@@ -14,14 +15,14 @@ pub const LOG: &str = "commands.log";
 pub(crate) const OUTCOME: &str = "outcome.json";
 /// The engines' scratch folders, unless the user puts them elsewhere.
 pub const SCRATCH: &str = "scratch";
-/// What a run overwrites or removes, its store's names first. The events are left out, as the user may name that file.
-const NAMES: [&str; 9] =
-    ["journal", "ledger", "lock", "data", offshoot_cache::FINISHED_FOLDER, SCRATCH, OUTCOME, LOG, CONTROL];
 
-/// A name in the folder that a new run would need for itself.
+/// A name in the folder that a new run would need for itself. The events are left out, as the user may name that file.
 pub fn taken_name(state: &Path) -> Option<&'static str> {
     let is_free = |name: &str| matches!(name, "journal" | "lock") && offshoot_storage::is_unborn(state);
-    NAMES.into_iter().find(|name| local(state).join(name).symlink_metadata().is_ok() && !is_free(name))
+    STATE_NAMES
+        .into_iter()
+        .filter(|name| *name != EVENTS)
+        .find(|name| local(state).join(name).symlink_metadata().is_ok() && !is_free(name))
 }
 
 /// Removes what a run keeps in the folder, and nothing else. The journal goes last, so that whatever can't be removed
@@ -31,5 +32,5 @@ pub fn remove_run(state: &Path) {
         let path = local(state).join(name);
         offshoot_filetree::remove_tree(&path).is_ok()
     };
-    _ = [EVENTS].into_iter().chain(NAMES.into_iter().rev()).all(is_gone);
+    _ = STATE_NAMES.into_iter().rev().all(is_gone);
 }

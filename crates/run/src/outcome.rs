@@ -1,7 +1,7 @@
 //! How a run last ended.
 
 use crate::folder::{self, OUTCOME};
-use offshoot_core::Outcome;
+use offshoot_core::{Outcome, Status};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -14,6 +14,37 @@ pub struct Ending {
     /// Unix seconds. It tells one ending of a run from the next.
     pub time: f64,
     pub outcome: Outcome,
+    pub cause: Option<Cause>,
+    /// Something has run since the last `finally`.
+    pub owes_finally: bool,
+}
+
+/// What ended a service's root through no fault of the run. The service resumes such a run, so `finally` waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// By anything but the service, such as a shutdown.
+    Stopped,
+    /// That of the run's folder.
+    FullDisk,
+    /// Of the store that holds the state.
+    Outage,
+}
+
+impl Cause {
+    /// What this process has met that explains a failure. `state` is as it was given, and must be a service's.
+    pub fn of(outcome: &Outcome, state: &Path) -> Option<Self> {
+        let local = folder::local(state);
+        let is_full = || offshoot_os::has_lacked_room() || offshoot_os::lacks_room(&local);
+        match outcome.status {
+            _ if outcome.exit_code.is_some() || outcome.recurs => None,
+            Status::Invalid | Status::OverLimit if is_full() => Some(Self::FullDisk),
+            Status::Invalid | Status::Failed if local != state && offshoot_s3::limits::has_met_outage() => {
+                Some(Self::Outage)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -23,32 +54,46 @@ struct Saved {
     time: Option<f64>,
     #[serde(flatten)]
     outcome: Outcome,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cause: Option<Cause>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    owes_finally: bool,
 }
 
 impl Ending {
+    pub fn now(outcome: Outcome, cause: Option<Cause>, owes_finally: bool) -> Self {
+        Self { time: seconds(SystemTime::now()), outcome, cause, owes_finally }
+    }
+
     /// `None` while the run goes on, and if its root died.
     pub fn last(state: &Path) -> Option<Self> {
         let path = folder::local(state).join(OUTCOME);
-        let Saved { version, time, outcome } = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
+        let Saved { version, time, outcome, cause, owes_finally } =
+            serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
         let time = time.or_else(|| path.metadata().ok()?.modified().ok().map(seconds))?;
-        (version == VERSION).then_some(Self { time, outcome })
+        (version == VERSION).then_some(Self { time, outcome, cause, owes_finally })
     }
 
     /// It need be `durable` only if a service would otherwise resume the run. The journal is the record of the work.
-    pub fn save(state: &Path, outcome: Outcome, durable: bool) -> io::Result<()> {
-        let content = serde_json::to_vec(&Saved { version: VERSION, time: Some(seconds(SystemTime::now())), outcome })?;
+    pub fn save(self, state: &Path, durable: bool) -> io::Result<()> {
+        let Self { time, outcome, cause, owes_finally } = self;
+        let content = serde_json::to_vec(&Saved { version: VERSION, time: Some(time), outcome, cause, owes_finally })?;
         let path = folder::local(state).join(OUTCOME);
         if durable { offshoot_os::replace_private_file(&path, &content) } else { fs::write(path, content) }
     }
 
-    pub fn forget(state: &Path) {
-        _ = fs::remove_file(folder::local(state).join(OUTCOME));
+    /// Says whether there was one. The caller syncs the folder.
+    pub fn forget(state: &Path) -> io::Result<bool> {
+        match fs::remove_file(folder::local(state).join(OUTCOME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            removed => removed.map(|()| true),
+        }
     }
 }
 
-/// Whether the last root that began here left no ending, and so may not have run `finally`. It must not be live.
+/// Whether the last root that began here may not have run `finally`. It must not be live.
 pub fn is_interrupted(state: &Path) -> bool {
-    folder::local(state).join(folder::LOG).exists() && Ending::last(state).is_none()
+    Ending::last(state).map_or_else(|| folder::local(state).join(folder::LOG).exists(), |ending| ending.owes_finally)
 }
 
 fn seconds(time: SystemTime) -> f64 {
@@ -58,7 +103,6 @@ fn seconds(time: SystemTime) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use offshoot_core::Status;
 
     #[test]
     fn an_outcome_that_was_saved_without_a_time_has_that_of_its_file() {
@@ -68,7 +112,7 @@ mod tests {
         fs::write(state.path().join(OUTCOME), saved).unwrap();
         let file = fs::File::options().write(true).open(state.path().join(OUTCOME)).unwrap();
         file.set_modified(UNIX_EPOCH + std::time::Duration::from_secs(7)).unwrap();
-        let Ending { time, outcome } = Ending::last(state.path()).unwrap();
+        let Ending { time, outcome, .. } = Ending::last(state.path()).unwrap();
         assert_eq!((time, outcome.status, outcome.exit_code), (7.0, Status::Failed, Some(3)));
     }
 }

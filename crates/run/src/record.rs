@@ -26,6 +26,9 @@ pub struct Record {
     pub working_directory: PathBuf,
     /// The first root's, which every command gets. Releases before 0.2.0 stored none.
     pub locale: Option<offshoot_os::Locale>,
+    /// The places of the secrets that a submitter sent. No service may put its own in their stead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sent_secrets: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,15 +73,12 @@ impl Record {
         offshoot_os::replace_private_file(&self.options_path(state), &encode(options)?)
     }
 
-    /// The run's folder in a `--scratch`. Two roots of a run in object storage may live at once, but never with one
-    /// local folder.
+    /// The run's folder in a `--scratch`. Two roots of a run may live at once, as with a copy of its state, but never
+    /// with one local folder.
     pub fn scratch_name(&self, state: &Path) -> String {
         let local = crate::folder::local(state);
-        if local == state {
-            return format!("offshoot-{}", self.id);
-        }
         let place = blake3::hash(offshoot_os::path_bytes(&local.canonicalize().unwrap_or(local)));
-        format!("offshoot-{}-{}", self.id, &place.to_hex()[..4])
+        format!("offshoot-{}-{}", self.id, &place.to_hex()[..8])
     }
 
     fn options_path(&self, state: &Path) -> PathBuf {

@@ -23,6 +23,11 @@ pub struct Sources {
 impl Sources {
     /// Compiles the program at `path`, and keeps every file that it used.
     pub fn read(path: &str, registry: &Registry) -> Result<(Self, Program)> {
+        Self::read_accepted(None, path, registry)
+    }
+
+    /// The same for a program that a service may have accepted in an earlier `edition`, whose meaning it keeps.
+    pub fn read_accepted(edition: Option<Edition>, path: &str, registry: &Registry) -> Result<(Self, Program)> {
         let files = RefCell::new(BTreeMap::new());
         let load = |name: &str| {
             let mut bytes = Vec::new();
@@ -31,8 +36,18 @@ impl Sources {
             files.borrow_mut().insert(name.to_owned(), String::from_utf8_lossy(&bytes).into_owned());
             Ok(bytes)
         };
-        let program = offshoot_lang::compile(path, &load, registry)?;
-        Ok((Self { main: path.into(), files: files.into_inner(), edition: Edition::LATEST }, program))
+        let program = match edition {
+            Some(edition) => offshoot_lang::compile_recorded(edition, path, &load, registry),
+            None => offshoot_lang::compile(path, &load, registry),
+        }?;
+        Ok((
+            Self { main: path.into(), files: files.into_inner(), edition: edition.unwrap_or(Edition::LATEST) },
+            program,
+        ))
+    }
+
+    pub fn edition(&self) -> Edition {
+        self.edition
     }
 
     pub fn compile(&self, registry: &Registry) -> Result<Program> {

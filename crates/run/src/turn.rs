@@ -4,7 +4,9 @@
 //! |---|---|
 //! | `keeper` | The name of the last turn in which a root was started. |
 //! | `heirs/TURN` | Who has taken the run from that turn. The first to write it wins, and does so before it fences. |
+//! | `endings/TURN` | How the run ended in that turn. Its root writes it, since its service may be down. |
 
+use offshoot_core::{Outcome, Status};
 use offshoot_s3::{Result, notes};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,7 @@ pub const NO_HEIR: &[u8] = b"none";
 pub const BY_HAND: &[u8] = b"by hand";
 
 /// One stay of a run in one service's care. Resuming it by hand begins another, which has no heir.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Turn {
     pub state: String,
     pub name: String,
@@ -36,6 +38,38 @@ impl Turn {
         notes::read(&self.heir_url())
     }
 
+    /// The first turn of whichever service inherits this one. Anyone can name it, so it can in turn be inherited from a
+    /// service that was lost before it had told anyone.
+    pub fn next(&self) -> Self {
+        Self { state: self.state.clone(), name: blake3::hash(self.name.as_bytes()).to_hex()[..32].into() }
+    }
+
+    /// Ends this turn and all that have been inherited from it, even those that wait in a queue, but for `own`.
+    pub fn end_by_hand(mut self, own: Option<&Self>) -> Result<()> {
+        while Some(&self) != own && self.propose_heir(BY_HAND)?.is_some_and(|heir| heir != BY_HAND && heir != NO_HEIR) {
+            self = self.next();
+        }
+        Ok(())
+    }
+
+    /// The last in which a root was started.
+    pub fn last(state: &str) -> Result<Option<Self>> {
+        let name = notes::read(&keeper_url(state))?;
+        Ok(name.map(|name| Self { state: state.into(), name: String::from_utf8_lossy(&name).into() }))
+    }
+
+    pub fn end(&self, outcome: &Outcome) -> Result<()> {
+        notes::write(&self.ending_url(), serde_json::to_vec(outcome).expect("an outcome is plain data"))
+    }
+
+    pub fn ending(&self) -> Result<Option<Outcome>> {
+        Ok(notes::read(&self.ending_url())?.and_then(|note| serde_json::from_slice(&note).ok()))
+    }
+
+    fn ending_url(&self) -> String {
+        format!("{}/endings/{}", self.state, self.name)
+    }
+
     /// Lets whoever takes the run over by hand find this turn.
     pub fn begin(&self) -> Result<()> {
         notes::write(&keeper_url(&self.state), self.name.clone().into())
@@ -45,15 +79,22 @@ impl Turn {
 /// Ends the turn of the run's last keeper, so that it won't take the run back. False if `own` has ended instead.
 pub fn succeed(state: &str, own: Option<&Turn>) -> Result<bool> {
     // In this order, since a keeper that came after `own` was its heir first.
-    let keeper = notes::read(&keeper_url(state))?.map(|name| String::from_utf8_lossy(&name).into_owned());
+    let keeper = Turn::last(state)?;
     if own.map(Turn::has_heir).transpose()? == Some(true) {
         return Ok(false);
     }
-    if keeper.as_ref() != own.map(|own| &own.name) {
-        keeper.map(|name| Turn { state: state.into(), name }.propose_heir(BY_HAND)).transpose()?;
-        own.map(Turn::begin).transpose()?;
+    if keeper.as_ref() != own {
+        keeper.map(|keeper| keeper.end_by_hand(own)).transpose()?;
+        // So the last keeper also knows that what the run has staged is no longer its to discard.
+        own.unwrap_or(&Turn { state: state.into(), name: "by-hand".into() }).begin()?;
     }
     Ok(true)
+}
+
+/// How the run has succeeded, if it has done so in a service.
+pub fn success(state: &str) -> Result<Option<Outcome>> {
+    let ending = Turn::last(state)?.map_or(Ok(None), |last| last.ending())?;
+    Ok(ending.filter(|outcome| outcome.status == Status::Succeeded))
 }
 
 fn keeper_url(state: &str) -> String {

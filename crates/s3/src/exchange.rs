@@ -47,7 +47,8 @@ where
         Trouble::Silence => silences.fetch_add(1, Relaxed) + 1 < SILENCES_MAX,
         Trouble::Lasting(_) => false,
     };
-    once.retry(PAUSES).when(is_worth_another).await.map_err(|trouble| match trouble {
+    once.retry(PAUSES).when(is_worth_another).await.inspect_err(limits::note_giving_up).map_err(|trouble| match trouble
+    {
         Trouble::Passing(why) | Trouble::Lasting(why) => why,
         Trouble::Silence => "the server doesn't answer".into(),
     })

@@ -2,9 +2,11 @@
 //!
 //! No request has a limit on its whole time, since its size and the link's speed vary. What is limited is silence.
 
+use crate::answers::Trouble;
 use backon::ExponentialBuilder;
 use http::StatusCode;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// A request that makes no progress for this long is sent again. Each further try waits twice as long, in case the
@@ -41,6 +43,17 @@ pub fn within<T>(time: Option<Duration>, work: impl FnOnce() -> T) -> T {
     let result = work();
     *PATIENCE_ENDS_AT.lock() = None;
     result
+}
+
+static HAS_MET_OUTAGE: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process has given up a request that might have succeeded later.
+pub fn has_met_outage() -> bool {
+    HAS_MET_OUTAGE.load(Relaxed)
+}
+
+pub(crate) fn note_giving_up(trouble: &Trouble) {
+    HAS_MET_OUTAGE.fetch_or(!matches!(trouble, Trouble::Lasting(_)), Relaxed);
 }
 
 pub(crate) fn is_ending() -> bool {

@@ -2,7 +2,8 @@
 //! folders.
 
 use bytes::Bytes;
-use offshoot_os::{file_identity, name_count};
+use offshoot_graph::FileTime;
+use offshoot_os::{file_identity, name_count, path_bytes};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
@@ -27,6 +28,7 @@ pub struct Packing {
 
 impl Packing {
     /// Adds a file or a folder under the path that is given or, if that leaves the working directory, its last name.
+    /// Offshoot's own folders are left out.
     pub fn add_given(&mut self, path: &Path) -> io::Result<()> {
         let source = path.canonicalize().map_err(about(path))?;
         let parts = path.components().filter(|part| *part != Component::CurDir);
@@ -34,11 +36,11 @@ impl Packing {
             true => parts.collect(),
             false => path.file_name().or(source.file_name()).unwrap_or_default().into(),
         };
-        self.add(&source, name)
+        self.add(&source, name, &|path| !offshoot_filetree::is_own(path))
     }
 
-    /// Links are not followed, and Offshoot's own folders are left out.
-    pub(crate) fn add(&mut self, source: &Path, name: PathBuf) -> io::Result<()> {
+    /// Adds a file, or a folder with all in it that `is_wanted`. Links are not followed.
+    pub(crate) fn add(&mut self, source: &Path, name: PathBuf, is_wanted: &dyn Fn(&Path) -> bool) -> io::Result<()> {
         let file = source.symlink_metadata().map_err(about(source))?;
         if !(file.is_file() || file.is_dir() || file.is_symlink()) {
             return Err(about(source)(io::Error::other("it is a socket, a pipe or a device")));
@@ -54,8 +56,8 @@ impl Packing {
         for entry in file.is_dir().then(|| source.read_dir()).transpose().map_err(about(source))?.into_iter().flatten()
         {
             let entry = entry.map_err(about(source))?;
-            if !offshoot_filetree::is_own(&entry.path()) {
-                self.add(&entry.path(), name.join(entry.file_name()))?;
+            if is_wanted(&entry.path()) {
+                self.add(&entry.path(), name.join(entry.file_name()), is_wanted)?;
             }
         }
         Ok(())
@@ -79,22 +81,56 @@ impl Packing {
         let mut first_names = HashMap::new();
         for (name, source) in self.files.iter().filter(|(name, _)| !name.as_os_str().is_empty()) {
             let file = source.symlink_metadata().map_err(about(source))?;
-            let (identity, is_shared) = (file_identity(&file), file.is_file() && name_count(&file) > 1);
-            let first =
-                if is_shared { *first_names.entry((identity.device, identity.inode)).or_insert(name) } else { name };
-            let appended = if first == name {
-                archive.append_path_with_name(source, name)
+            let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
+            let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
+            let appended = if file.is_symlink() {
+                let target = source.read_link().map_err(about(source))?;
+                append_link(&mut archive, &file, tar::EntryType::Symlink, name, &target)
+            } else if first != name {
+                append_link(&mut archive, &file, tar::EntryType::Link, name, first)
             } else {
-                let mut header = tar::Header::new_gnu();
-                header.set_metadata(&file);
-                header.set_entry_type(tar::EntryType::Link);
-                header.set_size(0);
-                archive.append_link(&mut header, name, first)
+                archive.append_path_with_name(source, name)
             };
             appended.map_err(about(source))?;
+            // The library copies to the file's end, whatever size it has put in the header.
+            if file.is_file() && version_of(&source.symlink_metadata().map_err(about(source))?) != identity {
+                return Err(about(source)(io::Error::other("it changed while it was read")));
+            }
         }
         archive.into_inner()?.flush()
     }
+}
+
+/// Some mounts give one inode number to several files.
+fn version_of(file: &fs::Metadata) -> (u64, u64, u64, i64) {
+    let identity = file_identity(file);
+    (identity.device, identity.inode, identity.size, identity.modified_ns)
+}
+
+/// The library would tidy the target.
+fn append_link(
+    archive: &mut tar::Builder<impl Write>,
+    file: &fs::Metadata,
+    kind: tar::EntryType,
+    name: &Path,
+    target: &Path,
+) -> io::Result<()> {
+    let target = if cfg!(windows) {
+        target.to_string_lossy().replace('\\', "/").into_bytes()
+    } else {
+        path_bytes(target).to_vec()
+    };
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata(file);
+    if header.set_link_name_literal(&target).is_err() {
+        let mut long = header.clone();
+        long.set_entry_type(tar::EntryType::GNULongLink);
+        long.set_size(target.len() as u64 + 1);
+        archive.append_data(&mut long, "@LongLink", (&target[..]).chain(&[0][..]))?;
+    }
+    header.set_entry_type(kind);
+    header.set_size(0);
+    archive.append_data(&mut header, name, io::empty())
 }
 
 struct Parts {
@@ -133,7 +169,32 @@ impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
 
 /// Nothing is written outside the folder, or through a link that leaves it.
 pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<()> {
-    read(parts, |archive| archive.unpack(folder))
+    fs::create_dir_all(folder)?;
+    read(parts, |archive| {
+        // Only the service's user can enter a run's folder, so a setuid file gives nobody a new right.
+        archive.set_preserve_permissions(true);
+        let mut folders = Vec::new();
+        for entry in archive.entries()? {
+            let entry = entry?;
+            if entry.header().entry_type().is_dir() { folders.push(entry) } else { unpack_entry(entry, folder)? }
+        }
+        // Innermost first, since a folder may be read-only, and its time changes with what is made in it.
+        folders.sort_by(|a, b| b.path_bytes().cmp(&a.path_bytes()));
+        folders.into_iter().try_for_each(|entry| unpack_entry(entry, folder))
+    })
+}
+
+fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<()> {
+    let name = PathBuf::from_iter(entry.path()?.components().filter(|part| matches!(part, Component::Normal(_))));
+    if entry.unpack_in(folder)? && !entry.header().entry_type().is_hard_link() {
+        // The library avoids the time 0. Some file systems have no times to set.
+        _ = time_of(entry.header()).map(|time| offshoot_os::set_modified(&folder.join(name), time));
+    }
+    Ok(())
+}
+
+pub(crate) fn time_of(header: &tar::Header) -> Option<FileTime> {
+    header.mtime().ok()?.cast_signed().checked_mul(1_000_000_000)
 }
 
 /// Fails unless the archive is whole.
@@ -154,7 +215,7 @@ pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
 /// Makes all that is in a folder durable.
 pub(crate) fn sync_tree(folder: &Path) -> io::Result<()> {
     let mut tree = Packing::default();
-    tree.add(folder, PathBuf::new())?;
+    tree.add(folder, PathBuf::new(), &|_| true)?;
     if tree.files.len() > SYNCS_MAX && offshoot_os::can_sync_disk_of(folder) {
         return offshoot_os::sync_disk_of(folder);
     }

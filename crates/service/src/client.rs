@@ -1,6 +1,7 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
 use crate::archive::Packing;
+use crate::download::Delivery;
 use crate::model::{About, Problem, Resumption, Run, Submission, TakeOver, UploadedPart};
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
@@ -25,9 +26,13 @@ const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
 /// How long a service that has never answered is tried, and how long one that has a run of ours.
 const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
 const OUTAGE_MAX: Duration = Duration::from_secs(600);
+/// A service that can't read an output breaks off at the same place each time.
+const VAIN_DOWNLOADS_MAX: u32 = 10;
 const KEY_BYTES: usize = 16;
 /// Counts the finished outputs that a download leaves out.
 pub(crate) const ELSEWHERE_HEADER: &str = "offshoot-outputs-elsewhere";
+/// The length that a run's file had when it was asked for.
+pub(crate) const LENGTH_HEADER: &str = "offshoot-file-bytes";
 
 /// A file that a run's roots write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,14 +128,36 @@ impl Client {
 
     /// Fetches the finished outputs that are in the run's own folder, and says how many others there are.
     pub async fn download(&self, id: &str, folder: &Path) -> Result<u64> {
-        let mut response = self.send(|| self.request(Method::GET, &["runs", id, "outputs"]), OUTAGE_MAX).await?;
-        let elsewhere = response.headers().get(ELSEWHERE_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
-        let (runtime, folder) = (tokio::runtime::Handle::current(), folder.to_owned());
-        let next = move || runtime.block_on(response.chunk()).map_err(std::io::Error::other).transpose();
-        let unpack = move || {
-            crate::download::deliver(std::iter::from_fn(next), &folder).map_err(Error::cannot("download the outputs"))
-        };
-        blocking(unpack).await.map(|()| elsewhere.unwrap_or_default())
+        let (mut delivery, mut furthest, mut vain_tries) = (Delivery::new(folder), 0, 0);
+        loop {
+            let mut response = self.send(|| self.request(Method::GET, &["runs", id, "outputs"]), OUTAGE_MAX).await?;
+            let elsewhere =
+                response.headers().get(ELSEWHERE_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
+            let runtime = tokio::runtime::Handle::current();
+            let attempt = blocking(move || {
+                let (mut bytes, mut is_cut) = (0, false);
+                let mut next = || {
+                    let chunk =
+                        runtime.block_on(response.chunk()).map_err(|error| std::io::Error::other(explain(error)));
+                    bytes += chunk.iter().flatten().map(|chunk| chunk.len()).sum::<usize>();
+                    is_cut |= chunk.is_err();
+                    chunk.transpose()
+                };
+                let delivered = delivery.deliver(std::iter::from_fn(&mut next));
+                Ok((delivery, delivered, is_cut.then_some(bytes)))
+            });
+            let (delivered, cut_at);
+            (delivery, delivered, cut_at) = attempt.await?;
+            match cut_at {
+                Some(bytes) if bytes > furthest => (furthest, vain_tries) = (bytes, 0),
+                Some(_) if vain_tries < VAIN_DOWNLOADS_MAX => vain_tries += 1,
+                _ => {
+                    delivered.map_err(Error::cannot("download the outputs"))?;
+                    return Ok(elsewhere.unwrap_or_default());
+                }
+            }
+            sleep(RETRY_PAUSE_MAX.mul_f64(fastrand::f64())).await;
+        }
     }
 
     pub async fn take_over(&self, state: String, key: Option<String>) -> Result<Run> {
@@ -152,9 +179,22 @@ impl Client {
         self.json_from(|| self.request(Method::GET, &["runs", id]), OUTAGE_MAX).await
     }
 
-    /// Copies the file from its start until the run ends. A reader that stops early is no error.
-    pub async fn follow(&self, id: &str, file: RunFile, mut out: impl Write) -> Result {
-        let mut offset = 0;
+    /// How much `stdout` and `stderr` hold from turns that are over. Nothing, while one is under way.
+    pub async fn printed(&self, id: &str) -> Result<[usize; 2]> {
+        let run: Run = self.json_from(|| self.request(Method::GET, &["runs", id]), FIRST_OUTAGE_MAX).await?;
+        let mut lengths = [0; 2];
+        for (length, file) in
+            lengths.iter_mut().zip([RunFile::Stdout, RunFile::Stderr]).filter(|_| run.status.is_over())
+        {
+            let response =
+                self.send(|| self.request(Method::HEAD, &["runs", id, file.name()]), FIRST_OUTAGE_MAX).await?;
+            *length = response.headers().get(LENGTH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
+        }
+        Ok(lengths)
+    }
+
+    /// Copies the file from `offset` until the run ends. A reader that stops early is no error.
+    pub async fn follow(&self, id: &str, file: RunFile, mut offset: usize, mut out: impl Write) -> Result {
         loop {
             let query = format!("follow=true&offset={offset}");
             let request = || self.request_with(Method::GET, &["runs", id, file.name()], Some(&query));
@@ -193,15 +233,28 @@ impl Client {
         request: impl Fn() -> RequestBuilder,
         outage_max: Duration,
     ) -> Result<T> {
-        self.send(request, outage_max).await?.json().await.map_err(explain)
+        let whole = async |response: Response| response.bytes().await;
+        let answer = self.exchange(request, outage_max, whole).await?;
+        serde_json::from_slice(&answer).map_err(Error::cannot("understand the service's answer"))
     }
 
     async fn send(&self, request: impl Fn() -> RequestBuilder, outage_max: Duration) -> Result<Response> {
+        self.exchange(request, outage_max, async |response| Ok(response)).await
+    }
+
+    async fn exchange<T>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+        outage_max: Duration,
+        read: impl AsyncFn(Response) -> reqwest::Result<T>,
+    ) -> Result<T> {
         let began = Instant::now();
         // An error comes with whether another try could do better.
         let once = || async {
             match request().send().await {
-                Ok(response) if response.status().is_success() => Ok(response),
+                Ok(response) if response.status().is_success() => {
+                    read(response).await.map_err(|error| (true, explain(error)))
+                }
                 Ok(response) => Err((!response.status().is_client_error(), refusal(response).await)),
                 Err(error) => Err((!error.is_builder(), explain(error))),
             }

@@ -1,55 +1,125 @@
 //! Puts a run's fetched outputs in the submitter's folder, by the rules of `write_files`: each appears whole, none is
-//! more open than the umask or the file that it replaces, and nothing is written through a link.
+//! more open than the umask or the file that it replaces, and nothing is written through a link inside an output.
+//!
+//! The folders above an output aren't in the archive. They and the output's own may be links of the submitter's.
 
 use crate::archive::{self, about};
 use bytes::Bytes;
 use offshoot_filetree::{Folders, check_relative, real_place, remove_tree};
 use offshoot_graph::{FileHeader, FileKind};
-use offshoot_os::{file_mode, path_from_bytes};
+use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
+use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::io::{self, Read};
-use std::path::Path;
-use tar::EntryType;
+use std::path::{Path, PathBuf};
 
 const OWNER_BITS: u32 = 0o700;
 const EXECUTE_BITS: u32 = 0o111;
 const READ_BITS: u32 = 0o444;
+const SPECIAL_BITS: u32 = 0o7000;
 
-pub(crate) fn deliver(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<()> {
-    offshoot_os::create_dir(folder).map_err(about(folder))?;
-    let rule = |mode, found, was_there| if was_there { found } else { mode & found };
-    let mut folders = Folders::new(folder.into(), rule);
-    archive::read(parts, |archive| {
-        for entry in archive.entries()? {
-            let entry = entry?;
-            let name = entry.path_bytes();
-            let name = name.strip_suffix(b"/").unwrap_or(&name).to_vec();
-            check_relative(&name).map_err(io::Error::other)?;
-            let (path, is_folder) = (folder.join(path_from_bytes(&name)), entry.header().entry_type().is_dir());
-            let kind = if is_folder { FileKind::Folder } else { FileKind::File };
-            let entered = folders.enter(&FileHeader::new(name, kind, entry.header().mode()? & 0o777), |_| ());
-            entered
-                .and_then(|()| if is_folder { Ok(()) } else { place(entry, folder, &path) })
-                .map_err(about(&path))?;
-        }
-        Ok(())
-    })
+pub(crate) struct Delivery {
+    folder: PathBuf,
+    /// The device and inode of each link that has come from the service. None is ever followed.
+    links: HashSet<(u64, u64)>,
+    /// The folders whose names have changed.
+    unsynced: BTreeSet<PathBuf>,
 }
 
-fn place(mut entry: tar::Entry<impl Read>, folder: &Path, path: &Path) -> io::Result<()> {
-    let private = path.with_file_name(format!(".offshoot-download-{:016x}", fastrand::u64(..)));
-    let staged = private.join("new");
-    let placed = offshoot_os::create_private_dir(&private).and_then(|()| {
-        match entry.header().entry_type() {
-            EntryType::Link => {
-                fs::hard_link(real_place(folder, &entry.link_name_bytes().unwrap_or_default())?, &staged)?
+impl Delivery {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new() }
+    }
+
+    /// Returns once all is on disk. It may be repeated after a failure.
+    pub fn deliver(&mut self, parts: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
+        offshoot_os::create_dir(&self.folder).map_err(about(&self.folder))?;
+        // The output that is a folder, by its name with a `/` at the end.
+        let mut tree: Option<(Vec<u8>, Folders)> = None;
+        archive::read(parts, |archive| {
+            for entry in archive.entries()? {
+                let entry = entry?;
+                let name = entry.path_bytes();
+                let name = name.strip_suffix(b"/").unwrap_or(&name).to_vec();
+                check_relative(&name).map_err(io::Error::other)?;
+                let (path, is_folder) =
+                    (self.folder.join(path_from_bytes(&name)), entry.header().entry_type().is_dir());
+                tree.take_if(|(top, _)| !name.starts_with(top));
+                match &mut tree {
+                    Some((top, folders)) => {
+                        let kind = if is_folder { FileKind::Folder } else { FileKind::File };
+                        let mut header =
+                            FileHeader::new(name[top.len()..].to_vec(), kind, entry.header().mode()? & 0o7777);
+                        header.notes.time = archive::time_of(entry.header());
+                        folders.enter(&header, |_| ())
+                    }
+                    None if is_folder => self.make_way(&path).map(|()| {
+                        tree = Some(([&name[..], b"/"].concat(), Folders::new(path.clone(), folder_mode)));
+                    }),
+                    None => self.make_way(path.parent().unwrap_or(&self.folder)),
+                }
+                .and_then(|()| if is_folder { Ok(()) } else { self.place(entry, &path) })
+                .map_err(about(&path))?;
+                self.unsynced.extend(
+                    path.ancestors().skip(1).take_while(|above| above.starts_with(&self.folder)).map(Path::to_owned),
+                );
             }
-            _ => drop(entry.unpack(&staged)?),
+            Ok(())
+        })?;
+        drop(tree);
+        // The folder itself may be new, and those above it needn't be open to this user.
+        std::path::absolute(&self.folder)?.ancestors().skip(1).for_each(|above| _ = offshoot_os::sync_dir(above));
+        self.unsynced.iter().try_for_each(|folder| offshoot_os::sync_dir(folder).map_err(about(folder)))
+    }
+
+    fn make_way(&self, folder: &Path) -> io::Result<()> {
+        self.check_way(folder).and_then(|()| offshoot_os::create_dir(folder))
+    }
+
+    fn check_way(&self, folder: &Path) -> io::Result<()> {
+        let mut way = folder.ancestors().take_while(|above| *above != self.folder);
+        match way.find(|above| link_at(above).is_some_and(|link| self.links.contains(&link))) {
+            Some(link) => Err(io::Error::other(format!("`{}` is a link, not a folder", link.display()))),
+            None => Ok(()),
         }
-        narrow(&staged, path)?;
-        fs::rename(&staged, path)
-    });
-    placed.and(remove_tree(&private))
+    }
+
+    /// The file that a hard link is another name of.
+    fn first_name(&self, name: &[u8]) -> io::Result<PathBuf> {
+        check_relative(name).map_err(io::Error::other)?;
+        let path = self.folder.join(path_from_bytes(name));
+        let (folder, name) = (path.parent().unwrap_or(&self.folder), path.file_name().unwrap_or_default());
+        self.check_way(folder).and_then(|()| real_place(folder, path_bytes(name.as_ref())))
+    }
+
+    fn place(&mut self, mut entry: tar::Entry<impl Read>, path: &Path) -> io::Result<()> {
+        let private = path.with_file_name(format!(".offshoot-download-{:016x}", fastrand::u64(..)));
+        let staged = private.join("new");
+        let placed = offshoot_os::create_private_dir(&private).and_then(|()| {
+            let unpacked = if entry.header().entry_type().is_hard_link() {
+                fs::hard_link(self.first_name(&entry.link_name_bytes().unwrap_or_default())?, &staged).map(|()| None)
+            } else {
+                entry.unpack(&staged).map(Some)
+            }?;
+            _ = archive::time_of(entry.header()).map(|time| offshoot_os::set_modified(&staged, time));
+            narrow(&staged, path)?;
+            if let Some(tar::Unpacked::File(file)) = unpacked {
+                file.sync_all()?;
+            }
+            fs::rename(&staged, path)
+        });
+        self.links.extend(link_at(path).filter(|_| placed.is_ok()));
+        placed.and(remove_tree(&private))
+    }
+}
+
+fn link_at(path: &Path) -> Option<(u64, u64)> {
+    let identity = file_identity(&path.symlink_metadata().ok().filter(fs::Metadata::is_symlink)?);
+    Some((identity.device, identity.inode))
+}
+
+fn folder_mode(given: u32, found: u32, was_there: bool) -> u32 {
+    if was_there { found } else { given & found | given & SPECIAL_BITS }
 }
 
 fn narrow(staged: &Path, path: &Path) -> io::Result<()> {

@@ -17,6 +17,9 @@ pub enum Error {
     /// Try again later.
     #[error("{0}")]
     Busy(String),
+    /// That of the data folder. Try again when it has room.
+    #[error("{0}")]
+    FullDisk(String),
     #[error("{0}")]
     Failed(String),
 }
@@ -24,6 +27,14 @@ pub enum Error {
 impl Error {
     pub(crate) fn upload_over(bytes: u64, bytes_max: u64) -> Self {
         Self::Invalid(format!("the upload has {bytes} bytes, and the service's --upload-max is {bytes_max}"))
+    }
+
+    /// For a write in the data folder.
+    pub(crate) fn cannot_write(action: impl Display) -> impl Fn(std::io::Error) -> Self {
+        move |error| {
+            let kind = if offshoot_os::is_disk_full(&error) { Self::FullDisk } else { Self::Failed };
+            kind(format!("cannot {action}: {error}"))
+        }
     }
 
     pub(crate) fn cannot<E: Display>(action: impl Display) -> impl Fn(E) -> Self {

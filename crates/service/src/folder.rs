@@ -10,7 +10,7 @@
 //! | `briefing.json` | What a new root is told, until it has read it. |
 //! | `again.json` | The names that the last resumption gave for `--again`, until a root is started with them. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |
-//! | `root.pid` | The root's process id. It counts only while that lock is held. |
+//! | `root.pid` | The root's process id. It counts only while that lock is held. It goes once the run is due another root. |
 
 use crate::{Error, Result, RunFile};
 use offshoot_run::{Ending, folder};
@@ -86,6 +86,16 @@ impl RunFolder {
 
     pub fn root_pid(&self) -> PathBuf {
         self.path.join("root.pid")
+    }
+
+    /// Whether a root has been started that isn't yet forgotten.
+    pub fn has_had_root(&self) -> bool {
+        self.root_pid().metadata().is_ok_and(|file| file.len() > 0)
+    }
+
+    /// Call it when the run is to get another root, so that no restart counts the last one's end again.
+    pub fn forget_root(&self) {
+        _ = std::fs::remove_file(self.root_pid());
     }
 
     /// Removes what a power loss may have left at the end of `stdout`. Its root must have died.

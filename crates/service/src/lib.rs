@@ -18,6 +18,7 @@ mod http;
 mod metrics;
 pub mod model;
 mod options;
+mod outputs;
 mod queue;
 mod runs;
 mod start;
@@ -43,5 +44,9 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + '
 fn random_hex(bytes: usize) -> Result<String> {
     let mut random = vec![0; bytes];
     getrandom::fill(&mut random).map_err(Error::cannot("get random numbers"))?;
-    Ok(random.iter().map(|byte| format!("{byte:02x}")).collect())
+    Ok(hex(&random))
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

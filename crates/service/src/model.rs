@@ -47,6 +47,13 @@ impl Submission {
         self.parameters.iter().map(|(name, value)| format!("{name}={value}")).collect()
     }
 
+    /// Tells a repeat from another use of its key. An upload differs with its files' times, and with what an earlier
+    /// download has added.
+    pub(crate) fn digest(&self) -> String {
+        let request = Self { secrets: BTreeMap::new(), upload: Vec::new(), ..self.clone() };
+        blake3::hash(&serde_json::to_vec(&request).expect("a submission is plain data")).to_string()
+    }
+
     pub(crate) fn given_options(&self) -> crate::Result<GivenOptions> {
         Ok(GivenOptions::submitted(&self.options)?)
     }
@@ -176,6 +183,9 @@ pub struct LogLine {
     pub time: Option<u32>,
     /// Bytes that aren't UTF-8 are replaced.
     pub text: String,
+    /// The exact bytes, in hex, if any were replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hex: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

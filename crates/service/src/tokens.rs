@@ -4,6 +4,7 @@ use crate::folder::save_private;
 use crate::{Error, Result};
 use offshoot_os::FileIdentity;
 use parking_lot::Mutex;
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
@@ -56,7 +57,7 @@ struct TokenFile {
 
 impl Tokens {
     pub fn grant(&mut self, right: Right, token: &str) {
-        self.fixed.push(Line { token, name: None, team: None }.known(right));
+        self.fixed.push(Line { token, name: None, team: None }.known(right, &HashSet::new()));
     }
 
     /// The file must be sound now. It is read again whenever it has changed.
@@ -84,17 +85,21 @@ impl TokenFile {
             self.identity = identity.filter(|_| text.is_ok());
             let text = text.unwrap_or_default();
             let sound = lines(&text).filter_map(|line| line.inspect_err(|why| complain(why)).ok());
-            self.known = sound.map(|line| line.known(self.right)).collect();
+            let sound = Vec::from_iter(sound);
+            let teams = HashSet::from_iter(sound.iter().filter_map(|line| line.team));
+            self.known = sound.iter().map(|line| line.known(self.right, &teams)).collect();
         }
         &self.known
     }
 }
 
 impl Line<'_> {
-    fn known(&self, right: Right) -> (blake3::Hash, Holder) {
+    /// A token with no team is one by itself, even if it is named like one of `teams`.
+    fn known(&self, right: Right, teams: &HashSet<&str>) -> (blake3::Hash, Holder) {
         let hash = blake3::hash(self.token.as_bytes());
         let name = self.name.map_or_else(|| format!("token-{}", &hash.to_hex()[..8]), String::from);
-        (hash, Holder { right, team: self.team.unwrap_or(&name).into(), name })
+        let own = || if teams.contains(&*name) { format!("{name} (alone)") } else { name.clone() };
+        (hash, Holder { right, team: self.team.map_or_else(own, String::from), name })
     }
 }
 

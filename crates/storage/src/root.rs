@@ -22,6 +22,12 @@ use std::sync::{Arc, OnceLock};
 /// As on Linux.
 const LINKS_MAX: usize = 40;
 
+/// Why relative paths don't lead where they did under the run's first root.
+pub struct LostBase {
+    pub why: String,
+    pub may_write: bool,
+}
+
 pub struct Root {
     pub folder: Arc<Folder>,
     pub journal: Arc<Journal>,
@@ -32,6 +38,7 @@ pub struct Root {
     /// with all that it was made from, since it may yet be revoked.
     pub keeps_records: bool,
     base: PathBuf,
+    pub lost_base: OnceLock<LostBase>,
     pub observer: Observer,
     pub claims: Mutex<Claims>,
     pub areas: Arc<Areas>,
@@ -69,6 +76,7 @@ impl Root {
             incarnation,
             keeps_records: true,
             base,
+            lost_base: OnceLock::new(),
             observer,
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
             areas,
@@ -95,8 +103,24 @@ impl Root {
         self.base.join(path_from_bytes(path))
     }
 
+    /// The same for a source, which would otherwise pass for missing if the working directory is.
+    pub fn locate_for_reading(&self, given: &[u8]) -> Result<PathBuf> {
+        self.check_base(given, false).map(|()| self.locate(given))
+    }
+
+    fn check_base(&self, given: &[u8], writes: bool) -> Result<()> {
+        match self.lost_base.get().filter(|lost| !(writes && lost.may_write) && path_from_bytes(given).is_relative()) {
+            Some(LostBase { why, .. }) => Err(offshoot_treatment::Fault::Trouble(format!(
+                "can't use `{}`: {why}",
+                String::from_utf8_lossy(given)
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// The same for an output. An empty path, or a `~` that no shell has expanded, is a mistake.
     pub fn locate_for_writing(&self, given: &[u8]) -> Result<PathBuf> {
+        self.check_base(given, true)?;
         if given.is_empty() && self.incarnation == 1 {
             return fail("can't write to an empty path. Write `.` to mean the working directory");
         }

@@ -26,10 +26,15 @@ pub struct OutputStatus {
 
 /// What the run was created with, or `None` if nothing of a run was ever saved. The run may be live.
 pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
+    Ok(last_root(dir)?.map(|(run, _)| run))
+}
+
+/// What the run was created with, and how many roots it has had. The run may be live.
+pub fn last_root(dir: &Path) -> Result<Option<(Vec<u8>, u32)>, Error> {
     if Location::is_object(path_bytes(dir)) {
-        return Mirror::peek(dir, false)?.map_or(Ok(None), |copy| recorded_run(copy.path()));
+        return Mirror::peek(dir, false)?.map_or(Ok(None), |copy| last_root(copy.path()));
     }
-    Ok(journal::read_if_begun(dir, |_| {})?.map(|(header, _)| header.run))
+    Ok(journal::read_if_begun(dir, |_| {})?.map(|(header, summary)| (header.run, summary.incarnation)))
 }
 
 /// The offset that a resumed run would continue `stdout` from, if it has begun to print. No root may be running.

@@ -91,6 +91,11 @@ impl Store {
         self.root.as_ref().map_or(0, |root| root.incarnation)
     }
 
+    /// From now on a relative path fails the run for this reason, unless it is an output's and that `may_write`.
+    pub fn lose_base(&self, why: String, may_write: bool) {
+        _ = self.root().map(|root| root.lost_base.set(crate::root::LostBase { why, may_write }));
+    }
+
     /// Limits what `stdin`, `stdout`, `append` and stored streams together may keep in the state folder.
     pub fn set_spool_quota(&self, bytes: u64) {
         if let Some(root) = &self.root {
@@ -112,12 +117,15 @@ impl Store {
         if root.keeps_records {
             root.journal.append(&Entry::Record(record))?;
         }
-        if sync {
-            let new_folders = std::mem::take(&mut *root.unsynced.lock());
-            new_folders.run()?;
-            root.journal.sync()?;
-        }
-        Ok(())
+        if sync { self.sync() } else { Ok(()) }
+    }
+
+    /// Makes the journal durable, with the folders that lead to it.
+    pub fn sync(&self) -> Result<(), Fault> {
+        let root = self.root()?;
+        let new_folders = std::mem::take(&mut *root.unsynced.lock());
+        new_folders.run()?;
+        root.journal.sync()
     }
 
     /// Acknowledges the saved states of sinks together with a record: after a crash, all of them count or none.

@@ -19,7 +19,7 @@ pub use per_item::per_item;
 pub use pile::Pile;
 pub use source::source;
 pub use stage::{Stage, drive};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::RangeInclusive;
 
 pub type Started = Result<Box<dyn Treatment>, Fault>;
@@ -118,8 +118,5 @@ impl Limit {
 
 pub fn scratch_fault(error: io::Error) -> Fault {
     let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
-    match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Fault::OverLimit(message),
-        _ => Fault::Trouble(message),
-    }
+    if offshoot_os::is_disk_full(&error) { Fault::OverLimit(message) } else { Fault::Trouble(message) }
 }

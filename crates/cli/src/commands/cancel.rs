@@ -5,7 +5,7 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Request, Status};
-use offshoot_run::Record;
+use offshoot_run::{Ending, Record};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -43,11 +43,33 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         }
         std::thread::sleep(POLL);
     }
-    Ok(())
+    match Ending::last(state) {
+        Some(Ending { outcome, owes_finally: false, .. }) => {
+            if outcome.status != Status::Cancelled {
+                say!("the run ended as `{}` before it could be cancelled", outcome.status.name());
+            }
+            Ok(())
+        }
+        _ if offshoot_run::is_interrupted(state) => wind_up(state, treatments),
+        // It was refused, or has succeeded and removed its folder.
+        _ => Ok(()),
+    }
 }
 
 /// Runs the `finally` that a dead root owes.
 fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
+    if Ending::last(state).is_some_and(|ending| ending.cause.is_some()) {
+        return Err(Error::failed(
+            "the run's root has stopped, but its service will resume it. Use `offshoot submit --cancel`",
+        ));
+    }
+    if !offshoot_run::residence::is_last_root_here(state)? {
+        return Err(Error::failed(
+            "the run's last root wasn't started from this folder, so it can't be reached, and may still be running. Cancel \
+             it from the machine and the working directory where it was started, or through its service. If that \
+             machine is gone, resume the run here and then cancel it",
+        ));
+    }
     let has_finally =
         || Ok::<_, Error>(Record::require(state)?.sources.compile(&treatments.detached())?.finally.is_some());
     if !offshoot_run::is_interrupted(state) || !has_finally()? {

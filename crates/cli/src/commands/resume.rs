@@ -33,23 +33,37 @@ pub struct Args {
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (state, events) = (&args.state.state, args.options.parse()?.events);
-    if let Some(Ending { outcome, .. }) =
-        Ending::last(state).filter(|ending| ending.outcome.status == Status::Succeeded)
-    {
+    if let Some(outcome) = success(state, &args.served) {
         say!("the run has already succeeded");
         let finish = |path: &Path| EventFile::open_copy(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
     let outcome = args
         .served
-        .briefing()
+        .briefing(state)
         .and_then(|briefing| {
             let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
             resume(state, args.options, args.again, briefing, ended, treatments)
         })
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
-        .map_err(|error| args.served.reject(state, error))?;
+        .map_err(|error| args.served.reject(state, error))
+        .map_err(|error| advise(error, state, &args.served))?;
     conclude(outcome, state, &args.served)
+}
+
+/// How the run has succeeded, if that is known. Whatever keeps this from being read also refuses the `resume`.
+fn success(state: &Path, served: &Served) -> Option<Outcome> {
+    let is_success = |outcome: &Outcome| outcome.status == Status::Succeeded;
+    let own = Ending::last(state).map(|ending| ending.outcome).filter(is_success);
+    own.filter(|_| served.is_served() || offshoot_run::residence::is_last_root_here(state).unwrap_or(false))
+}
+
+/// The advice holds the run's parameters, so it is only for the terminal, and never for a service's readers.
+fn advise(mut refusal: Error, state: &Path, served: &Served) -> Error {
+    if !served.is_served() && crate::error::needs_new_run(&refusal.text) {
+        refusal.text += &format!("\n{}", crate::next_step::after(&refusal.outcome(), state));
+    }
+    refusal
 }
 
 /// The file that hears of a refusal. That of a live root is left to it, although it may have ended meanwhile.
@@ -76,7 +90,7 @@ pub fn resume(
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
 ) -> Result<Outcome> {
-    let (successor, record) = Successor::new(state).map_err(Error::invalid)?;
+    let (successor, record) = Successor::new(state, given.parse()?.timeout).map_err(Error::invalid)?;
     let program = record.sources.compile(&treatments.detached())?;
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
@@ -87,6 +101,16 @@ pub fn resume(
     if options.reuse.is_some() != record.options.parse()?.reuse.is_some() {
         return Err(Error::invalid("`resume` can't add --reuse. That is for a new run"));
     }
+    let directory = record.working_directory.display();
+    let has_left = briefing.as_ref().is_some_and(|briefing| briefing.has_left(&record.working_directory));
+    let is_missing = !record.working_directory.exists();
+    // Opening the state would already finish outputs there.
+    if has_left && !is_missing && ended.is_none() && offshoot_run::folder::local(state) == state {
+        return Err(Error::invalid(format!(
+            "the run began in `{directory}`, but the service's data folder is now elsewhere. Move it back, or make the \
+             old path a link to it"
+        )));
+    }
     let prepared = Prepared {
         arguments: record.bind_arguments(&program)?,
         record: record.clone(),
@@ -95,18 +119,25 @@ pub fn resume(
         briefing,
         ended,
     };
-    let (turn, only_ends) = (prepared.turn().cloned(), prepared.ended.is_some());
+    let (turn, only_ends, timeout) = (prepared.turn().cloned(), prepared.ended.is_some(), prepared.options.timeout);
     let ready = prepared.get_ready(state, true)?;
+    let refused = |Outcome { status, message, .. }| Error { status, ..Error::invalid(message) };
+    let root = match successor.take_over(turn.as_ref(), only_ends, timeout) {
+        Err(outcome) if outcome.status == Status::Succeeded => {
+            say!("the run has already succeeded");
+            let saved = Ending::now(outcome.clone(), None, false).save(state, true);
+            return saved.map(|()| outcome).map_err(Error::failed_to("record how the run ended"));
+        }
+        root => root.map_err(refused)?,
+    };
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
-    let refused = |outcome: Outcome| {
-        let Outcome { status, mut message, .. } = outcome.clone();
-        if crate::error::needs_new_run(&message) {
-            message += &format!("\n{}", crate::next_step::after(&outcome, state));
-        }
-        Error { status, ..Error::invalid(message) }
-    };
-    let root = successor.take_over(turn.as_ref(), only_ends);
-    ready.run(root.map_err(refused)?, state, treatments)
+    if has_left {
+        let why = format!("the run's own folder, with any upload, has stayed behind in `{directory}`");
+        root.store().lose_base(why, false);
+    } else if is_missing {
+        root.store().lose_base(format!("the run's working directory `{directory}` isn't on this machine"), true);
+    }
+    ready.run(root, state, treatments)
 }

@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::launch::{Prepared, Served, conclude, reject};
 use crate::{Treatments, shell_word};
 use offshoot_core::{Outcome, Status};
-use offshoot_engine::Root;
+use offshoot_engine::{EventFile, Root};
 use offshoot_run::{GivenOptions, Options, Record, Sources, folder};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -37,8 +37,8 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (events, is_temporary) = (options.events.clone(), args.state.is_none());
     let id = format!("{:012x}", fastrand::u64(..1 << 48));
     let state = args.state.clone().unwrap_or_else(|| Path::new(folder::RUNS).join(&id));
-    let outcome =
-        prepare(&args, options, id, treatments).and_then(|prepared| start(prepared, &state, is_temporary, treatments));
+    let outcome = prepare(&args, options, id, &state, treatments)
+        .and_then(|prepared| start(prepared, &state, is_temporary, treatments));
     let outcome = outcome.map_err(|error| args.served.reject(&state, reject(events.as_deref(), false, error)))?;
     if is_temporary && outcome.status == Status::Succeeded {
         folder::remove_run(&state);
@@ -47,21 +47,25 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     conclude(outcome, &state, &args.served)
 }
 
-fn prepare(args: &Args, options: Options, id: String, treatments: Treatments<'_>) -> Result<Prepared> {
-    let briefing = args.served.briefing()?;
+fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: Treatments<'_>) -> Result<Prepared> {
+    let briefing = args.served.briefing(state)?;
     options.reuse.as_deref().map(Record::require).transpose()?;
-    let (sources, program) = Sources::read(&args.program, &treatments.detached())?;
+    let edition = briefing.as_ref().and_then(|briefing| briefing.edition);
+    let (sources, program) = Sources::read_accepted(edition, &args.program, &treatments.detached())?;
     let working_directory = std::env::current_dir()
         .map_err(|error| Error::invalid(format!("cannot find the working directory: {error}")))?;
     let arguments = briefing.as_ref().map_or(&args.arguments, |briefing| &briefing.arguments).clone();
     let locale = Some(offshoot_os::own_locale());
-    let record = Record { id, sources, arguments, options: args.options.clone(), working_directory, locale };
+    let sent_secrets = briefing.iter().flat_map(|briefing| briefing.secrets.keys().cloned()).collect();
+    let record =
+        Record { id, sources, arguments, options: args.options.clone(), working_directory, locale, sent_secrets };
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }
 
 /// After an error the state folder is as it was.
 fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treatments<'_>) -> Result<Outcome> {
-    if let Some(name) = folder::taken_name(state) {
+    let events = || (!EventFile::may_be_at(&Root::events_path(state))).then_some(folder::EVENTS);
+    if let Some(name) = folder::taken_name(state).or_else(events) {
         return Err(Error::invalid(format!(
             "`{}` already holds `{name}`, and a run needs that name. Choose another state folder, or carry on a run \
              that is there with: offshoot resume {}",
@@ -70,14 +74,15 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let root = Root::create(state, &prepared.record, prepared.turn()).map_err(Error::invalid)?;
+    let mut root = Root::create(state, &prepared.record, prepared.turn()).map_err(Error::invalid)?;
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));
     _ = ignore_file.as_ref().map(|path| fs::write(path, "*\n"));
     if is_temporary && !prepared.options.quiet {
         say!("this run's state is in {}", state.display());
     }
-    prepared.get_ready(state, false).and_then(|ready| ready.run(root, state, treatments)).inspect_err(|_| {
+    let ready = root.appear().map_err(Error::invalid).and_then(|()| prepared.get_ready(state, false));
+    ready.and_then(|ready| ready.run(root, state, treatments)).inspect_err(|_| {
         folder::remove_run(state);
         _ = ignore_file.map(fs::remove_file);
         state.ancestors().take(new_folders).for_each(|folder| _ = fs::remove_dir(folder));

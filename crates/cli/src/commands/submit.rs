@@ -86,6 +86,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let client = Client::new(args.service.clone(), token(&args)?, args.ca_file.as_deref())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(Error::failed_to("start"))?.block_on(async {
+        let mut printed = [0; 2];
         let Run { id, .. } = match (submission, args.resume, args.cancel) {
             (Some(mut submission), ..) => {
                 if !args.upload.is_empty() {
@@ -99,25 +100,32 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
                 }
                 client.take_over(url, args.key).await
             }
-            (_, Some(id), _) => client.resume(&id, args.again).await,
+            (_, Some(id), _) => {
+                printed = client.printed(&id).await?;
+                client.resume(&id, args.again).await
+            }
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
         if args.wait || args.download.is_some() {
-            wait(&client, &id, args.download.as_deref()).await
+            wait(&client, &id, printed, args.download.as_deref()).await
         } else {
             crate::print(id + "\n")
         }
     })
 }
 
-async fn wait(client: &Client, id: &str, download: Option<&Path>) -> Result {
+/// Like `resume`, it leaves out what was `printed` on each stream before the run was resumed.
+async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>) -> Result {
     say!("following run {id}");
     let (stdout, stderr) = (RunFile::Stdout, RunFile::Stderr);
+    // The run has been accepted, so no status may say that nothing ran.
+    let unknown = |error| Error::failed(format!("cannot follow run {id} to its end, though it carries on: {error}"));
     tokio::try_join!(
-        client.follow(id, stdout, Patient(io::stdout())),
-        client.follow(id, stderr, Patient(io::stderr()))
-    )?;
-    let Run { status, message, .. } = client.run(id).await?;
+        client.follow(id, stdout, printed[0], Patient(io::stdout())),
+        client.follow(id, stderr, printed[1], Patient(io::stderr()))
+    )
+    .map_err(unknown)?;
+    let Run { status, message, .. } = client.run(id).await.map_err(unknown)?;
     let downloaded = match download {
         Some(folder) => client.download(id, folder).await,
         None => Ok(0),

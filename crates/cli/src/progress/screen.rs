@@ -3,7 +3,7 @@
 //! The cursor rests at the panel's first column and row, so erasing all below it removes the panel, whatever has
 //! happened to the window meanwhile.
 
-use offshoot_os::Patient;
+use offshoot_os::{Patient, Stderr};
 use std::io::{self, IsTerminal, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use terminal_size::{Height, Width, terminal_size_of};
@@ -62,7 +62,7 @@ impl Screen {
         if !state.is_closed {
             let start = if state.is_mid_line { "\n" } else { "" };
             let line = format!("{start}offshoot: {}\n", String::from_iter(printable(words)));
-            _ = state.write(&mut Patient(io::stderr()), line.as_bytes());
+            _ = state.write(&mut Stderr, line.as_bytes());
             state.has_reported = true;
             state.draw();
         }
@@ -77,7 +77,7 @@ impl Screen {
     }
 
     pub fn stderr(&self) -> impl Write + Send + use<> {
-        Shared { screen: self.clone(), out: Patient(io::stderr()) }
+        Shared { screen: self.clone(), out: Stderr }
     }
 
     pub fn stdout(&self) -> Box<dyn Write + Send> {
@@ -102,13 +102,13 @@ fn printable(text: &str) -> impl Iterator<Item = char> {
 impl State {
     fn draw(&mut self) {
         if self.is_live && !self.is_mid_line && !self.frame.is_empty() {
-            self.is_drawn = Patient(io::stderr()).write_all(self.frame.as_bytes()).is_ok();
+            self.is_drawn = Stderr.write_all(self.frame.as_bytes()).is_ok();
         }
     }
 
     fn erase(&mut self) {
         if std::mem::take(&mut self.is_drawn) {
-            _ = Patient(io::stderr()).write_all(ERASE_BELOW.as_bytes());
+            _ = Stderr.write_all(ERASE_BELOW.as_bytes());
         }
     }
 

@@ -131,7 +131,8 @@ fn an_accepted_run_survives_the_loss_of_all_that_was_not_synced() {
     service.start(&[]);
     for (id, name) in ids.iter().zip(names) {
         service.release(name);
-        assert_eq!(service.expect_output(id, name)["deaths"], 1);
+        // With no folder, nothing shows that it ever had a root.
+        assert_eq!(service.expect_output(id, name)["deaths"], u32::from(name != "no folder"));
     }
 }
 

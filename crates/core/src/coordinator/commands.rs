@@ -7,23 +7,16 @@ use crate::{Action, CommandEnding, EngineId, Event, Finished, Memo, Time};
 pub(super) struct RunningCommand {
     name: String,
     attempt: u32,
-    /// That of the step that it has reached.
-    log_attempt: u32,
     since: Time,
     is_remembered: bool,
 }
 
 impl Coordinator {
-    /// `log` is the name of the command, or of the step that it has reached.
+    /// `log` is the name of the command, or of the step that it has reached. Its steps are logged under its attempt.
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, name, subject }) = begun else {
-            let commands = self.commands.range_mut((engine, 0)..=(engine, u64::MAX)).map(|(_, command)| command);
-            let is_its_step =
-                |it: &&mut RunningCommand| log.strip_prefix(&it.name).is_some_and(|it| it.starts_with('/'));
-            return commands.filter(is_its_step).for_each(|command| command.log_attempt = attempt);
-        };
+        let Some(Begun { id, name, subject }) = begun else { return };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, None);
         self.outbox.act(Action::Event(Event::CommandStarted { name: name.clone(), attempt, engine }));
         let is_remembered = subject.is_some();
@@ -31,15 +24,12 @@ impl Coordinator {
             let memo = Memo::Started { name: name.clone(), subject, is_repeat: attempt > 1 };
             self.outbox.act(Action::Remember((engine, id), memo));
         }
-        self.commands.insert(
-            (engine, id),
-            RunningCommand { name, attempt, log_attempt: attempt, since: self.now, is_remembered },
-        );
+        self.commands.insert((engine, id), RunningCommand { name, attempt, since: self.now, is_remembered });
     }
 
     /// It isn't the latest attempt if a duplicate or a replacement has started since.
     pub(super) fn own_log_attempt(&self, engine: EngineId, id: u64) -> Option<u32> {
-        let running = self.commands.get(&(engine, id)).map(|command| command.log_attempt);
+        let running = self.commands.get(&(engine, id)).map(|command| command.attempt);
         running.or_else(|| self.last_words.get(&(engine, id)).copied())
     }
 
@@ -51,13 +41,11 @@ impl Coordinator {
         exit_code: Option<i64>,
         finished: Option<Box<Finished>>,
     ) {
-        let Some(RunningCommand { name, attempt, log_attempt, since, is_remembered }) =
-            self.commands.remove(&(engine, id))
-        else {
+        let Some(RunningCommand { name, attempt, since, is_remembered }) = self.commands.remove(&(engine, id)) else {
             return;
         };
         if self.departing.contains_key(&engine) {
-            self.last_words.insert((engine, id), log_attempt);
+            self.last_words.insert((engine, id), attempt);
         }
         if is_remembered {
             self.outbox.act(Action::Remember((engine, id), Memo::Ended { ending: outcome, finished }));

@@ -177,6 +177,10 @@ impl Coordinator {
         }
     }
 
+    pub fn outcome_before_finally(&self) -> Option<&Outcome> {
+        if let Stage::Stopping { main, .. } = &self.stage { Some(main) } else { None }
+    }
+
     fn awaits_finally(&self) -> bool {
         matches!(self.stage, Stage::Main { has_finally: true } | Stage::Stopping { .. })
     }

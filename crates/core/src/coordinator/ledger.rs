@@ -62,6 +62,8 @@ impl Coordinator {
                         checkpoints.apply(update);
                     }
                     Entry::Claim(path) => _ = self.once.started.insert(path),
+                    Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
+                    Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
                 }
             }
         }
@@ -81,7 +83,7 @@ impl Coordinator {
         Ok(checkpoints)
     }
 
-    fn journal(&mut self, order: JournalOrder) {
+    pub(super) fn journal(&mut self, order: JournalOrder) {
         if let JournalOrder::Append { record }
         | JournalOrder::Trim { record, .. }
         | JournalOrder::Commit { record, .. } = &order
@@ -101,7 +103,9 @@ impl Coordinator {
         // It must have grown to twice its size, and by as much as a stream does between checkpoints.
         let growth_min = self.ledger.compacted_bytes.max(self.settings.limits.checkpoint_every_bytes as usize);
         if self.ledger.added_bytes > growth_min {
-            let head = [Entry::Layout(self.layout())].into_iter();
+            let names =
+                self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
+            let head = [Entry::Layout(self.layout())].into_iter().chain(names);
             let record = encode(head.chain(self.once.started.iter().cloned().map(Entry::Claim)));
             let records = [vec![Record::in_memory(record)], execution.checkpoints().records()].concat();
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);

@@ -3,9 +3,9 @@
 use super::Coordinator;
 use crate::checkpoints::Path;
 use crate::wire::FromRoot;
-use crate::wire::journal::Entry;
-use crate::{EngineId, Outcome, Peer, Status};
-use std::collections::BTreeSet;
+use crate::wire::journal::{Entry, encode};
+use crate::{EngineId, JournalOrder, Outcome, Peer, Status};
+use std::collections::{BTreeMap, BTreeSet};
 
 struct Freeze {
     owner: Peer,
@@ -20,6 +20,8 @@ struct Freeze {
 pub(super) struct OnceCommands {
     /// Every one that has ever been let start.
     pub started: BTreeSet<Path>,
+    /// The names of those whose outputs were never stored, as far as the journal has them.
+    pub unfinished: BTreeMap<Path, String>,
     /// Those that this incarnation has let start.
     started_here: BTreeSet<Path>,
     /// Those of this incarnation whose outputs aren't stored yet.
@@ -30,6 +32,12 @@ pub(super) struct OnceCommands {
 /// Whether `name` is `outer`, or that of something inside it.
 fn is_within(name: &str, outer: &str) -> bool {
     name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
+}
+
+fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
+    let others = String::from_iter(BTreeSet::from_iter(others).into_iter().map(|other| format!(" --again '{other}'")));
+    let whom = if others.is_empty() { "" } else { " for it and for the others that were cut off" };
+    format!("If another time is safe{whom}, give `resume` the option `--again '{name}'{others}`")
 }
 
 impl Coordinator {
@@ -46,20 +54,30 @@ impl Coordinator {
             (!self.once.started.insert(path.clone()) && !is_allowed).then_some("has started before, and didn't succeed")
         };
         if let Some(why) = refusal {
-            let message = format!(
-                "this command {why}, and it may run only once. If another time is safe, give `resume` the option \
-                 `--again '{name}'`"
-            );
+            // Naming one at a time would start each only to stop it at the next.
+            let others = self.once.unfinished.values().filter(|other| *other != name);
+            // Earlier releases journalled no names.
+            let is_nameless = !self.once.unfinished.contains_key(&path);
+            let others = others.chain(self.settings.again.iter().filter(|_| is_nameless));
+            let message = format!("this command {why}, and it may run only once. {}", advice(name, others));
             return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
         self.once.running.insert(path.clone());
         self.broker.pin(from.id);
-        self.journal_durably(vec![Entry::Claim(path)], Vec::new(), from, FromRoot::Claimed { id });
+        self.once.unfinished.insert(path.clone(), name.into());
+        self.journal_durably(
+            vec![Entry::Claim(path.clone()), Entry::Unfinished(path, Some(name.into()))],
+            Vec::new(),
+            from,
+            FromRoot::Claimed { id },
+        );
     }
 
     /// The step at this path is part of an acknowledged cut.
     pub(super) fn on_stored(&mut self, path: &Path) {
         if self.once.running.remove(path) {
+            self.once.unfinished.remove(path);
+            self.journal(JournalOrder::Append { record: encode([Entry::Unfinished(path.clone(), None)]) });
             self.grant_freezes();
         }
     }

@@ -11,6 +11,8 @@ pub(crate) enum Entry {
     Update(Update),
     /// A `once` command was about to start.
     Claim(Path),
+    /// The name of a claimed command, for advice, until its outputs are stored.
+    Unfinished(Path, Option<String>),
 }
 
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {

@@ -52,7 +52,7 @@ pub struct Control {
 }
 
 impl Control {
-    /// The caller must hold the state folder's lock.
+    /// The caller must hold the lock on the folder's events for as long as this lasts.
     pub async fn listen(
         state: &Path,
         ask: impl Fn(Request) -> oneshot::Receiver<Reply> + Send + Sync + 'static,

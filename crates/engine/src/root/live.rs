@@ -1,7 +1,7 @@
 //! Puts a root together, and takes it apart in the order that leaves nothing behind.
 
-use super::control::Control;
 use super::events::{EventFile, Line};
+use super::interruption::Interruption;
 use super::logs::{LogWriter, Printed};
 use super::records::Records;
 use super::tenure::{Loss, Watch};
@@ -10,27 +10,32 @@ use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Desk, Hooks, Patron};
-use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Request, Run, Setup, Status};
+use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions};
-use offshoot_os::Stop;
+use offshoot_os::Stderr;
 use offshoot_run::cache::PastFile;
+use offshoot_run::turn::Turn;
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 use tokio::runtime::Handle;
 
 /// Each incarnation of the root numbers its engines within a range of its own.
 const ENGINES_PER_INCARNATION_MAX: EngineId = 1_000_000_000;
+/// How long a root that is to end waits for a pipe to take its last events.
+const LAST_EVENTS_WAIT: Duration = Duration::from_secs(5);
 
 /// What runs beside the root's core.
 pub struct Live {
     driver: Driver,
     local: Option<Local>,
-    control: Control,
+    interruption: Interruption,
+    turn: Option<Turn>,
     writers: Writers,
     tenure: Watch,
     secrets: Vec<bytes::Bytes>,
@@ -45,7 +50,8 @@ pub struct Live {
 struct Writers {
     journal: JoinHandle<()>,
     log: JoinHandle<Result<(), Fault>>,
-    events: JoinHandle<()>,
+    /// It closes when the last event is written.
+    events: mpsc::Receiver<()>,
 }
 
 impl Live {
@@ -101,6 +107,9 @@ impl Live {
         };
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
         let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
+        let may_be_resumed = launch.is_served && launch.ended.is_none();
+        let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
+        let cancelled = root.reception.is_cancelled().then(|| Outcome::new(Status::Cancelled, "the run was cancelled"));
         let run = Run {
             program,
             arguments,
@@ -108,25 +117,27 @@ impl Live {
             records: Box::new(records.into_iter().flatten()),
             forecast,
             seed,
-            ended: launch.ended,
+            ended: launch.ended.or(cancelled),
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
 
         // A service keeps the echo in a file, so the limit is for that too.
-        let (writers, journal, log) = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served)
-            .map(|log_writer| log_writer.timed().hiding(&secrets))
-            .and_then(|log_writer| Writers::start(root, &driver, &tenure, launch.events, log_writer, launch.echo))
+        let log_writer = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served);
+        let log_writer = log_writer.map_err(cannot("write in the state folder"))?.timed().hiding(&secrets);
+        let numbering = log_writer.numbering.clone();
+        let (writers, journal, log) =
+            Writers::start(root, &driver, (&tenure, &interruption), launch.events, log_writer, launch.echo)
+                .map_err(cannot("write in the state folder"))?;
+        mark_as_begun(root, has_finally)?;
+        offshoot_run::residence::note_root(&root.place, &launch.id, incarnation)
             .map_err(cannot("write in the state folder"))?;
-        let asked = driver.clone();
-        let control = runtime.block_on(Control::listen(&root.state, move |request| asked.ask(request)));
-        let control = control.map_err(cannot("open the control endpoint"))?;
-        offshoot_run::Ending::forget(&root.state);
-        let ports = Ports::new(cache, client, root.events.clone(), journal, log);
+        let ports = Ports::new(cache, client, root.events.clone(), journal, log, numbering);
         Ok((
             Self {
                 driver,
                 local,
-                control,
+                interruption,
+                turn: launch.turn,
                 writers,
                 tenure,
                 secrets,
@@ -140,25 +151,30 @@ impl Live {
     }
 
     pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
-        let Self { driver, local, control, writers, tenure, secrets, is_served, has_finally, has_secrets, past } = self;
-        let (signalled, store) = (driver.clone(), root.store());
-        root.process.on_stop_signal(move |stop| {
-            if signalled.has_ended() {
-                // All that can still take long is a reader of stdout, and this gives up on it.
-                let store = store.clone();
-                tokio::task::spawn_blocking(move || store.finish(false));
-            } else {
-                // Neither a closed terminal nor a service means to stop `finally`.
-                let is_impatient = stop == Stop::Asked && !is_served;
-                drop(signalled.ask(if is_impatient { Request::Cancel } else { Request::CancelMain }));
-            }
-        });
+        let Self {
+            driver,
+            local,
+            interruption,
+            turn,
+            writers,
+            tenure,
+            secrets,
+            is_served,
+            has_finally,
+            has_secrets,
+            past,
+        } = self;
+        root.reception.connect(driver.clone(), root.store(), is_served);
 
         let (ending, Wiring { core, network, runner, root: ports }) = driver.run(wiring);
         let own = if let Ending::Finish(outcome) = ending { Some(outcome) } else { None };
+        // With a `finally`, this was asked before it could start.
+        own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
+        let own = own.or(interruption.found().map(|(_, outcome)| outcome));
         let loss = tenure.loss(own.as_ref().map(|outcome| outcome.status));
-        let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss stops a root's core");
-        if outcome.status != Status::Succeeded {
+        let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
+        let was_success = outcome.status == Status::Succeeded;
+        if !was_success {
             offshoot_s3::limits::stop_waiting();
         }
         let (client, cache) = ports.expect("this is the root").into_parts();
@@ -167,9 +183,9 @@ impl Live {
             drop(network);
             if local.is_some() { client.close().await } else { client.leave().await }
         };
-        root.process
-            .runtime()
-            .block_on(async { tokio::join!(runner.shutdown(loss.is_none()), engines, control.close()) });
+        root.process.runtime().block_on(async {
+            tokio::join!(runner.shutdown(loss.is_none()), engines, root.presence().control.close())
+        });
         drop(local);
         cache.close(outcome.status != Status::Succeeded || !has_secrets);
         let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
@@ -190,31 +206,40 @@ impl Live {
             // All that bears on the outputs was settled before `finally` was told of the success.
             if has_finally { crate::warn(message) } else { outcome = Outcome { status, message, ..outcome } }
         }
+        if was_success && !has_finally {
+            interruption.judge(&outcome);
+        }
+        let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
         outcome.message = super::logs::masked_message(&outcome.message, &secrets);
+        if let Some(Err(error)) = turn.filter(|_| loss.is_none() && cause.is_none()).map(|turn| turn.end(&outcome)) {
+            crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
+        }
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
         if loss != Some(Loss::OutOfTouch)
-            && let Err(error) = offshoot_run::Ending::save(&root.state, outcome.clone(), is_served)
+            && let Err(error) =
+                offshoot_run::Ending::now(outcome.clone(), cause, cause.is_some()).save(&root.state, is_served)
         {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }
         root.events.close(outcome.clone());
-        join(writers.events);
+        while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
+            && !Stderr::is_out_of_patience()
+        {}
         outcome
     }
 }
 
 impl Writers {
     fn start(
-        root: &mut Root,
+        root: &Root,
         driver: &Driver,
-        tenure: &Watch,
+        (tenure, interruption): (&Watch, &Interruption),
         copy: Option<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
     ) -> io::Result<(Self, mpsc::Sender<JournalOrder>, mpsc::Sender<Printed>)> {
-        let own = root.own_events.take().map_or_else(|| EventFile::open(&Root::events_path(&root.state), true), Ok)?;
-        let files = [own].into_iter().chain(copy).collect();
+        let files = [root.presence().events.try_clone()?].into_iter().chain(copy).collect();
         let ((orders, order_queue), (printed, printed_queue)) = (mpsc::channel(), mpsc::channel());
         let (store, events) = (root.store(), root.events.clone());
 
@@ -222,10 +247,10 @@ impl Writers {
             let tenure = tenure.clone();
             spawn("tenure", driver, move |_| tenure.keep())?;
         }
-        let tenure = tenure.clone();
+        let (tenure, interruption) = (tenure.clone(), interruption.clone());
         let journal = spawn("journal", driver, move |driver| {
             let answering = driver.clone();
-            let conclude = |id, health| conclude(&driver, &store, &tenure, id, health);
+            let conclude = |id, health| conclude(&driver, &store, (&tenure, &interruption), id, health);
             journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude);
         })?;
         let log = spawn("log", driver, move |driver| {
@@ -233,20 +258,32 @@ impl Writers {
             let failed = |error: &io::Error| driver.hand_in([Input::Fault(write_fault("log", error))]);
             log_writer.run(printed_queue, echo, saved, failed).map_err(|error| write_fault("log", &error))
         })?;
-        let events = spawn("events", driver, move |driver| {
+        let (writing, written) = mpsc::channel();
+        spawn("events", driver, move |driver| {
+            let _writing = writing;
             events.write_to(files, |error| match driver.has_ended() {
                 true => crate::warn(format!("cannot write the run's last events: {error}")),
                 false => driver.hand_in([Input::Fault(write_fault("events", &error))]),
             });
         })?;
-        Ok((Self { journal, log, events }, orders, printed))
+        Ok((Self { journal, log, events: written }, orders, printed))
     }
 }
 
 /// Lets `finally` start. A success, which comes with the journal's `health`, may first wait for a reader of `stdout`.
-fn conclude(driver: &Driver, store: &Arc<Store>, tenure: &Watch, id: u64, health: Option<Result<(), Fault>>) {
-    let (store, tenure) = (store.clone(), tenure.clone());
+fn conclude(
+    driver: &Driver,
+    store: &Arc<Store>,
+    (tenure, interruption): (&Watch, &Interruption),
+    id: u64,
+    health: Option<Result<(), Fault>>,
+) {
+    let (store, tenure, interruption) = (store.clone(), tenure.clone(), interruption.clone());
     let work = move |driver: Driver| {
+        let main = driver.with_wiring(|wiring| wiring.core.outcome_before_finally().cloned()).flatten();
+        if main.is_some_and(|main| interruption.judge(&main)) {
+            return driver.abandon(None);
+        }
         let result = health.map_or(Ok(()), |health| health.and_then(|()| store.confirm_success()));
         if tenure.confirm() {
             driver.hand_in([Input::Journalled { id, result }]);
@@ -255,6 +292,21 @@ fn conclude(driver: &Driver, store: &Arc<Store>, tenure: &Watch, id: u64, health
     if spawn("conclude", driver, work.clone()).is_err() {
         work(driver.clone());
     }
+}
+
+/// After a power loss from here on, the folder says that the run was interrupted, and so owes its `finally`.
+fn mark_as_begun(root: &Root, has_finally: bool) -> Result<(), String> {
+    if has_finally {
+        root.store.sync().map_err(|fault| Outcome::from(fault).message)?;
+    }
+    let mark = || {
+        if offshoot_run::Ending::forget(&root.state)? || has_finally {
+            offshoot_os::sync_dir(&root.state)
+        } else {
+            Ok(())
+        }
+    };
+    mark().map_err(cannot("write in the state folder"))
 }
 
 fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Desk {

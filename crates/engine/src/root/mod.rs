@@ -2,10 +2,12 @@
 
 pub mod control;
 pub mod events;
+mod interruption;
 mod journal;
 mod live;
 pub mod logs;
 mod ports;
+mod reception;
 mod records;
 mod scratch;
 mod tenure;
@@ -14,38 +16,70 @@ pub use ports::Ports;
 pub use tenure::REPLACED;
 
 use crate::process::Process;
+use control::Control;
 use events::{EventFile, Events, Line};
 use live::Live;
 use offshoot_core::{Outcome, Secrets, Settings, Status};
 use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
+use offshoot_os::Stderr;
 use offshoot_run::turn::{self, Turn};
 use offshoot_run::{Record, folder};
+use offshoot_s3::limits::within;
 use offshoot_storage::{Observer, OutputEvent, STILL_GOING, Store};
 use offshoot_treatment::{Fault, Registry};
+use reception::Reception;
 use records::Records;
 use scratch::Scratch;
+use std::cell::Cell;
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const CORE_LEAD: Duration = Duration::from_secs(1);
 
 /// A locked state folder, ready to run or resume its program.
 pub struct Root {
+    presence: Option<Presence>,
     process: Process,
+    reception: Reception,
+    /// As it was given.
+    place: PathBuf,
+    /// Its local folder.
     state: PathBuf,
     store: Arc<Store>,
     events: Events,
-    /// The state folder's file of them, if it has been opened.
-    own_events: Option<EventFile>,
     /// The journal of earlier incarnations.
     records: Option<Records>,
+}
+
+/// The run counts as live, and can be cancelled, for as long as this lasts.
+struct Presence {
+    control: Control,
+    /// The local folder's own file. Only one root at a time can have it, wherever the state is.
+    events: EventFile,
+}
+
+impl Presence {
+    fn new(state: &Path, process: &Process, reception: &Reception) -> Result<Self, String> {
+        let events = EventFile::open(&Root::events_path(state), true).map_err(|error| match error.kind() {
+            ErrorKind::ResourceBusy => format!("the run in `{}` {STILL_GOING}", state.display()),
+            _ => format!("cannot write in the state folder: {error}"),
+        })?;
+        let (local, reception) = (folder::local(state), reception.clone());
+        let control = process.runtime().block_on(Control::listen(&local, move |request| reception.ask(request)));
+        Ok(Self { control: control.map_err(|error| format!("cannot open the control endpoint: {error}"))?, events })
+    }
 }
 
 /// What to run, and how.
 pub struct Launch {
     /// Names the run to its orchestrator.
     pub name: String,
+    /// As in its record.
+    pub id: String,
     pub program: Program,
     pub arguments: Vec<Value>,
     pub secrets: Secrets,
@@ -72,6 +106,7 @@ pub struct Launch {
     pub cache: offshoot_cache::Settings,
     /// A service started this root, and acts on how it ends.
     pub is_served: bool,
+    pub turn: Option<Turn>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
 }
@@ -87,39 +122,50 @@ pub enum Orchestrator {
 
 /// A process that may become the next root of a run. It has disturbed no live root yet.
 pub struct Successor {
+    presence: Presence,
     process: Process,
+    reception: Reception,
     state: PathBuf,
-    own_events: EventFile,
 }
 
 impl Successor {
     /// Call it before any thread starts.
-    pub fn new(state: &Path) -> Result<(Self, Record), String> {
-        let process = start_process()?;
-        let record = Record::require(state).map_err(|error| error.to_string())?;
+    pub fn new(state: &Path, timeout: Option<Duration>) -> Result<(Self, Record), String> {
+        let (process, reception) = start_process(timeout)?;
+        let record = within(timeout, || Record::require(state)).map_err(|error| error.to_string())?;
         make_local_folder(state)?;
-        // Only one root at a time can have this file, wherever the state is.
-        let own_events = EventFile::open(&Root::events_path(state), true).map_err(|error| match error.kind() {
-            ErrorKind::ResourceBusy => format!("the run in `{}` {STILL_GOING}", state.display()),
-            _ => format!("cannot write in the state folder: {error}"),
-        })?;
-        Ok((Self { process, state: state.into(), own_events }, record))
+        let presence = Presence::new(state, &process, &reception)?;
+        Ok((Self { presence, process, reception, state: state.into() }, record))
     }
 
     /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
     /// A service's root does so only while the run is in its `turn`. One that `only_ends` it runs just `finally`.
-    pub fn take_over(self, turn: Option<&Turn>, only_ends: bool) -> Result<Root, Outcome> {
-        let (Self { process, state, own_events }, events) = (self, Events::default());
+    /// The error is a success if the store knows of one.
+    pub fn take_over(self, turn: Option<&Turn>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
+        within(if self.reception.is_cancelled() { Some(Duration::ZERO) } else { timeout }, || {
+            self.open(turn, only_ends)
+        })
+    }
+
+    fn open(self, turn: Option<&Turn>, only_ends: bool) -> Result<Root, Outcome> {
+        let (Self { presence, process, reception, state }, events) = (self, Events::default());
         let invalid = |message: String| Outcome::new(Status::Invalid, message);
-        if let Some(url) = state.to_str().filter(|url| Location::is_object(url.as_bytes()))
-            && !turn::succeed(url.trim_end_matches('/'), turn).map_err(|error| invalid(error.to_string()))?
-        {
+        let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
+        let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
+        if turn.map_or(Ok(false), Turn::has_heir).map_err(unreadable)? {
             return Err(invalid(turn::TAKEN_OVER.into()));
         }
-        let is_our_turn = || match turn.map_or(Ok(false), Turn::has_heir) {
-            Ok(false) => Ok(()),
-            Ok(true) => Err(Fault::Failed(turn::TAKEN_OVER.into())),
-            Err(error) => Err(Fault::Failed(error.to_string())),
+        if let Some(success) = url.map_or(Ok(None), turn::success).map_err(unreadable)? {
+            return Err(success);
+        }
+        // It is first asked once nothing else can refuse this root, since it ends the turn of the run's last keeper.
+        let is_first_ask = Cell::new(true);
+        let is_our_turn = || {
+            let is_ours = match url.filter(|_| is_first_ask.replace(false)) {
+                Some(url) => turn::succeed(url, turn)?,
+                None => !turn.map_or(Ok(false), Turn::has_heir)?,
+            };
+            if is_ours { Ok(()) } else { Err(Fault::Failed(turn::TAKEN_OVER.into())) }
         };
         let mut records = Records::new(&folder::local(&state));
         let open = if only_ends { Store::open_to_end } else { Store::open_if };
@@ -132,11 +178,13 @@ impl Successor {
             }
         })?;
         Ok(Root {
+            presence: Some(presence),
             process,
+            reception,
             state: folder::local(&state),
+            place: state,
             store,
             events,
-            own_events: Some(own_events),
             records: Some(records),
         })
     }
@@ -145,15 +193,26 @@ impl Successor {
 impl Root {
     /// Starts the record of a new run.
     pub fn create(state: &Path, record: &Record, turn: Option<&Turn>) -> Result<Self, String> {
-        let (process, events) = (start_process()?, Events::default());
+        let timeout = record.options.parse().ok().and_then(|options| options.timeout);
+        let ((process, reception), events) = (start_process(timeout)?, Events::default());
         let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
-        let store =
-            offshoot_s3::limits::within(record.options.parse().ok().and_then(|options| options.timeout), || {
-                turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
-                Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())
-            })?;
-        Ok(Self { process, state: make_local_folder(state)?, store, events, own_events: None, records: None })
+        let store = within(timeout, || {
+            turn.map_or(Ok(()), Turn::begin).map_err(|error| error.to_string())?;
+            Store::create(state, &encoded, base, observer(events.clone())).map_err(|error| error.to_string())
+        })?;
+        let (place, state) = (state.into(), make_local_folder(state)?);
+        Ok(Self { presence: None, process, reception, place, state, store, events, records: None })
+    }
+
+    /// Lets others find a new run, and cancel it. It must come before [`Root::run`].
+    pub fn appear(&mut self) -> Result<(), String> {
+        self.presence = Some(Presence::new(&self.place, &self.process, &self.reception)?);
+        Ok(())
+    }
+
+    fn presence(&self) -> &Presence {
+        self.presence.as_ref().expect("a root appears before it runs")
     }
 
     /// Where the state folder keeps its own copy of the events.
@@ -169,8 +228,11 @@ impl Root {
     /// ran. The process must then exit, which ends any treatment that is still blocked.
     pub fn run(mut self, launch: Launch) -> Result<Outcome, String> {
         let scratch = Scratch::prepare(launch.scratch.as_deref(), &self.state);
+        let timeout = launch.settings.timeout;
+        end_patience_after(timeout);
         let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| scratch.remove())?;
-        let outcome = live.run(&mut self, parts, &scratch);
+        // The core's own clock comes first, so that the run ends by its timeout and not by a request's.
+        let outcome = within(timeout.map(|it| it.saturating_add(CORE_LEAD)), || live.run(&mut self, parts, &scratch));
         self.store.close();
         Ok(outcome)
     }
@@ -182,8 +244,18 @@ fn make_local_folder(state: &Path) -> Result<PathBuf, String> {
     Ok(folder)
 }
 
-fn start_process() -> Result<Process, String> {
-    Process::start().map_err(|error| format!("cannot start the engine: {error}"))
+fn start_process(timeout: Option<Duration>) -> Result<(Process, Reception), String> {
+    let mut process = Process::start().map_err(|error| format!("cannot start the engine: {error}"))?;
+    Stderr::detach();
+    end_patience_after(timeout);
+    let reception = Reception::default();
+    let signalled = reception.clone();
+    process.on_stop_signal(move |stop| signalled.on_signal(stop));
+    Ok((process, reception))
+}
+
+fn end_patience_after(timeout: Option<Duration>) {
+    timeout.and_then(|timeout| Instant::now().checked_add(timeout)).into_iter().for_each(Stderr::end_patience_at);
 }
 
 fn observer(events: Events) -> Observer {

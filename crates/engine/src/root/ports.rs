@@ -1,13 +1,15 @@
 //! Where the actions go that only the root has. None of these waits.
 
-use super::events::Events;
-use super::logs::Printed;
+use super::events::{Events, Line};
+use super::logs::{Numbering, Printed};
 use bytes::Bytes;
 use offshoot_cache::Desk;
 use offshoot_core::{AttemptId, Event, JournalOrder, Reply};
 use offshoot_fleet::Order;
 use offshoot_orchestrator::Client;
+use parking_lot::Mutex;
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tokio::sync::oneshot;
 
@@ -18,6 +20,7 @@ pub struct Ports {
     events: Events,
     journal: Sender<JournalOrder>,
     log: Sender<Printed>,
+    numbering: Arc<Mutex<Numbering>>,
     askers: HashMap<u64, oneshot::Sender<Reply>>,
     requests: u64,
 }
@@ -29,8 +32,9 @@ impl Ports {
         events: Events,
         journal: Sender<JournalOrder>,
         log: Sender<Printed>,
+        numbering: Arc<Mutex<Numbering>>,
     ) -> Self {
-        Self { cache, client, events, journal, log, askers: HashMap::new(), requests: 0 }
+        Self { cache, client, events, journal, log, numbering, askers: HashMap::new(), requests: 0 }
     }
 
     pub fn order(&self, order: Order) {
@@ -42,7 +46,11 @@ impl Ports {
     }
 
     pub fn event(&self, event: Event) {
-        self.events.add(event.into());
+        let mut line = Line::from(event);
+        if let Line::CommandStarted { name, attempt, log_attempt, .. } = &mut line {
+            *log_attempt = Some(self.numbering.lock().start(name, *attempt)).filter(|number| number != attempt);
+        }
+        self.events.add(line);
     }
 
     pub fn log(&self, id: u64, of: AttemptId, name: String, attempt: u32, text: Bytes) {

@@ -80,7 +80,11 @@ impl Spool {
                 state.page_bytes += seal.bytes;
                 state.pages.insert(page, (slot.number, seal));
             }
-            Err(_) => _ = fs::remove_file(self.path(slot.number)),
+            Err(ref error) => {
+                // Asked while the spool still holds its room, which tells a service's root why it may have to end.
+                offshoot_os::is_disk_full(error);
+                _ = fs::remove_file(self.path(slot.number));
+            }
         }
         written.is_ok()
     }

@@ -2,7 +2,7 @@
 
 use super::{App, Shared};
 use crate::model::{Problem, Resumption, Run, Submission, TakeOver};
-use crate::queue::{Owner, Request};
+use crate::queue::{Key, Owner, Request};
 use crate::tokens::Holder;
 use crate::{Error, Result};
 use axum::extract::{Path, State};
@@ -57,7 +57,7 @@ pub async fn take_over(
 async fn accept(app: &App, Holder { name, team, .. }: Holder, headers: &HeaderMap, request: Request) -> Accepted {
     let key = match headers.get("idempotency-key").map(|key| key.to_str()) {
         None => None,
-        Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(key.to_owned()),
+        Some(Ok(key)) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Some(Key::of_team(&team, key)),
         Some(_) => return Err(Error::Invalid(format!("an idempotency key has 1 to {KEY_BYTES_MAX} ASCII characters"))),
     };
     let (run, is_new) = app.runs.queue()?.accept(request, Owner { name, team }, key).await?;

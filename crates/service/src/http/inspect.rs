@@ -67,7 +67,7 @@ pub async fn status(State(app): Shared, Path(id): Path<String>) -> Result<impl I
     let (run, folder) = app.runs.find(&id).await?;
     let _turn = app.inspections.acquire().await;
     // A process of its own can be stopped when a frozen root doesn't answer, and takes its memory with it.
-    let mut command = tokio::process::Command::new(&app.executable);
+    let mut command = tokio::process::Command::new(offshoot_os::follow_program(&app.executable));
     command.args(["status", "--json", "--"]).arg(run.state).kill_on_drop(true);
     command.env(offshoot_run::folder::LOCAL_STATE_VARIABLE, folder.local_state);
     let output = command.output().await.map_err(Error::cannot("ask for the status"))?;
@@ -117,14 +117,17 @@ fn record_of(run: &Run) -> Result<Record> {
     responses((status = 200, description = "The graph", body = Graph)))]
 pub async fn graph(State(app): Shared, Path(id): Path<String>) -> Result<Json<Graph>> {
     let (run, _) = app.runs.find(&id).await?;
-    let submission = submission_of(&app, &id).await?;
+    let submitted = match submission_of(&app, &id).await? {
+        Some(submission) => Some((submission, app.runs.queue()?.edition(&id).await?)),
+        None => None,
+    };
     let (_turn, registry) = (app.inspections.acquire().await, app.registry.clone());
     blocking(move || {
         let recorded = || Ok::<_, Error>(record_of(&run)?.sources.compile(&registry)?);
-        let program = match submission {
-            // A run from an earlier edition of the language may compile only as it was recorded.
-            Some(submission) => {
-                queue::compile(&submission, &registry).or_else(|error| recorded().map_err(|_| error))?
+        let program = match submitted {
+            // The second release began the first one's queued runs in its own edition.
+            Some((submission, edition)) => {
+                queue::compile(&submission, edition, &registry).or_else(|error| recorded().map_err(|_| error))?
             }
             None => recorded().map_err(|error| Error::Conflict(error.to_string()))?,
         };

@@ -119,7 +119,8 @@ impl Encoder {
     }
 
     fn write(&mut self, (name, attempt): (String, u32), bytes: &[u8], time: Option<u32>) {
-        let line = LogLine { name, attempt, time, text: String::from_utf8_lossy(bytes).into() };
+        let hex = str::from_utf8(bytes).is_err().then(|| crate::hex(bytes));
+        let line = LogLine { name, attempt, time, text: String::from_utf8_lossy(bytes).into(), hex };
         serde_json::to_writer(&mut self.lines, &line).expect("a line is plain data");
         self.lines.push(b'\n');
     }

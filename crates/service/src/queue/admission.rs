@@ -3,7 +3,7 @@
 use super::Queue;
 use crate::model::Submission;
 use crate::{Error, Result, ServeOptions};
-use offshoot_graph::Program;
+use offshoot_graph::{Edition, Program};
 use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path};
@@ -18,7 +18,7 @@ pub fn check(submission: &Submission, queue: &Queue) -> Result {
     check_names(submission).map_err(Error::Invalid)?;
     check_words(submission, &queue.options)?;
     queue.uploads.check(&submission.upload, queue.options.upload_max)?;
-    let program = compile(submission, &queue.registry)?;
+    let program = compile(submission, Edition::LATEST, &queue.registry)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     Ok(offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?)
 }
@@ -75,12 +75,16 @@ fn check_words(submission: &Submission, service: &ServeOptions) -> Result {
 }
 
 /// Never reads the service's own disk.
-pub fn compile(submission: &Submission, registry: &Registry) -> Result<Program> {
+pub fn compile(submission: &Submission, edition: Edition, registry: &Registry) -> Result<Program> {
     let load = |name: &str| {
         let text = plain_name(name).and_then(|name| submission.files.get(&name));
         text.map(|text| text.clone().into()).ok_or_else(|| io::Error::other("it is not among the submitted files"))
     };
-    Ok(offshoot_lang::compile(&submission.program, &load, registry).map_err(offshoot_run::Error::from)?)
+    let program = match edition {
+        Edition::LATEST => offshoot_lang::compile(&submission.program, &load, registry),
+        earlier => offshoot_lang::compile_recorded(earlier, &submission.program, &load, registry),
+    };
+    Ok(program.map_err(offshoot_run::Error::from)?)
 }
 
 /// Resolves `.` and `..`. `None` if the path leaves its folder.

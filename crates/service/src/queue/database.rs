@@ -2,20 +2,29 @@
 
 use crate::{Error, Result};
 use rusqlite::Connection;
-use std::path::Path;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 use tokio::sync::{mpsc, oneshot};
 
 /// Each takes the schema to the next version.
-const MIGRATIONS: [&str; 2] = [include_str!("schema/1.sql"), include_str!("schema/2.sql")];
+const MIGRATIONS: [&str; 3] =
+    [include_str!("schema/1.sql"), include_str!("schema/2.sql"), include_str!("schema/3.sql")];
 /// Callers wait beyond this. It also bounds a transaction.
 const JOBS_QUEUED_MAX: usize = 512;
 const STATEMENTS_CACHED_MAX: usize = 32;
+/// The write-ahead log is kept this long, so that runs can end and expire on a full disk. It holds what gathers between
+/// checkpoints, and the removal of the largest submission.
+const LOG_BYTES: u64 = 6 << 20;
+const CHECKPOINT_PAGES: u32 = 256;
 
 /// Does its work, and gives what tells its caller once the commit's result is known.
 type Job = Box<dyn FnOnce(&mut Connection) -> Answer + Send>;
 type Answer = Box<dyn FnOnce(&Connection, Result)>;
 
-pub struct Database(mpsc::Sender<Job>);
+pub struct Database {
+    jobs: mpsc::Sender<Job>,
+    log: PathBuf,
+}
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
@@ -25,18 +34,24 @@ impl Database {
         // Secrets that are removed must not stay in free pages.
         connection.execute_batch("PRAGMA secure_delete = ON")?;
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED_MAX);
+        connection.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_PAGES)?;
         migrate(&mut connection)?;
+        let log = path.with_extension("db-wal");
+        reserve_room(&log);
         let (sender, jobs) = mpsc::channel(JOBS_QUEUED_MAX);
         let thread = std::thread::Builder::new().name("database".into());
         thread.spawn(move || work(connection, jobs)).map_err(Error::cannot("start a thread"))?;
-        Ok(Self(sender))
+        Ok(Self { jobs: sender, log })
     }
 
     /// Removes from the write-ahead log what has been deleted, such as a secret.
     pub async fn purge(&self) {
-        let purge: Job =
-            Box::new(|_| Box::new(|connection, _| _ = connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")));
-        _ = self.0.send(purge).await;
+        let log = self.log.clone();
+        let purge = move |connection: &Connection, _| {
+            _ = connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
+            reserve_room(&log);
+        };
+        _ = self.jobs.send(Box::new(|_| Box::new(purge))).await;
     }
 
     /// Returns once the job's changes are on disk. A job that fails changes nothing.
@@ -49,9 +64,17 @@ impl Database {
             let result = in_savepoint(connection, job);
             Box::new(move |_, committed| _ = sender.send(committed.and(result)))
         });
-        _ = self.0.send(job).await;
+        _ = self.jobs.send(job).await;
         reply.await.map_err(Error::cannot("reach the queue's database"))?
     }
+}
+
+/// Pads the log with zeros, which SQLite takes for its end and writes over. No transaction may be under way.
+fn reserve_room(log: &Path) {
+    _ = std::fs::File::options().append(true).open(log).and_then(|mut log| {
+        let missing = LOG_BYTES.saturating_sub(log.metadata()?.len());
+        io::copy(&mut io::repeat(0).take(missing), &mut io::BufWriter::with_capacity(1 << 20, &mut log))
+    });
 }
 
 /// The data folder may be open to all. SQLite gives the files that it adds later the mode of the first.
@@ -119,8 +142,8 @@ mod tests {
         .unwrap();
         drop(old);
         let check = |db: &Connection| {
-            let again = serde_json::to_string(&rows::submission(db, "y")?.unwrap()).unwrap();
-            let repeated = rows::repeat(db, Some("key"), &blake3::hash(again.as_bytes()).to_string())?;
+            let again = rows::submission(db, "y")?.unwrap().digest();
+            let repeated = rows::repeat(db, Some(&rows::Key::of_team("any", "key")), &again)?;
             assert_eq!(repeated.unwrap().run.name, "first");
             rows::resume(db, "z", 10)?;
             Ok(Vec::from_iter(shares::claim(db, 10, |_| 10)?.into_iter().map(|row| row.run.name)))
@@ -136,7 +159,7 @@ mod tests {
         let database = Database::open(&path).unwrap();
         let add = |id: u32| {
             database.run(move |connection| {
-                connection.execute("INSERT INTO expired VALUES (?)", [id.to_string()])?;
+                connection.execute("INSERT INTO expired (id) VALUES (?)", [id.to_string()])?;
                 if id.is_multiple_of(2) { Ok(()) } else { Err(Error::NotFound) }
             })
         };

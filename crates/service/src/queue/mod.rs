@@ -13,7 +13,7 @@ mod uploads;
 mod webhook;
 
 pub use admission::compile;
-pub use rows::Owner;
+pub use rows::{Key, Owner};
 
 use crate::changes::{FileWatcher, Signals};
 use crate::engines::Engines;
@@ -23,9 +23,10 @@ use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::Database;
 use offshoot_core::Status;
+use offshoot_graph::Edition;
 use offshoot_treatment::Registry;
 use room::Room;
-use rows::{NewRun, Row};
+use rows::{Cancel, NewRun, Row};
 use rusqlite::Connection;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -127,16 +128,18 @@ impl Queue {
     }
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
-    pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<String>) -> Result<(Run, bool)> {
+    pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<Key>) -> Result<(Run, bool)> {
         let new = self.describe(&request, owner, key)?;
         let (key, digest) = (new.key.clone(), new.digest.clone());
-        if let Some(row) = self.database.run(move |db| rows::repeat(db, key.as_deref(), &digest)).await? {
+        if let Some(row) = self.database.run(move |db| rows::repeat(db, key.as_ref(), &digest)).await? {
             return Ok((self.located(row).run, false));
         }
         let queue = self.clone();
         blocking(move || match request {
             Request::Submit(submission) => admission::check(&submission, &queue),
-            Request::TakeOver(TakeOver { state }) => check_holds_run(&state),
+            Request::TakeOver(TakeOver { state }) => {
+                holds_run(&state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))
+            }
         })
         .await?;
         let (id, queued_max) = (new.id.clone(), self.options.queue);
@@ -145,7 +148,7 @@ impl Queue {
         Ok((self.located(row).run, is_new))
     }
 
-    fn describe(&self, request: &Request, owner: Owner, key: Option<String>) -> Result<NewRun> {
+    fn describe(&self, request: &Request, owner: Owner, key: Option<Key>) -> Result<NewRun> {
         let id = random_hex(ID_BYTES)?;
         let (secrets, parts) = match request {
             Request::Submit(submission) => (submission.secrets.clone(), submission.upload.clone()),
@@ -162,31 +165,48 @@ impl Queue {
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
-        let digest = blake3::hash(submission.as_ref().unwrap_or(&name).as_bytes()).to_string();
+        let digest = match request {
+            Request::Submit(submission) => submission.digest(),
+            Request::TakeOver(_) => blake3::hash(name.as_bytes()).to_string(),
+        };
         Ok(NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts })
     }
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
         let queue = self.clone();
         let cancel = move |db: &Connection, id: &str| match rows::cancel(db, id)? {
-            (row, true) => queue.note_ending(db, &row).map(|()| (row, true)),
+            (row, Cancel::Ended) => queue.note_ending(db, &row).map(|()| (row, Cancel::Ended)),
             unended => Ok(unended),
         };
-        let (row, has_ended) = self.change(id, cancel).await?;
-        if has_ended {
-            self.count_finished(Status::Cancelled);
-        } else if row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled) {
+        let (queue, id) = (self.clone(), id.to_owned());
+        // A task of its own, since the caller may hang up.
+        let task = tokio::spawn(async move {
+            let (row, done) = queue.change(&id, cancel).await?;
+            match done {
+                Cancel::Ended => queue.count_finished(Status::Cancelled),
+                Cancel::Dequeued => drop(tokio::spawn(supervisor::supervise(queue, row.clone(), None))),
+                Cancel::Noted => {}
+            }
+            Ok::<_, Error>(row)
+        });
+        let row = task.await.map_err(Error::cannot("cancel the run"))??;
+        if row.turns > 0 && (row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled)) {
             succession::bar_heirs(&row).await?;
         }
         Ok(self.located(row).run)
     }
 
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
+        succession::reclaim(&self.row(id).await?).await?;
         let queue = self.clone();
         let resume = move |db: &Connection, id: &str| {
             let was_over = rows::get(db, id)?.run.status.is_over();
             let row = rows::resume(db, id, queue.options.queue)?;
-            if was_over { queue.folder(id).allow_again(&again).map(|()| row) } else { Ok(row) }
+            if was_over {
+                queue.folder(id).forget_root();
+                queue.folder(id).allow_again(&again)?;
+            }
+            Ok(row)
         };
         Ok(self.located(self.change(id, resume).await?).run)
     }
@@ -198,6 +218,16 @@ impl Queue {
     pub async fn submission(&self, id: &str) -> Result<Option<Submission>> {
         let id = id.to_owned();
         self.database.run(move |db| rows::submission(db, &id)).await
+    }
+
+    /// Whether a root has run it to an ending.
+    pub async fn has_run(&self, id: &str) -> Result<bool> {
+        Ok(self.row(id).await?.has_run)
+    }
+
+    /// That in which the run was accepted.
+    pub async fn edition(&self, id: &str) -> Result<Edition> {
+        Ok(self.row(id).await?.edition)
     }
 
     pub(crate) async fn list(&self, filter: RunFilter, before: Option<i64>, limit: u32) -> Result<RunPage> {
@@ -264,12 +294,12 @@ impl Queue {
     }
 }
 
-fn check_holds_run(state: &str) -> Result {
+/// An error says nothing about the run.
+fn holds_run(state: &str) -> Result<bool> {
     if !offshoot_graph::Location::is_object(state.as_bytes()) {
         return Err(Error::Invalid("only a run whose state is at an s3:// URL can be taken over".into()));
     }
-    let record = offshoot_storage::recorded_run(Path::new(state)).map_err(|error| Error::Invalid(error.to_string()))?;
-    record.map(drop).ok_or_else(|| Error::Invalid(format!("`{state}` holds no run")))
+    Ok(offshoot_storage::recorded_run(Path::new(state)).map_err(Error::cannot("read the run's state"))?.is_some())
 }
 
 /// For what an accepted run can't do without. Giving up would lose the run, so it is tried until the operator has

@@ -1,7 +1,8 @@
 //! Removes runs that ended long ago.
 
 use super::{Queue, rows};
-use crate::{Result, blocking, now};
+use crate::{Error, Result, blocking, now};
+use offshoot_run::turn::Turn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +25,13 @@ pub async fn keep_expiring(queue: Arc<Queue>) {
 /// A run is forgotten before its folder goes, so that it can't be resumed from half a folder.
 async fn expire_some(queue: &Queue) -> Result<usize> {
     let (ended_before, kept_max) = (now() - queue.options.keep_for.as_secs_f64(), queue.options.keep_runs);
-    let ids = queue.database.run(move |db| rows::expire(db, ended_before, kept_max, BATCH_RUNS_MAX)).await?;
-    for id in &ids {
+    let expire = |limit| queue.database.run(move |db| rows::expire(db, ended_before, kept_max, limit));
+    // On a full disk, the database has room for only so much.
+    let expired = match expire(BATCH_RUNS_MAX).await {
+        Ok(expired) => expired,
+        Err(_) => expire(1).await?,
+    };
+    for (id, _) in &expired {
         let folder = queue.folder(id);
         let remove = move || {
             let discarded = offshoot_storage::discard_staging(&folder.local_state).map_err(std::io::Error::other);
@@ -35,10 +41,44 @@ async fn expire_some(queue: &Queue) -> Result<usize> {
             log!("cannot remove the folder of run {id}: {error}");
         }
     }
-    if !ids.is_empty() {
-        queue.database.run(rows::clear_expired).await?;
-        queue.database.purge().await;
-        queue.metrics.expired.inc_by(ids.len() as u64);
+    let (mut cleared, mut is_store_down) = (Vec::new(), false);
+    for (id, turn) in expired {
+        match turn {
+            Some(_) if is_store_down => {}
+            Some(turn) => match discard_remote(queue, turn).await {
+                Ok(()) => cleared.push(id),
+                Err(error) => {
+                    log!("run {id}: {error}");
+                    is_store_down = true;
+                }
+            },
+            None => cleared.push(id),
+        }
     }
-    Ok(ids.len())
+    let count = cleared.len();
+    if count > 0 {
+        queue.database.run(move |db| rows::clear_expired(db, &cleared)).await?;
+        queue.database.purge().await;
+        queue.metrics.expired.inc_by(count as u64);
+    }
+    Ok(count)
+}
+
+/// Removes what a run with its state in object storage has staged, unless it has gone on elsewhere. An error means that
+/// it is worth trying again.
+async fn discard_remote(queue: &Queue, turn: Turn) -> Result {
+    let state = turn.state.clone();
+    if queue.database.run(move |db| rows::is_state_kept(db, &state)).await? {
+        return Ok(());
+    }
+    blocking(move || {
+        let is_ours = || Ok(!turn.has_heir()? && Turn::last(&turn.state)?.is_some_and(|last| last == turn));
+        if is_ours().map_err(Error::cannot::<offshoot_s3::Error>("look for the run's heir"))?
+            && let Err(error) = offshoot_storage::discard_staging(turn.state.as_ref())
+        {
+            log!("cannot remove what `{}` has staged: {error}", turn.state);
+        }
+        Ok(())
+    })
+    .await
 }

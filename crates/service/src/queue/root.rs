@@ -55,16 +55,22 @@ impl Root {
     pub fn start(queue: &Queue, row: &Row, submission: Option<Submission>, errand: Errand) -> Result<Self> {
         let run = &row.run;
         let (folder, state) = (queue.folder(&run.id), Path::new(&run.state));
-        offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot("make the run's folder"))?;
+        offshoot_os::create_private_dir(&folder.local_state).map_err(Error::cannot_write("make the run's folder"))?;
         let lock = File::options().read(true).append(true).create(true).open(folder.root_lock());
-        let lock = lock.map_err(Error::cannot("open the root's lock"))?;
+        let lock = lock.map_err(Error::cannot_write("open the root's lock"))?;
         lock.try_lock().map_err(Error::cannot("lock the run's folder"))?;
 
-        let mut command = Command::new(&queue.executable);
+        let mut command = Command::new(offshoot_os::follow_program(&queue.executable));
         let secrets = submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default();
         let ServeOptions { memory_max, spool_max, .. } = queue.options;
         let mut briefing =
             Briefing { secrets, turn: succession::turn_of(row), memory_max, spool_max, ..Briefing::default() };
+        // A state in object storage is named after the run that began it.
+        let first_id = state
+            .file_name()
+            .filter(|_| briefing.turn.is_some())
+            .map_or(run.id.as_str().into(), |name| name.to_string_lossy());
+        briefing.own_directory = Some((RunFolder::in_service(Path::new(""), &first_id).work(), folder.work()));
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         let is_new = match errand {
             Errand::Begin => true,
@@ -81,13 +87,14 @@ impl Root {
                 if !submission.upload.is_empty() && !folder.work().exists() {
                     queue.uploads.unpack(&submission.upload, &folder.work())?;
                 }
-                let (program, directory) = lay_out(&folder, &submission).map_err(Error::cannot("save the program"))?;
+                let (program, directory) =
+                    lay_out(&folder, &submission).map_err(Error::cannot_write("save the program"))?;
                 command
                     .current_dir(directory)
                     .args(["run", "--state"])
                     .arg(state)
                     .args(submission.given_options()?.words());
-                briefing.arguments = submission.arguments();
+                (briefing.arguments, briefing.edition) = (submission.arguments(), Some(row.edition));
                 add_service_options(&mut command, queue, row, &folder).arg(program)
             }
             _ => {
@@ -96,9 +103,9 @@ impl Root {
                 add_service_options(&mut command, queue, row, &folder).arg(state)
             }
         };
-        briefing.write(&folder.briefing()).map_err(Error::cannot("brief the root"))?;
+        briefing.write(&folder.briefing()).map_err(Error::cannot_write("brief the root"))?;
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
-        spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot(action))
+        spawn(command, &folder, lock).map(Self::Child).map_err(Error::cannot_write(action))
     }
 
     /// Says how it ended. Cancelling this loses nothing.

@@ -3,11 +3,13 @@
 //! `queued` leads to `running` or `cancelled`, and `running` to any ending. Any ending but `succeeded` may lead back
 //! to `queued`.
 
-use super::shares;
+use super::{shares, succession};
 use crate::model::{Run, RunFilter, RunStatus, Submission};
 use crate::{Error, Result, now};
 use offshoot_core::Status;
+use offshoot_graph::Edition;
 use offshoot_run::secrets::Sent;
+use offshoot_run::turn::Turn;
 use rusqlite::{Connection, OptionalExtension, Params, params};
 use serde_json::json;
 use std::collections::HashSet;
@@ -17,7 +19,9 @@ pub struct Row {
     /// Its `state` is empty unless that is a URL.
     pub run: Run,
     pub number: i64,
+    pub key: Option<String>,
     pub digest: String,
+    pub edition: Edition,
     pub turns: u32,
     pub has_run: bool,
     pub known_ending: Option<f64>,
@@ -25,7 +29,7 @@ pub struct Row {
 
 pub struct NewRun {
     pub id: String,
-    pub key: Option<String>,
+    pub key: Option<Key>,
     pub digest: String,
     pub name: String,
     pub owner: Owner,
@@ -36,6 +40,17 @@ pub struct NewRun {
     pub parts: Vec<String>,
 }
 
+/// An idempotency key, as it is stored.
+#[derive(Clone)]
+pub struct Key(pub String);
+
+impl Key {
+    /// No header has a line end, so no two of these are alike, nor is any like a key that the service makes.
+    pub fn of_team(team: &str, given: &str) -> Self {
+        Self(format!("{team}\n{given}"))
+    }
+}
+
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Owner {
     pub name: String,
@@ -43,13 +58,12 @@ pub struct Owner {
 }
 
 fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
-    let status = serde_json::from_value(row.get::<_, String>("status")?.into());
     let run = Run {
         id: row.get("id")?,
         name: row.get("name")?,
         owner: row.get("owner")?,
         team: row.get("team")?,
-        status: status.map_err(|error| rusqlite::types::FromSqlError::Other(error.into()))?,
+        status: named(row, "status")?,
         message: row.get("message")?,
         cancelling: row.get("cancelling")?,
         submitted_at: row.get("submitted_at")?,
@@ -62,11 +76,18 @@ fn read(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
     Ok(Row {
         run,
         number: row.get("number")?,
+        key: row.get("idempotency_key")?,
         digest: row.get("digest")?,
+        edition: named(row, "edition")?,
         turns: row.get("turns")?,
         has_run: row.get("has_run")?,
         known_ending: row.get("known_ending")?,
     })
+}
+
+fn named<T: serde::de::DeserializeOwned>(row: &rusqlite::Row<'_>, column: &str) -> rusqlite::Result<T> {
+    let value = serde_json::from_value(row.get::<_, String>(column)?.into());
+    Ok(value.map_err(|error| rusqlite::types::FromSqlError::Other(error.into()))?)
 }
 
 fn all(db: &Connection, sql: &str, values: impl Params) -> Result<Vec<Row>> {
@@ -120,34 +141,46 @@ pub fn running(db: &Connection) -> Result<Vec<Row>> {
     all(db, "SELECT * FROM runs WHERE status = 'running' ORDER BY number DESC", [])
 }
 
+/// Those that have, or may have, saved something in object storage, and are still to end.
+pub fn inheritable(db: &Connection) -> Result<Vec<Row>> {
+    let sql = "SELECT * FROM runs WHERE status IN ('queued', 'running') AND state_url IS NOT NULL AND NOT cancelling
+        AND (turns > 0 OR id NOT IN (SELECT id FROM submissions)) ORDER BY number DESC";
+    all(db, sql, [])
+}
+
 pub fn count(db: &Connection, status: RunStatus) -> Result<u32> {
     let mut statement = db.prepare_cached("SELECT count(*) FROM runs WHERE status = ?")?;
     Ok(statement.query_row([status.name()], |row| row.get(0))?)
 }
 
 /// The run that an earlier request with this key made.
-pub fn repeat(db: &Connection, key: Option<&str>, digest: &str) -> Result<Option<Row>> {
-    match all(db, "SELECT * FROM runs WHERE idempotency_key = ?", [key])?.pop() {
-        Some(row) if row.digest != digest => {
-            Err(Error::Conflict(format!("this idempotency key was used for another request: run {}", row.run.id)))
-        }
-        earlier => Ok(earlier),
+pub fn repeat(db: &Connection, key: Option<&Key>, digest: &str) -> Result<Option<Row>> {
+    let Some(Key(key)) = key else { return Ok(None) };
+    // Before version 3, a key was stored without its team, and a digest covered the upload.
+    let (team, given) = key.split_once('\n').unzip();
+    let sql = "SELECT * FROM runs WHERE idempotency_key = ? OR idempotency_key = ? AND team IN (?, '')";
+    let Some(row) = all(db, sql, params![key, given, team])?.pop() else { return Ok(None) };
+    if row.digest != digest && submission(db, &row.run.id)?.is_none_or(|earlier| earlier.digest() != digest) {
+        return Err(Error::Conflict(format!("this idempotency key was used for another request: run {}", row.run.id)));
     }
+    Ok(Some(row))
 }
 
 /// Also says whether the run is new.
 pub fn insert(db: &Connection, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
     let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts } = new;
-    if let Some(earlier) = repeat(db, key.as_deref(), &digest)? {
+    if let Some(earlier) = repeat(db, key.as_ref(), &digest)? {
         return Ok((earlier, false));
     }
     shares::check_room(db, &owner.team, queued_max)?;
     if let (Some(url), None) = (&state_url, &submission) {
         check_unused(db, url)?;
     }
-    let sql = "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team)
-        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8) RETURNING *";
-    let row = one(db, sql, params![id, key, digest, name, state_url, now(), owner.name, owner.team])?;
+    let sql =
+        "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9) RETURNING *";
+    let (key, edition) = (key.map(|Key(key)| key), json!(Edition::LATEST));
+    let row = one(db, sql, params![id, key, digest, name, state_url, now(), owner.name, owner.team, edition.as_str()])?;
     if !secrets.is_empty() || !parts.is_empty() {
         let values = params![id, json!(secrets).to_string(), json!(parts).to_string()];
         db.prepare_cached("INSERT INTO belongings VALUES (?, ?, ?)")?.execute(values)?;
@@ -186,13 +219,32 @@ pub fn finish(db: &Connection, id: &str, status: Status, message: &str, ending: 
     one(db, sql, params![status.name(), message, now(), ending, id])
 }
 
-/// Also says whether this ended the run.
-pub fn cancel(db: &Connection, id: &str) -> Result<(Row, bool)> {
+/// What a cancel has done.
+#[derive(PartialEq)]
+pub enum Cancel {
+    Ended,
+    /// The run has left the queue without a place, only to be wound up. It needs a supervisor.
+    Dequeued,
+    Noted,
+}
+
+pub fn cancel(db: &Connection, id: &str) -> Result<(Row, Cancel)> {
     let row = get(db, id)?;
     Ok(match row.run.status {
-        RunStatus::Queued => (finish(db, id, Status::Cancelled, "it was cancelled in the queue", None)?, true),
-        RunStatus::Running => (one(db, "UPDATE runs SET cancelling = 1 WHERE id = ? RETURNING *", [id])?, false),
-        _ => (row, false),
+        // Its earlier root may still run, and is owed a `finally`.
+        RunStatus::Queued if row.turns == 0 && submission(db, id)?.is_none() => {
+            let sql = "UPDATE runs SET status = 'running', cancelling = 1, started_at = ?, turns = 1 WHERE id = ? RETURNING *";
+            (one(db, sql, params![now(), id])?, Cancel::Dequeued)
+        }
+        RunStatus::Queued => {
+            // The turn that it was listed with ends here.
+            db.prepare_cached("UPDATE runs SET turns = turns + 1 WHERE id = ? AND turns > 0")?.execute([id])?;
+            (finish(db, id, Status::Cancelled, "it was cancelled in the queue", None)?, Cancel::Ended)
+        }
+        RunStatus::Running => {
+            (one(db, "UPDATE runs SET cancelling = 1 WHERE id = ? RETURNING *", [id])?, Cancel::Noted)
+        }
+        _ => (row, Cancel::Noted),
     })
 }
 
@@ -212,15 +264,27 @@ pub fn resume(db: &Connection, id: &str, queued_max: u32) -> Result<Row> {
 
 /// Forgets up to `limit` runs that ended before a time or beyond the newest `kept_max`. Gives runs whose folders are
 /// to be removed.
-pub fn expire(db: &Connection, ended_before: f64, kept_max: u32, limit: u32) -> Result<Vec<String>> {
-    let sql = "INSERT INTO expired SELECT id FROM runs WHERE finished_at <= max(?1, coalesce(
+pub fn expire(db: &Connection, ended_before: f64, kept_max: u32, limit: u32) -> Result<Vec<(String, Option<Turn>)>> {
+    let sql = "SELECT * FROM runs WHERE finished_at <= max(?1, coalesce(
         (SELECT finished_at FROM runs WHERE finished_at IS NOT NULL ORDER BY finished_at DESC LIMIT 1 OFFSET ?2), 0))
         LIMIT ?3";
-    db.prepare_cached(sql)?.execute(params![ended_before, kept_max, limit])?;
+    for row in all(db, sql, params![ended_before, kept_max, limit])? {
+        let turn = succession::turn_of(&row).filter(|_| row.run.status != RunStatus::Ended(Status::Succeeded));
+        db.prepare_cached("INSERT INTO expired VALUES (?, ?)")?
+            .execute(params![row.run.id, turn.map(|it| json!(it).to_string())])?;
+    }
     db.prepare_cached("DELETE FROM runs WHERE id IN (SELECT id FROM expired)")?.execute([])?;
-    Ok(db.prepare_cached("SELECT id FROM expired")?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    let read = |(id, turn): (String, Option<String>)| (id, turn.and_then(|turn| serde_json::from_str(&turn).ok()));
+    let mut statement = db.prepare_cached("SELECT id, turn FROM expired")?;
+    Ok(statement.query_map([], |row| row.try_into().map(read))?.collect::<Result<_, _>>()?)
 }
 
-pub fn clear_expired(db: &Connection) -> Result {
-    Ok(db.execute_batch("DELETE FROM expired")?)
+/// Whether any run that is kept could still carry on from this state.
+pub fn is_state_kept(db: &Connection, state_url: &str) -> Result<bool> {
+    Ok(db.prepare_cached("SELECT 1 FROM runs WHERE state_url = ?")?.exists([state_url])?)
+}
+
+pub fn clear_expired(db: &Connection, ids: &[String]) -> Result {
+    let mut statement = db.prepare_cached("DELETE FROM expired WHERE id IN (SELECT value FROM json_each(?))")?;
+    Ok(statement.execute([json!(ids).to_string()]).map(drop)?)
 }

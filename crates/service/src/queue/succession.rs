@@ -1,21 +1,23 @@
 //! Moves runs from a service whose machine is gone to another that shares its `--state` prefix.
 //!
-//! Each service keeps rewriting a *roll* of its running runs there. Another that sees a roll stay the same for long
+//! Each service keeps rewriting a *roll* of its unfinished runs there. Another that sees a roll stay the same for long
 //! enough, by its own clock, names itself each run's *heir* with a write that only one can make, and resumes the run.
 //! Each writing has a higher number in its name, since a request that was given up may still arrive after a later one.
 //! A wrong guess costs only time, since the run's state fences the earlier root.
 
-use super::rows::{self, Owner, Row};
-use super::{Queue, Request, check_holds_run};
-use crate::model::TakeOver;
+use super::rows::{self, Key, Owner, Row};
+use super::{Queue, Request, holds_run};
+use crate::model::{RunStatus, TakeOver};
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, blocking};
+use offshoot_core::Outcome;
 use offshoot_run::turn::{BY_HAND, NO_HEIR, TAKEN_OVER, Turn};
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How often a roll is rewritten when nothing has changed, and how often the others are read.
@@ -42,10 +44,21 @@ struct Listed {
     owner: Owner,
 }
 
-/// `None` if the run's state is on this machine.
+/// `None` if the run's state is on this machine. For a run that waits, it is the turn to come.
 pub fn turn_of(row: &Row) -> Option<Turn> {
-    let (state, name) = (row.run.state.clone(), format!("{}-{}", row.run.id, row.turns));
-    offshoot_graph::Location::is_object(state.as_bytes()).then_some(Turn { state, name })
+    let number = row.turns + u32::from(row.run.status == RunStatus::Queued);
+    let name =
+        inherited_name(row).filter(|_| number == 1).map_or_else(|| format!("{}-{number}", row.run.id), String::from);
+    offshoot_graph::Location::is_object(row.run.state.as_bytes()).then(|| Turn { state: row.run.state.clone(), name })
+}
+
+/// An inherited run's key holds the name of its first turn here.
+fn key_prefix(state: &str) -> String {
+    format!("{state}/turns/")
+}
+
+fn inherited_name(row: &Row) -> Option<&str> {
+    row.key.as_ref()?.strip_prefix(&key_prefix(&row.run.state))
 }
 
 #[derive(Clone)]
@@ -54,10 +67,14 @@ struct Succession {
     identity: String,
     /// The prefix of all rolls.
     rolls: String,
+    /// The last that this process has given to a writing. Held during one.
+    number: Arc<Mutex<u64>>,
 }
 
 /// The newest roll of each other service, by its URL, with the time since which it has been the same.
 type Seen = HashMap<String, (Vec<u8>, Instant)>;
+/// The runs of each other service that isn't silent, by its identity.
+type Living = HashMap<Vec<u8>, Vec<Listed>>;
 /// The URLs of one service's rolls, by their numbers.
 type Writings = BTreeMap<u64, String>;
 
@@ -65,7 +82,8 @@ pub fn start(queue: &Arc<Queue>) -> Result {
     let Some(prefix) = &queue.options.state else { return Ok(()) };
     let file = queue.options.data.join(IDENTITY_FILE);
     let identity = ensure_token_file(&file).and_then(|()| read_tokens(&file))?.remove(0);
-    let succession = Succession { queue: queue.clone(), identity, rolls: format!("{prefix}/services") };
+    let succession =
+        Succession { queue: queue.clone(), identity, rolls: format!("{prefix}/services"), number: Arc::default() };
     if let Some(patience) = queue.options.take_over_after {
         tokio::spawn(succession.clone().keep_watching(patience));
     }
@@ -77,6 +95,20 @@ pub fn start(queue: &Arc<Queue>) -> Result {
 pub async fn has_heir(row: &Row) -> Result<bool> {
     let Some(turn) = turn_of(row) else { return Ok(false) };
     in_store("look for the run's heir", move || turn.has_heir()).await
+}
+
+/// How the run has ended under its earlier service, if it has come here unasked and no root has followed that.
+pub async fn inherited_ending(row: &Row) -> Result<Option<Outcome>> {
+    let Some(Turn { state, .. }) = turn_of(row).filter(|_| row.turns == 1 && inherited_name(row).is_some()) else {
+        return Ok(None);
+    };
+    in_store("look for the run's ending", move || {
+        let Some(last) = Turn::last(&state)? else { return Ok(None) };
+        // Without an heir, its service has seen that ending, and somebody has since asked for more.
+        let ending = last.ending()?;
+        if ending.is_some() && last.has_heir()? { Ok(ending) } else { Ok(None) }
+    })
+    .await
 }
 
 /// Keeps others from resuming a run that is cancelled or has failed, though the last roll may still list it.
@@ -92,11 +124,16 @@ pub async fn bar_heirs(row: &Row) -> Result {
     }
 }
 
+/// Takes a run that has ended here back from any standby in whose queue it waits.
+pub async fn reclaim(ended: &Row) -> Result {
+    let Some(turn) = turn_of(ended).filter(|_| ended.run.message.as_deref() == Some(TAKEN_OVER)) else { return Ok(()) };
+    in_store("take the run back", move || turn.end_by_hand(None)).await
+}
+
 impl Succession {
     async fn keep_publishing(self) {
-        let mut number = 0;
         loop {
-            if let Err(error) = self.publish(&mut number).await {
+            if let Err(error) = self.publish().await {
                 log!("{error}");
                 sleep(ROLL_PERIOD).await;
             }
@@ -105,14 +142,14 @@ impl Succession {
         }
     }
 
-    /// `number` is the last that this process has used.
-    async fn publish(&self, number: &mut u64) -> Result {
-        let running = self.queue.database.run(rows::running).await?;
+    async fn publish(&self) -> Result {
+        let mut number = self.number.lock().await;
+        let unfinished = self.queue.database.run(rows::inheritable).await?;
         let listed = |row: &Row| {
             let owner = Owner { name: row.run.owner.clone(), team: row.run.team.clone() };
             Some(Listed { turn: turn_of(row)?, owner })
         };
-        let runs = running.iter().filter(|row| !row.run.cancelling).filter_map(listed).collect();
+        let runs = unfinished.iter().filter_map(listed).collect();
         let roll = Roll { version: ROLL_VERSION, runs };
         let earlier = self.writings().await?.remove(&self.identity).unwrap_or_default();
         *number = 1 + earlier.keys().fold(*number, |highest, &number| highest.max(number));
@@ -143,55 +180,71 @@ impl Succession {
     }
 
     async fn watch(&self, mut before: Seen, patience: Duration) -> Result<Seen> {
-        let mut seen = Seen::new();
+        let (mut seen, mut living, mut silent) = (Seen::new(), Living::new(), Vec::new());
         // Taken before the requests, which may wait out a fault of the store.
         let asked_at = Instant::now();
-        for (_, writings) in self.writings().await?.into_iter().filter(|(service, _)| *service != self.identity) {
+        for (service, writings) in self.writings().await?.into_iter().filter(|(service, _)| *service != self.identity) {
             let Some(url) = writings.values().next_back().cloned() else { continue };
             let newest = url.clone();
-            let Some(roll) = in_store("read a service's runs", move || notes::read(&newest)).await? else { continue };
-            let since = before.remove(&url).filter(|(old, _)| *old == roll).map(|(_, since)| since);
-            match since {
-                Some(since) if asked_at >= since + patience => {
-                    if self.succeed(&url, &roll).await? {
-                        remove(writings).await?;
-                    }
+            let content = in_store("read a service's runs", move || notes::read(&newest)).await?.unwrap_or_default();
+            let since = before.remove(&url).filter(|(old, _)| *old == content).map(|(_, since)| since);
+            let roll = serde_json::from_slice::<Roll>(&content).ok().filter(|roll| roll.version == ROLL_VERSION);
+            match (since.is_some_and(|since| asked_at >= since + patience), roll) {
+                (true, Some(roll)) => silent.push((roll, writings)),
+                (true, None) => {
+                    log!("`{url}` is damaged, or was written by another version of Offshoot");
+                    continue;
                 }
-                _ => _ = seen.insert(url, (roll, since.unwrap_or_else(Instant::now))),
+                (false, roll) => {
+                    _ = living.insert(service.into_bytes(), roll.map(|roll| roll.runs).unwrap_or_default())
+                }
+            }
+            seen.insert(url, (content, since.unwrap_or_else(Instant::now)));
+        }
+        for (roll, writings) in silent {
+            if self.succeed(roll, &living).await {
+                // Its runs must never be on no roll.
+                self.publish().await?;
+                remove(writings).await?;
             }
         }
         Ok(seen)
     }
 
     /// Says whether the roll has been dealt with. It may be repeated after a failure at any point.
-    async fn succeed(&self, url: &str, roll: &[u8]) -> Result<bool> {
-        let roll = serde_json::from_slice::<Roll>(roll).ok().filter(|roll| roll.version == ROLL_VERSION);
-        let Some(Roll { runs, .. }) = roll else {
-            log!("`{url}` is damaged, or was written by another version of Offshoot");
-            return Ok(false);
-        };
-        for listed in runs {
-            // All go in the same order, so whoever is first with one run gets the rest.
-            if !self.inherit(listed).await? {
-                return Ok(false);
-            }
+    async fn succeed(&self, roll: Roll, living: &Living) -> bool {
+        let mut is_done = true;
+        for listed in roll.runs {
+            let inherited = self.inherit(listed, living).await;
+            is_done &= inherited.inspect_err(|error| log!("cannot yet take over a run: {error}")).unwrap_or(false);
         }
-        Ok(true)
+        is_done
     }
 
-    /// False if another service was first.
-    async fn inherit(&self, Listed { turn, owner }: Listed) -> Result<bool> {
+    /// False if another service has claimed the run, and has yet to list it.
+    async fn inherit(&self, Listed { mut turn, owner }: Listed, living: &Living) -> Result<bool> {
         let state = turn.state.clone();
-        if let Err(error) = blocking(move || check_holds_run(&state)).await {
-            log!("cannot take over a run whose service is gone: {error}");
+        if !blocking(move || holds_run(&state)).await? {
+            log!("cannot take over `{}`, whose service is gone: it has saved nothing", turn.state);
             return Ok(true);
         }
-        let heir = propose_heir(turn.clone(), self.identity.clone().into_bytes()).await?.unwrap_or_default();
-        if heir != self.identity.as_bytes() {
-            return Ok(heir == NO_HEIR || heir == BY_HAND);
+        loop {
+            if has_ended(turn.clone()).await? {
+                return Ok(true);
+            }
+            let heir = propose_heir(turn.clone(), self.identity.clone().into_bytes()).await?.unwrap_or_default();
+            turn = turn.next();
+            if heir == self.identity.as_bytes() {
+                break;
+            } else if heir == NO_HEIR || heir == BY_HAND {
+                return Ok(true);
+            } else if let Some(runs) = living.get(&heir) {
+                return Ok(runs.iter().any(|run| run.turn.state == turn.state) || has_ended(turn).await?);
+            }
+            // That heir is silent too, so its turn is inherited, whether or not it came to list it.
         }
         let request = Request::TakeOver(TakeOver { state: turn.state.clone() });
-        match self.queue.accept(request, owner, Some(turn.heir_url())).await {
+        match self.queue.accept(request, owner, Some(Key(key_prefix(&turn.state) + &turn.name))).await {
             Ok((run, true)) => log!("run {} takes over `{}`, whose service is gone", run.id, turn.state),
             // An earlier try, or somebody by hand, has already brought it here.
             Ok((_, false)) | Err(Error::Conflict(_)) => {}
@@ -199,6 +252,10 @@ impl Succession {
         }
         Ok(true)
     }
+}
+
+async fn has_ended(turn: Turn) -> Result<bool> {
+    in_store("look for the run's ending", move || Ok(turn.ending()?.is_some())).await
 }
 
 async fn propose_heir(turn: Turn, heir: Vec<u8>) -> Result<Option<Vec<u8>>> {

@@ -2,13 +2,13 @@
 
 use super::root::{Errand, Root};
 use super::rows::{self, Row};
-use super::{Queue, compile, persist, succession};
+use super::{Queue, RETRY_PAUSE, compile, persist, succession};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Outcome, Request, Status};
-use offshoot_run::Ending;
 use offshoot_run::turn::TAKEN_OVER;
+use offshoot_run::{Cause, Ending};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OwnedRwLockWriteGuard;
@@ -20,9 +20,14 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// A cancelled root that answers keeps to its own limits, such as `--finally-timeout`. One that has been silent for
 /// this long is killed.
 const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
-/// How often a cancelled root is asked.
+/// How soon a root that is still starting is told of a cancel again, and how often one that knows is asked.
+const CANCEL_RETRY: Duration = Duration::from_millis(20);
 const CANCEL_REPEAT: Duration = Duration::from_secs(1);
+/// If the disk gains no room, a run that it has stopped is tried again after pauses that double between these.
+const ROOM_PATIENCE_MIN: Duration = Duration::from_secs(15);
+const ROOM_PATIENCE_MAX: Duration = Duration::from_hours(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
+const WAS_GONE: &str = "it was gone when the service started";
 
 struct Supervisor {
     queue: Arc<Queue>,
@@ -31,6 +36,11 @@ struct Supervisor {
     changes: Listener<String>,
     /// No root of this run has ever been started.
     is_first: bool,
+    /// The time of the last ending that was looked at.
+    seen_ending: Option<f64>,
+    room_patience: Duration,
+    /// Most of the disk was free after it had last stopped the run.
+    had_ample_room: bool,
 }
 
 /// Keeps every `stdout` from being read until each of its holders has been dropped.
@@ -40,46 +50,88 @@ pub type Adoption = Arc<OwnedRwLockWriteGuard<()>>;
 pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoption>) {
     let (folder, changes) = (queue.folder(&row.run.id), queue.changes.listen(row.run.id.clone()));
     let is_first = adoption.is_none() && row.turns == 1;
-    let mut this = Supervisor { queue, row, folder, changes, is_first };
+    let (seen_ending, room_patience, had_ample_room) = (None, ROOM_PATIENCE_MIN, false);
+    let mut this = Supervisor { queue, row, folder, changes, is_first, seen_ending, room_patience, had_ample_room };
     loop {
         this.refresh().await;
         let how = match adoption.take() {
-            Some(adoption) => this.adopt(adoption).await,
-            None => this.start().await,
+            Some(adoption) => this.adopt(Some(adoption)).await,
+            // The database is older than the run's folder, as after it was restored.
+            None if this.is_first && this.folder.path.exists() => this.adopt(None).await,
+            None => match this.inherited_ending().await {
+                Some(Outcome { status, message, .. }) => return this.finish(status, shortened(message), None).await,
+                None => this.start().await,
+            },
         };
-        this.refresh().await;
-        if let Err(Error::Invalid(why)) = &how
-            && !this.lacked_room(None).await
-        {
-            return this.finish(Status::Invalid, why.clone(), None).await;
+        if let Err(Error::Invalid(why)) = how {
+            return this.finish(Status::Invalid, why, None).await;
         }
-        let (how, ending) = (how.unwrap_or_else(|error| error.to_string()), this.new_ending().await);
-        let (time, engine_seconds) = ending.as_ref().map(|ending| (ending.time, ending.outcome.engine_seconds)).unzip();
-        this.queue.metrics.add_used_seconds(engine_seconds.unwrap_or_default());
-        let lacked_room = this.lacked_room(ending.as_ref()).await;
-        let has_died = ending.is_none();
-        match verdict(&this.row, ending, &how, this.queue.options.resumes) {
-            _ if lacked_room => this.wait_for_room().await,
-            Some((status, message)) if has_died => return this.wind_up(status, message).await,
-            Some((status, message)) => return this.finish(status, message, time).await,
-            None if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
-            None => this.mourn(&how, time).await,
+        let stop = this.examine(how).await;
+        this.refresh().await;
+        let time = stop.ending.as_ref().map(|ending| ending.time);
+        let verdict = verdict(&this.row, &stop, this.queue.options.resumes);
+        if !matches!(verdict, Verdict::End(..) | Verdict::WindUp(..)) {
+            this.folder.forget_root();
+        }
+        match verdict {
+            Verdict::End(status, message) => return this.finish(status, message, time).await,
+            Verdict::WindUp(status, message) => return this.wind_up(status, message, &stop).await,
+            Verdict::AwaitRoom if this.can_never_fit().await => {
+                return this.wind_up(Status::OverLimit, shortened(stop.message()), &stop).await;
+            }
+            Verdict::AwaitRoom => this.wait_for_room().await,
+            _ if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
+            Verdict::Mourn => this.mourn(&stop.message(), time).await,
+            Verdict::Retry => {}
         }
     }
 }
 
-/// How the run ends now that its root has, or `None` if it gets another.
-fn verdict(row: &Row, ending: Option<Ending>, how: &str, resumes_max: u32) -> Option<(Status, String)> {
-    match ending {
-        // A root also ends as cancelled when its machine shuts down, which must not lose the run.
-        Some(Ending { outcome, .. }) if outcome.status != Status::Cancelled || row.run.cancelling => {
-            Some((outcome.status, shortened(outcome.message)))
+/// How a root ended, or why none began.
+struct Stop {
+    how: String,
+    ending: Option<Ending>,
+    cause: Option<Cause>,
+    /// Nothing was even tried, as when the service was restarted first.
+    is_untried: bool,
+}
+
+impl Stop {
+    fn message(&self) -> String {
+        self.ending.as_ref().map_or(&self.how, |ending| &ending.outcome.message).clone()
+    }
+}
+
+enum Verdict {
+    End(Status, String),
+    /// The same, after any `finally` that it owes.
+    WindUp(Status, String),
+    /// It gets another root, which costs one of its resumes.
+    Mourn,
+    /// These cost none.
+    Retry,
+    AwaitRoom,
+}
+
+fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
+    let status = stop.ending.as_ref().map(|ending| ending.outcome.status);
+    match (&stop.ending, stop.cause) {
+        // A root of an earlier release gives no cause when its machine shuts down.
+        (Some(Ending { outcome, owes_finally, .. }), None)
+            if status != Some(Status::Cancelled) || row.run.cancelling =>
+        {
+            let verdict = if *owes_finally && outcome.message != TAKEN_OVER { Verdict::WindUp } else { Verdict::End };
+            verdict(outcome.status, shortened(outcome.message.clone()))
         }
-        _ if row.run.cancelling => Some((Status::Cancelled, "it was cancelled".into())),
+        _ if row.run.cancelling => Verdict::WindUp(Status::Cancelled, "it was cancelled".into()),
+        (_, Some(Cause::FullDisk)) => Verdict::AwaitRoom,
+        (_, Some(Cause::Outage)) if status == Some(Status::Invalid) => Verdict::Retry,
+        _ if stop.is_untried => Verdict::Retry,
         _ if row.run.deaths >= resumes_max => {
-            Some((Status::Failed, format!("its root died again after {resumes_max} resumes: {how}")))
+            let message = format!("its root died again after {resumes_max} resumes: {}", stop.message());
+            Verdict::WindUp(Status::Failed, shortened(message))
         }
-        _ => None,
+        _ => Verdict::Mourn,
     }
 }
 
@@ -103,7 +155,32 @@ impl Supervisor {
         self.unless_cancelled(persist(|| succession::has_heir(&row))).await.unwrap_or(false)
     }
 
-    async fn adopt(&mut self, adoption: Adoption) -> Result<String> {
+    /// How a run that has come from a silent service has meanwhile ended there. Its root outlives that service.
+    async fn inherited_ending(&mut self) -> Option<Outcome> {
+        let row = self.row.clone();
+        persist(|| succession::inherited_ending(&row)).await
+    }
+
+    async fn examine(&mut self, how: Result<String>) -> Stop {
+        let folder = self.folder.clone();
+        let was_started = blocking(move || Ok(folder.has_had_root())).await.unwrap_or(true);
+        let ending = self.new_ending().await;
+        let cause = match (&ending, &how) {
+            (Some(ending), _) => ending.cause,
+            (None, Err(Error::FullDisk(_))) => Some(Cause::FullDisk),
+            // A root can't save that the disk is full for as long as it is.
+            (None, _) => self.queue.room.is_full().await.then_some(Cause::FullDisk),
+        };
+        if let Some(ending) = &ending {
+            self.seen_ending = Some(ending.time);
+            self.queue.metrics.add_used_seconds(ending.outcome.engine_seconds);
+        }
+        let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE);
+        Stop { how: how.unwrap_or_else(|error| error.to_string()), ending, cause, is_untried }
+    }
+
+    async fn adopt(&mut self, adoption: Option<Adoption>) -> Result<String> {
+        self.is_first = false;
         let find = || {
             let (folder, watcher) = (self.folder.clone(), self.queue.watcher.clone());
             blocking(move || Root::find(&folder, &watcher))
@@ -116,7 +193,7 @@ impl Supervisor {
             let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
             blocking(move || folder.mend_stdout(state.as_ref())).await?;
         }
-        Ok("it was gone when the service started".into())
+        Ok(WAS_GONE.into())
     }
 
     async fn start(&mut self) -> Result<String> {
@@ -138,31 +215,41 @@ impl Supervisor {
         Ok(root)
     }
 
-    /// Ends a run whose root has died, with one more that runs only its `finally`.
-    async fn wind_up(mut self, status: Status, message: String) {
+    /// Ends a run whose root has stopped, with one more that runs only its `finally`.
+    async fn wind_up(mut self, status: Status, message: String, last: &Stop) {
         if !self.owes_finally().await {
-            return self.finish(status, message, None).await;
+            let refusal = last.ending.as_ref().filter(|ending| ending.cause.is_none());
+            return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }
-        let how = match self.launch(Errand::WindUp(Outcome::new(status, &*message))).await {
-            Ok(root) => self.watch(root, true).await,
-            Err(error) => error.to_string(),
+        let stop = loop {
+            let how = match self.launch(Errand::WindUp(Outcome::new(status, &*message))).await {
+                Ok(root) => Ok(self.watch(root, true).await),
+                Err(error) => Err(error),
+            };
+            let stop = self.examine(how).await;
+            match stop.cause {
+                Some(Cause::FullDisk) => self.queue.room.wait().await,
+                Some(Cause::Outage) => _ = persist(|| succession::has_heir(&self.row)).await,
+                _ => break stop,
+            }
+            sleep(RETRY_PAUSE).await;
         };
-        let ending = self.new_ending().await;
-        let time = ending.as_ref().map(|ending| ending.time);
-        let message = match ending.map(|ending| ending.outcome) {
-            Some(outcome) if outcome.status == status => outcome.message,
-            other => format!("{message}\n`finally` did not finish: {}", other.map_or(how, |outcome| outcome.message)),
+        let message = match &stop.ending {
+            Some(Ending { outcome, owes_finally: false, .. }) if outcome.status == status => outcome.message.clone(),
+            _ => format!("{message}\n`finally` did not finish: {}", stop.message()),
         };
-        self.finish(status, shortened(message), time).await;
+        self.finish(status, shortened(message), stop.ending.map(|ending| ending.time)).await;
     }
 
-    /// It does unless it is known to have none, or to have run nothing since its last.
+    /// It does unless it is known to have none, or to have run nothing since its last. A run that was taken over, and
+    /// has yet to run here, also has an earlier root to stop.
     async fn owes_finally(&self) -> bool {
-        let (queue, folder) = (self.queue.clone(), self.folder.clone());
-        let submission = queue.submission(&self.row.run.id).await.ok().flatten();
+        let (queue, folder, edition) = (self.queue.clone(), self.folder.clone(), self.row.edition);
+        let submission = persist(|| queue.submission(&self.row.run.id)).await;
         let owes = blocking(move || {
-            let program = submission.and_then(|submission| compile(&submission, &queue.registry).ok());
             let is_interrupted = offshoot_run::is_interrupted(&folder.local_state);
+            let Some(submission) = submission else { return Ok(is_interrupted || !folder.commands_log().exists()) };
+            let program = compile(&submission, edition, &queue.registry).ok();
             Ok(is_interrupted && program.is_none_or(|program| program.finally.is_some()))
         });
         owes.await.unwrap_or(true)
@@ -173,11 +260,10 @@ impl Supervisor {
         if let Some(how) = self.unless_cancelled(root.wait()).await {
             return how;
         }
-        // Unlike a request, a signal also reaches a root that is still starting.
-        let mut is_told = is_ending || root.pid().is_some_and(|pid| offshoot_os::terminate_process(pid).is_ok());
-        let mut heard = Instant::now();
+        // Not by a signal, which the root couldn't tell from a shutdown.
+        let (mut is_told, mut heard, mut pause) = (is_ending, Instant::now(), Duration::ZERO);
         loop {
-            if let Ok(how) = timeout(CANCEL_REPEAT, root.wait()).await {
+            if let Ok(how) = timeout(pause, root.wait()).await {
                 return how;
             }
             let state = self.folder.local_state.clone();
@@ -187,24 +273,22 @@ impl Supervisor {
             } else if heard.elapsed() > CANCEL_SILENCE_MAX {
                 _ = root.pid().map(offshoot_os::kill_process);
             }
+            pause = if is_told { CANCEL_REPEAT } else { CANCEL_RETRY };
         }
     }
 
-    /// Whether the service's full disk may be why the root ended.
-    async fn lacked_room(&self, ending: Option<&Ending>) -> bool {
-        let is_in_doubt = ending.is_none_or(|it| matches!(it.outcome.status, Status::Invalid | Status::OverLimit));
-        is_in_doubt && !self.row.run.cancelling && self.queue.room.is_full().await
+    /// Whether the run by itself fills the disk. Once, most of that may be free because something else has just gone.
+    async fn can_never_fit(&mut self) -> bool {
+        let is_ample = self.queue.room.is_ample().await;
+        std::mem::replace(&mut self.had_ample_room, is_ample) && is_ample
     }
 
-    /// It costs the run none of its resumes.
     async fn wait_for_room(&mut self) {
-        let (queue, state) = (self.queue.clone(), self.folder.local_state.clone());
-        _ = blocking(move || {
-            Ending::forget(&state);
-            Ok(())
-        })
-        .await;
-        self.unless_cancelled(queue.room.wait()).await;
+        log!("run {} waits, since the data folder's disk is full", self.row.run.id);
+        let (queue, patience) =
+            (self.queue.clone(), if self.had_ample_room { Duration::ZERO } else { self.room_patience });
+        self.room_patience = ROOM_PATIENCE_MAX.min(self.room_patience * 2);
+        self.unless_cancelled(queue.room.wait_for_more(patience)).await;
     }
 
     async fn unless_cancelled<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
@@ -221,7 +305,7 @@ impl Supervisor {
     async fn new_ending(&self) -> Option<Ending> {
         let folder = self.folder.clone();
         let ending = blocking(move || Ok(folder.ending())).await.ok()??;
-        (Some(ending.time) != self.row.known_ending).then_some(ending)
+        (![self.row.known_ending, self.seen_ending].contains(&Some(ending.time))).then_some(ending)
     }
 
     async fn mourn(&mut self, how: &str, ending: Option<f64>) {

@@ -3,6 +3,10 @@
 use super::{Queue, rows};
 use crate::{Error, Result, archive, blocking, random_hex};
 use std::fs;
+use std::io::ErrorKind::{
+    AlreadyExists, InvalidData, InvalidFilename, InvalidInput, IsADirectory, NotADirectory, NotFound, Other,
+    UnexpectedEof,
+};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -54,7 +58,12 @@ impl Uploads {
         };
         unpack().map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);
-            Error::Invalid(format!("cannot unpack the upload: {error}"))
+            match error.kind() {
+                // The library's own complaints about an archive are of the last kind.
+                InvalidData | InvalidInput | InvalidFilename | UnexpectedEof | NotADirectory | IsADirectory
+                | AlreadyExists | NotFound | Other => Error::Invalid(format!("cannot unpack the upload: {error}")),
+                _ => Error::cannot_write("unpack the upload")(error),
+            }
         })
     }
 

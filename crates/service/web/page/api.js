@@ -14,13 +14,13 @@
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
  * @typedef {{ program: string, files: Record<string, string>, parameters: string[] | null }} Program
- * @typedef {{ name: string, attempt: number, time?: number, text: string }} LogLine
+ * @typedef {{ name: string, attempt: number, time?: number, text: string, hex?: string }} LogLine
  * @typedef {{ time: number } & (
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
  *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number }
  *   | { event: "engine_lost", engine: number, reason: string }
  *   | { event: "engine_finished", engine: number }
- *   | { event: "command_started", name: string, attempt: number, engine: number }
+ *   | { event: "command_started", name: string, attempt: number, log_attempt?: number, engine: number }
  *   | { event: "command_finished", name: string, attempt: number, engine: number, outcome: string,
  *       exit_code: number | null, seconds: number }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }

@@ -17,8 +17,8 @@ import { withoutItems } from "./format.js";
  * @property {Attempt[]} commands Those that ran on it.
  * @typedef {{ life: Life, from: number, to: number }} Stretch
  * @typedef {{
- *   name: string, number: number, engine: number, started: number, outcome?: string, exitCode?: number | null,
- *   seconds?: number,
+ *   name: string, number: number, inLog: number, engine: number, started: number, outcome?: string,
+ *   exitCode?: number | null, seconds?: number,
  * }} Attempt At a command. It has no outcome while it runs.
  */
 
@@ -40,8 +40,8 @@ export class History {
   received = new Map();
   /** @type {{ time: number, path: string, bytes: number }[]} */
   acknowledgements = [];
-  /** @type {(RunEvent & { event: "run_finished" }) | undefined} */
-  result;
+  /** Over all roots that lived to say them. */
+  totals = { engineSeconds: 0, bytesRedone: 0 };
   lastTime = 0;
   /** Of the present root. @type {Map<number, Life>} */
   #lives = new Map();
@@ -66,8 +66,8 @@ export class History {
         end(this.#lives.get(event.engine), event.time);
         break;
       case "command_started": {
-        const { name, attempt: number, engine, time: started } = event;
-        const [attempt, attempts] = [{ name, number, engine, started }, this.commands.get(name) ?? []];
+        const { name, attempt: number, log_attempt: inLog = number, engine, time: started } = event;
+        const [attempt, attempts] = [{ name, number, inLog, engine, started }, this.commands.get(name) ?? []];
         attempts.push(attempt);
         this.commands.set(name, attempts);
         this.#lives.get(engine)?.commands.push(attempt);
@@ -127,7 +127,8 @@ export class History {
 
   /** @param {RunEvent & { event: "run_finished" }} event @param {Life} root */
   #finish(event, root) {
-    this.result = event;
+    this.totals.engineSeconds += event.engine_seconds;
+    this.totals.bytesRedone += event.bytes_redone;
     for (const life of this.#lives.values()) for (const command of life.commands) command.outcome ??= "stopped";
     end(root, event.time);
     if (event.status !== "no_engine") this.requests.clear();

@@ -124,22 +124,23 @@ export class LogView {
     this.#draw();
   }
 
-  /** The latest is there even if it has printed nothing. */
+  /** An attempt is there even if it has printed nothing. */
   #attemptNumbers() {
     const logged = [...this.#parts.values()].flatMap((attempts) => [...attempts.keys()]);
-    const latest = this.#commands.get(this.name)?.at(-1)?.number ?? 1;
-    return [...new Set([...logged, latest])].sort((a, b) => a - b);
+    const started = this.#commands.get(this.name)?.map(({ inLog }) => inLog) ?? [];
+    return [...new Set([...logged, ...started])].sort((a, b) => a - b);
   }
 
+  /** By default, the one whose outcome is in the title. */
   #attempt() {
-    return Number(here().attempt) || Math.max(...this.#attemptNumbers());
+    const latest = this.#commands.get(this.name)?.at(-1)?.inLog;
+    return Number(here().attempt) || (latest ?? Math.max(1, ...this.#attemptNumbers()));
   }
 
-  /** Each of a command's `steps` counts its own attempts, so each is shown with the nearest. */
+  /** One for each of a command's `steps` that printed in the chosen attempt. */
   #sections() {
-    const chosen = this.#attempt();
+    const attempt = this.#attempt();
     return [...this.#parts].flatMap(([name, attempts]) => {
-      const attempt = name === this.name ? chosen : Math.max(...[...attempts.keys()].filter((one) => one <= chosen));
       const transcript = attempts.get(attempt);
       return transcript ? [{ name, attempt, transcript }] : [];
     });
@@ -174,13 +175,21 @@ export class LogView {
     const [text, parser] = [this.#text, createAnsiSequenceParser()];
     const wasAtEnd = text.scrollHeight - text.scrollTop - text.clientHeight < 8;
     const place = { run: here().run, step: this.name, attempt };
-    const nothing = find ? "No line matches." : `Nothing was printed${this.#isComplete ? "" : " so far"}.`;
+    const nothing = this.#whyEmpty(Boolean(find));
     const rows = shown.map((line) => drawLine(line, parser, place, line.number === marked));
     show(text, ...(rows.length ? rows : [html("p", { class: "empty" }, nothing)]));
     if (this.#mustReveal && wanted >= 0) {
       text.querySelector(".marked")?.scrollIntoView({ block: "center" });
       this.#mustReveal = false;
     } else if (wasAtEnd && wanted < 0) text.scrollTop = text.scrollHeight;
+  }
+
+  /** @param {boolean} isSearched */
+  #whyEmpty(isSearched) {
+    const [attempts, soFar] = [this.#attemptNumbers(), this.#isComplete ? "" : " so far"];
+    if (attempts.length === 0) return `No command of this name has started${soFar}.`;
+    if (!attempts.includes(this.#attempt())) return `There is no such attempt${soFar}.`;
+    return isSearched ? "No line matches." : `Nothing was printed${soFar}.`;
   }
 
   /** @param {number} start @param {number} count @param {string} noun */
@@ -199,6 +208,7 @@ export class LogView {
       this.#extent,
       html("span", {}, (end - start < count ? `Showing ${start + 1} to ${end} of ` : "") + counted(count, noun)),
       dropped ? `${dropped} earlier lines are only in the download.` : "",
+      this.#sections().some(({ transcript }) => transcript.isCut) ? "More was printed than --log-limit keeps." : "",
       ...(start > 0 ? [turn("First", 0), turn("Earlier", start - LINES_SHOWN_MAX)] : []),
       ...(end < count ? [turn("Later", end), turn("Last", Infinity)] : []),
     );
@@ -206,13 +216,18 @@ export class LogView {
 
   /** Reads it again, since the view may have dropped its start. */
   async #download() {
-    /** @type {Map<string, string[]>} */
+    /** @type {Map<string, BlobPart[]>} */
     const texts = new Map(this.#sections().map(({ name, attempt }) => [`${attempt} ${name}`, []]));
     await readLines(`${this.path}?${queryOf({ name: this.name })}`, this.signal, (/** @type {LogLine} */ line) =>
-      texts.get(`${line.attempt} ${line.name}`)?.push(line.text),
+      texts.get(`${line.attempt} ${line.name}`)?.push(line.hex ? bytesOf(line.hex) : line.text),
     );
     save(new Blob([...texts.values()].flat()), `${this.name}.log`);
   }
+}
+
+/** @param {string} hex */
+function bytesOf(hex) {
+  return Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
 }
 
 /**

@@ -17,10 +17,14 @@ const ROWS_AT_ONCE = 200;
 
 /** @param {HTMLElement} main @param {string} id @param {About} about @param {AbortSignal} signal */
 export async function showRun(main, id, about, signal) {
-  const view = new RunView(id, about, signal);
-  const { heading, facts, message, logs } = view;
-  main.replaceChildren(heading, ...(logs ? [logs.element] : [facts, message, ...view.panels()]));
-  await keepRefreshing(signal, () => view.refresh());
+  while (!signal.aborted) {
+    // It ends when its state folder has come to hold another run.
+    const shown = new AbortController();
+    const view = new RunView(id, about, AbortSignal.any([signal, shown.signal]), () => shown.abort());
+    const { heading, facts, message, logs } = view;
+    main.replaceChildren(heading, ...(logs ? [logs.element] : [facts, message, ...view.panels()]));
+    await keepRefreshing(view.signal, () => view.refresh());
+  }
 }
 
 class RunView {
@@ -53,8 +57,12 @@ class RunView {
   /** The end of the run as it was last drawn, after which nothing changes. @type {number | null} */
   drawnEnd = null;
 
-  /** @param {string} id @param {About} about @param {AbortSignal} signal */
-  constructor(id, about, signal) {
+  /** It tells the runs that a state folder has held apart. @type {number | undefined} */
+  submittedAt;
+
+  /** @param {string} id @param {About} about @param {AbortSignal} signal @param {() => void} startAfresh */
+  constructor(id, about, signal, startAfresh) {
+    this.startAfresh = startAfresh;
     this.path = `runs/${encodeURIComponent(id)}`;
     this.about = about;
     this.signal = signal;
@@ -101,6 +109,7 @@ class RunView {
   async refresh() {
     /** @type {Run} */
     const run = await call(this.path, this.signal);
+    if ((this.submittedAt ??= run.submitted_at) !== run.submitted_at) return this.startAfresh();
     this.drawHeading(run);
     const isDrawn = run.finished_at !== null && run.finished_at === this.drawnEnd;
     if (!isDrawn) await this.readEvents();
@@ -179,19 +188,23 @@ class RunView {
 
   /** @param {Run} run */
   drawFacts(run) {
-    const { engines, result } = this.history;
+    const { engines, roots } = this.history;
     const lost = engines.filter((engine) => engine.loss).length;
-    const totals = run.finished_at === null ? undefined : result;
+    const totals = run.finished_at === null ? undefined : this.history.totals;
+    const isResumed = run.queued_at > run.submitted_at && run.started_at !== null;
+    const earlier = roots.filter(({ ended }) => isResumed && ended !== undefined && ended < run.queued_at);
+    const secondsBefore = earlier.reduce((sum, { requested, ended = 0 }) => sum + ended - requested, 0);
     const facts = {
       [this.about.has_queue ? "Submitted" : "Started"]: moment(run.submitted_at),
       Owner: run.owner,
       "In the queue": this.about.has_queue && run.started_at !== null && duration(run.started_at - run.queued_at),
       [run.status === "running" ? "Running for" : "Took"]: timeTaken(run),
+      "Before it was resumed": earlier.length > 0 && duration(secondsBefore),
       Engines: engines.length,
       Lost: lost,
       "Roots replaced": run.deaths,
-      "Engine time": totals?.engine_seconds && duration(totals.engine_seconds),
-      Redone: totals?.bytes_redone && size(totals.bytes_redone),
+      "Engine time": totals?.engineSeconds && duration(totals.engineSeconds),
+      Redone: totals?.bytesRedone && size(totals.bytesRedone),
     };
     const known = Object.entries(facts).filter(([, value]) => value);
     show(

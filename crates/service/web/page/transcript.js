@@ -5,6 +5,8 @@
 const CONTROLS = /\x1b(?:\][^\x07\x1b]*(?:\x07|\x1b\\)|\[[0-?]*[ -/]*[@-ln-~]|[ -/]+[0-~]|(?!\[[0-?]*m))/g;
 // eslint-disable-next-line no-control-regex
 const COLOURS = /\x1b\[[0-?]*m/g;
+/** What the log has in place of text that it left out. */
+const CUT = /^\[offshoot: .*--log-limit/m;
 
 export class Transcript {
   /** The last is still open. */
@@ -14,6 +16,7 @@ export class Transcript {
   /** How many lines are no longer held. */
   dropped = 0;
   letters = 0;
+  isCut = false;
 
   /** @param {string} text @param {number} [time] */
   add(text, time) {
@@ -22,6 +25,7 @@ export class Transcript {
     this.#lines[this.#lines.length - 1] += first;
     for (const line of rest) this.times[this.#lines.push(line) - 1] = time;
     this.letters += text.length;
+    this.isCut ||= CUT.test(text);
   }
 
   /** Forgets the older half of its lines. */

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
-    let given = root.locate(start.args[0].as_bytes());
+    let given = root.locate_for_reading(start.args[0].as_bytes())?;
     let metadata = fs::metadata(&given).cant("read", &given)?;
     if !metadata.is_file() {
         let why = if metadata.is_dir() {

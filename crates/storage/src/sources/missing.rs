@@ -27,7 +27,7 @@ pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let missing = format!("can't read `{name}`: there is no such file or folder");
     let unreadable = format!("can't read `{name}`: it isn't a file that this user may read");
     look(store, start, false, [missing, unreadable], |root| {
-        let path = root.locate(start.args[0].as_bytes());
+        let path = root.locate_for_reading(start.args[0].as_bytes())?;
         Ok(match path.metadata() {
             Ok(found) if !found.is_file() => Finding::Unreadable,
             found => finding(found.and_then(|_| File::open(path)).map(drop)),

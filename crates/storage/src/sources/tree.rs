@@ -34,7 +34,7 @@ pub struct LocalGlob {
 impl LocalGlob {
     pub fn new(root: &Root, start: &Start) -> Result<Self> {
         let (mut pattern, args) = (Pattern::local(root, start)?, start.args);
-        let given = root.locate(path_bytes(&pattern.base));
+        let given = root.locate_for_reading(path_bytes(&pattern.base))?;
         let base = fs::canonicalize(&given).unwrap_or(given);
         // A walk passes over these anyway, but the run may then write beside them.
         for own in root.folder.own_paths() {

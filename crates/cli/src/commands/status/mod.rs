@@ -51,7 +51,8 @@ pub fn run(args: Args) -> Result {
     // A root records its outcome before it stops being live, so these are read in the opposite order.
     let answer = offshoot_engine::ask_root(state, Request::Status);
     let is_live = offshoot_engine::is_live(state).unwrap_or(false);
-    let phase = match (answer, Ending::last(state)) {
+    let is_here = || offshoot_run::residence::is_last_root_here(state).unwrap_or(false);
+    let phase = match (answer, Ending::last(state).filter(|_| is_here())) {
         (Ok(Some(Reply::Status(engines))), _) => Phase::Running(engines),
         (_, Some(ending)) => Phase::Ended(ending.outcome),
         (Err(error), None) => Phase::Silent(error.to_string()),

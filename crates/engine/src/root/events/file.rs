@@ -51,6 +51,16 @@ impl EventFile {
         Ok(Self(file))
     }
 
+    /// It shares the lock.
+    pub(crate) fn try_clone(&self) -> io::Result<Self> {
+        self.0.try_clone().map(Self)
+    }
+
+    /// Whether a new run can keep its events at this path without harm to a user's file.
+    pub fn may_be_at(path: &Path) -> bool {
+        path.symlink_metadata().is_err() || path.is_file() && holds_only_events(path, true).unwrap_or(false)
+    }
+
     /// Records a run that ended before it began.
     pub fn finish(mut self, outcome: Outcome) -> io::Result<()> {
         let mut line = Vec::new();

@@ -37,6 +37,9 @@ pub enum Line {
         name: String,
         attempt: u32,
         engine: EngineId,
+        /// Its number in the log, if that isn't `attempt`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        log_attempt: Option<u32>,
     },
     CommandFinished {
         name: String,
@@ -81,7 +84,9 @@ impl From<Event> for Line {
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
-            Event::CommandStarted { name, attempt, engine, .. } => Self::CommandStarted { name, attempt, engine },
+            Event::CommandStarted { name, attempt, engine, .. } => {
+                Self::CommandStarted { name, attempt, engine, log_attempt: None }
+            }
             Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds } => {
                 Self::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }
             }

@@ -4,11 +4,13 @@ mod echo;
 mod file;
 mod limit;
 mod masks;
+mod numbering;
 mod reader;
 mod writer;
 
 pub use file::Entry as LogEntry;
 pub(super) use masks::masked_message;
+pub use numbering::Numbering;
 pub use reader::LogReader;
 pub use writer::{LogWriter, Printed};
 

@@ -1,16 +1,18 @@
 //! Adds to the run's log, on a thread of its own.
 
 use super::echo::Echo;
-use super::file::{Entry, MAGIC, Records, name_key};
+use super::file::{Entry, MAGIC, Records};
 use super::limit::{Limit, Part};
 use super::masks::Masks;
+use super::numbering::Numbering;
 use bytes::Bytes;
 use offshoot_commands::SecretForms;
 use offshoot_run::folder::LOG;
-use std::collections::HashMap;
+use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -30,8 +32,7 @@ pub struct Printed {
 
 pub struct LogWriter {
     file: File,
-    /// For each command, the last attempt that earlier incarnations logged.
-    earlier_attempts: HashMap<[u8; 12], u32>,
+    pub(crate) numbering: Arc<Mutex<Numbering>>,
     masks: Masks,
     limit: Limit,
     /// The echo shows only what is saved.
@@ -45,10 +46,9 @@ impl LogWriter {
     /// Carries on after the last whole record. The caller must hold the state folder's lock.
     pub fn open(state: &Path, bytes_max: u64, limits_echo: bool) -> io::Result<Self> {
         let mut file = offshoot_os::private_file_options().append(true).create(true).open(state.join(LOG))?;
-        let (mut records, mut end, mut earlier_attempts) = (Records::open(state)?, Records::START, HashMap::new());
+        let (mut records, mut end, mut numbering) = (Records::open(state)?, Records::START, Numbering::default());
         while let Some((entry, next)) = records.at(end)? {
-            let last: &mut u32 = earlier_attempts.entry(name_key(entry.name)).or_default();
-            *last = entry.attempt.max(*last);
+            numbering.recall(entry.name, entry.attempt);
             end = next;
         }
         if end == Records::START {
@@ -58,7 +58,15 @@ impl LogWriter {
             file.set_len(end)?;
         }
         let masks = Masks::new(SecretForms::new(&[]));
-        Ok(Self { file, earlier_attempts, masks, limit: Limit::new(bytes_max, end), limits_echo, clock: || 0, time: 0 })
+        Ok(Self {
+            file,
+            numbering: Arc::new(numbering.into()),
+            masks,
+            limit: Limit::new(bytes_max, end),
+            limits_echo,
+            clock: || 0,
+            time: 0,
+        })
     }
 
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
@@ -120,8 +128,8 @@ impl LogWriter {
     }
 
     fn part(&mut self, Printed { name, attempt, text, .. }: Printed) -> Part {
-        let earlier = self.earlier_attempts.get(&name_key(&name)).unwrap_or(&0);
-        self.masks.pass(Part { name, attempt: earlier.saturating_add(attempt), text })
+        let attempt = self.numbering.lock().number(&name, attempt);
+        self.masks.pass(Part { name, attempt, text })
     }
 }
 

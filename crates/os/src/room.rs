@@ -1,0 +1,64 @@
+//! Whether a disk has room, now or when a write last failed for lack of it.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
+
+/// Several times what a small run's folder takes.
+const PROBE_BYTES: usize = 512 << 10;
+const PROBE_FILE: &str = "room";
+
+static WATCHED: OnceLock<PathBuf> = OnceLock::new();
+static HAS_LACKED_ROOM: AtomicBool = AtomicBool::new(false);
+
+/// Whether the disk, or the user's quota on it, has no room left. If so, the watched folder is tried at once, before
+/// the failure frees anything.
+pub fn is_disk_full(error: &io::Error) -> bool {
+    let is_full = says_full(error);
+    if is_full && !has_lacked_room() && WATCHED.get().is_some_and(|folder| lacks_room(folder)) {
+        HAS_LACKED_ROOM.store(true, Relaxed);
+    }
+    is_full
+}
+
+/// Chooses the one folder that [`has_lacked_room`] is about. No user's file may be in it.
+pub fn watch_room(folder: &Path) {
+    _ = WATCHED.set(folder.into());
+}
+
+/// Whether a write has failed in this process while the watched folder's disk was full.
+pub fn has_lacked_room() -> bool {
+    HAS_LACKED_ROOM.load(Relaxed)
+}
+
+/// It writes a file, since the disk's free space would say nothing of quotas or inodes.
+pub fn lacks_room(folder: &Path) -> bool {
+    static PROBING: Mutex<()> = Mutex::new(());
+    let (_alone, probe) = (PROBING.lock(), folder.join(PROBE_FILE));
+    let written = std::fs::File::create(&probe).and_then(|mut file| file.write_all(&vec![0; PROBE_BYTES]));
+    _ = std::fs::remove_file(probe);
+    written.is_err_and(|error| says_full(&error))
+}
+
+fn says_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// The size of the disk that holds `path`.
+#[cfg(unix)]
+pub fn disk_bytes(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_blocks.saturating_mul(disk.f_frsize))
+}
+
+/// The size of the disk that holds `path`.
+#[cfg(windows)]
+pub fn disk_bytes(path: &Path) -> io::Result<u64> {
+    use std::{os::windows::ffi::OsStrExt, ptr::null_mut};
+    use windows_sys::Win32::Storage::FileSystem::GetDiskFreeSpaceExW;
+    let (wide, mut total) = (Vec::from_iter(path.as_os_str().encode_wide().chain([0])), 0);
+    // SAFETY: the name ends in a zero, and the two results that aren't wanted may be null.
+    let done = unsafe { GetDiskFreeSpaceExW(wide.as_ptr(), null_mut(), &mut total, null_mut()) };
+    if done == 0 { Err(io::Error::last_os_error()) } else { Ok(total) }
+}

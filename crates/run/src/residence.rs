@@ -1,0 +1,43 @@
+//! Whether a local folder speaks for a run whose state is in object storage.
+//!
+//! The folder is named by the URL alone. The run may have been resumed from another since, or the URL may have been
+//! cleared and used again.
+
+use crate::error::{Error, Result};
+use crate::{Record, folder};
+use offshoot_graph::Edition;
+use std::path::Path;
+use std::{fs, io};
+
+/// It holds the run's id, and the number of the last root that began here.
+const FILE: &str = "control.root";
+
+pub fn note_root(state: &Path, run_id: &str, incarnation: u32) -> io::Result<()> {
+    let local = folder::local(state);
+    if local == state {
+        Ok(())
+    } else {
+        offshoot_os::replace_private_file(&local.join(FILE), name(run_id, incarnation).as_bytes())
+    }
+}
+
+/// If not, the local folder says nothing of whether the run lives, or how it ended.
+pub fn is_last_root_here(state: &Path) -> Result<bool> {
+    let local = folder::local(state);
+    if local == state {
+        return Ok(true);
+    }
+    let Some((record, incarnation)) = offshoot_storage::last_root(state).map_err(Error::invalid)? else {
+        return Ok(false);
+    };
+    let record = Record::decode(&record)?;
+    Ok(match fs::read_to_string(local.join(FILE)) {
+        Ok(noted) => noted == name(&record.id, incarnation),
+        // Earlier releases left no note.
+        Err(_) => record.sources.edition() < Edition::Fourth && local.join(folder::LOG).exists(),
+    })
+}
+
+fn name(run_id: &str, incarnation: u32) -> String {
+    format!("{run_id} {incarnation}")
+}
