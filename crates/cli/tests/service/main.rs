@@ -2,13 +2,19 @@
 #![cfg(unix)]
 
 mod api;
+mod downloads;
+mod endings;
 mod faults;
+mod interruptions;
 mod machine;
 mod object_storage;
 mod page;
 #[path = "../places/mod.rs"]
 mod places;
+mod relay;
 mod released;
+mod repeats;
+mod standbys;
 mod submit;
 mod succession;
 mod support;

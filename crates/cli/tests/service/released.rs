@@ -51,6 +51,44 @@ fn a_run_in_the_first_formats_is_carried_on() {
     assert_eq!(events.lines().filter(|line| line.contains("engine_started") && line.contains("stamps[0]")).count(), 1);
 }
 
+#[test]
+fn the_second_releases_queue_opens_whole() {
+    const HALF: &str = "27426e5339f7a687";
+    const QUEUED: &str = "fbc6ad530257f994";
+    let mut service = Service::stopped();
+    std::fs::create_dir(service.path(".offshoot")).unwrap();
+    restore("service-2", &service.path(".offshoot/service"));
+    service.write(".offshoot/service/token", "aaaaaaaaaaaaaaaaaaaaaaaa ana build");
+    service.start(&["--keep-for", "876000h"]);
+
+    let run = service.expect(HALF, "succeeded");
+    assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some("ana"), Some("build")));
+    let printed = " afd14c9916928e35\n 8d34f6e3649efb5e\n 5e72d794460b9f13\n 78729f3ad808de34\n";
+    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{printed}{SUMS}"));
+    assert_eq!(
+        service.text(&format!("/v1/runs/{HALF}/events")).matches(r#""command_started","name":"stamp"#).count(),
+        4
+    );
+    assert_contains(&service.expect("4b7c26a16928450a", "failed")["message"], "status 3");
+
+    // It has an upload, a secret and a key.
+    service.expect(QUEUED, "succeeded");
+    service.write("queued.flow", &std::fs::read_to_string(service.run_path(QUEUED, "program/queued.flow")).unwrap());
+    let (_, said) = service.command(&["submit", "queued.flow", "key=env:KEY", "--key=nightly", "--download=got"], 0);
+    assert_contains(said, QUEUED);
+    assert_eq!(service.read("got/out"), "uploaded\n");
+}
+
+#[test]
+fn a_run_that_waits_in_the_first_releases_queue_keeps_its_meaning() {
+    let mut service = Service::stopped();
+    std::fs::create_dir(service.path(".offshoot")).unwrap();
+    restore("service-1-queued", &service.path(".offshoot/service"));
+    service.start(&[]);
+    service.expect("dc9a3d5455e73589", "succeeded");
+    assert_eq!(service.text("/v1/runs/dc9a3d5455e73589/stdout"), service.shell(r#"echo "a\tb""#));
+}
+
 /// Resumes a run of `runs-1`, and expects what the release itself printed from there. A command that was acknowledged
 /// fails if it runs again. The runs' programs are in `runs-1/programs`.
 fn resume(name: &str) -> Service {

@@ -30,6 +30,19 @@ treatment main(gate: String, out: String) {
 }
 "#;
 
+/// It notes each start and each clean-up beside its gate, and adds to `NAME.ticks` while it waits.
+pub const CLEANING: &str = r#"
+treatment main(gate: String, out: String) {
+    sh('''
+        echo >> "$GATE.starts"; echo early
+        while [ -e "$GATE.hold" ]; do echo >> "$GATE.ticks"; sleep 0.05; done
+        echo late; [ ! -e "$GATE.fail" ]
+    ''', env: { GATE: gate }) | write(out)
+}
+treatment finally(gate: String, status: String) {
+    sh('''echo "$STATUS" >> "$GATE.cleaned"''', env: { GATE: gate, STATUS: status })
+}"#;
+
 pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
@@ -50,6 +63,10 @@ impl Process {
         let mut process = Self(command.stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
         (process, line.map(Result::unwrap).unwrap_or_default())
+    }
+
+    pub fn exit_code(&mut self) -> Option<i32> {
+        eventually("a process to end", || self.0.try_wait().unwrap()).code()
     }
 }
 
@@ -127,6 +144,36 @@ impl Service {
         (out, error)
     }
 
+    /// Gives what the script prints.
+    pub fn shell(&self, script: &str) -> String {
+        let output = Command::new("sh").args(["-ec", script]).current_dir(&self.folder).output().unwrap();
+        assert!(output.status.success(), "{script}\n{output:?}");
+        String::from_utf8_lossy(&output.stdout).into()
+    }
+
+    /// Gives these system calls of a command that succeeds, with the paths of their descriptors.
+    pub fn traced(&self, calls: &str, words: &[&str]) -> String {
+        let mut strace = Command::new("strace");
+        strace.args(["-fy", "-o", "calls", "-e", calls, &crate::places::binary()]).args(words);
+        assert!(strace.current_dir(&self.folder).env("OFFSHOOT_SERVICE", &self.url).status().unwrap().success());
+        self.read("calls")
+    }
+
+    /// The parameter of that name.
+    pub fn gate(&self, name: &str) -> String {
+        format!("gate={}", self.path(name).display())
+    }
+
+    /// Returns once a run of [`CLEANING`] that writes `NAME.out` is waiting.
+    pub fn submit_cleaning(&self, name: &str, options: &[&str]) -> String {
+        self.write("cleaning.flow", CLEANING);
+        self.write(&format!("{name}.hold"), "");
+        let words = ["submit", "cleaning.flow", &self.gate(name), &format!("out={name}.out")];
+        let (id, _) = self.command(&[&words, options].concat(), 0);
+        self.await_starts(name, 1);
+        id.trim().into()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
@@ -145,7 +192,7 @@ impl Service {
     }
 
     pub fn token(&self) -> String {
-        self.read(".offshoot/service/token").trim().into()
+        self.read(".offshoot/service/token").split_whitespace().next().unwrap_or_default().into()
     }
 
     pub fn anonymous(&self, method: Method, path: &str) -> RequestBuilder {

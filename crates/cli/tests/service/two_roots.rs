@@ -1,26 +1,13 @@
 //! A run whose state is in a real S3 server gets a second root while the first still lives.
 
 use crate::object_storage::{seaweed, settings};
-use crate::support::{Process, Service, assert_contains, eventually};
+use crate::support::{CLEANING, Process, Service, assert_contains, eventually};
 use std::fs::{self, File};
 use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, RwLock};
 use std::thread;
-
-/// It notes each start and each clean-up beside its gate, and adds to `NAME.ticks` while it waits.
-const CLEANING: &str = r#"
-treatment main(gate: String, out: String) {
-    sh('''
-        echo >> "$GATE.starts"; echo early
-        while [ -e "$GATE.hold" ]; do echo >> "$GATE.ticks"; sleep 0.05; done
-        echo late; [ ! -e "$GATE.fail" ]
-    ''', env: { GATE: gate }) | write(out)
-}
-treatment finally(gate: String, status: String) {
-    sh('''echo "$STATUS" >> "$GATE.cleaned"''', env: { GATE: gate, STATUS: status })
-}"#;
 
 /// Starts a root whose messages go to `said`.
 fn root(place: &Service, words: &[&str]) -> Process {

@@ -2,13 +2,14 @@
 
 /** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
+import { duration } from "../page/format.js";
 
 const PATIENCE_MS = 90_000;
 const MARKUP = "<img src=x onerror=alert(1)><b>é</b>";
@@ -308,5 +309,82 @@ test("view shows a state folder, and offers no orders", async () => {
     assert.ok((await page.locator(".timeline rect.good").count()) > 3);
     assert.equal(await page.getByRole("button", { name: /Cancel|Resume/ }).count(), 0);
     await photograph(page, "view");
+  });
+});
+
+/** Ends with the run, however that goes. @param {string} name @param {string} body @param {...string} words */
+function runProgram(name, body, ...words) {
+  writeFileSync(join(folder, `${name}.flow`), `treatment main(here: String) { ${body} }`);
+  spawnSync(binary, ["run", `${name}.flow`, `here=${folder}`, "--state", name, ...words], { cwd: folder });
+}
+
+/** @param {string} state @param {string} step @param {(page: Page) => Promise<void>} use */
+async function withLog(state, step, use) {
+  await withPage(`${await startServer("view", state)}&run=run&step=${encodeURIComponent(step)}`, use);
+}
+
+/** @param {Page} page */
+async function downloadLog(page) {
+  const button = page.getByRole("button", { name: "Download" });
+  const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
+  return readFileSync(await download.path());
+}
+
+test("each attempt shows its own steps and no other's", async () => {
+  const fetch = `fetch: '''echo fetching >&2; if mkdir "$HERE/tried"; then exit 1; fi'''`;
+  runProgram("retried", `let ci = steps((${fetch}, test: "echo passed >&2"), env: { HERE: here }, retries: 1)`);
+  await withLog("retried", "ci/steps", async (page) => {
+    await see(page, ".log", "passed");
+    await page.getByRole("button", { name: "Attempt 1" }).click();
+    assert.equal(String(await downloadLog(page)), "fetching\n");
+  });
+});
+
+test("a resumed command's log is that of the attempt in the title, and the totals are of all roots", async () => {
+  const script = `sleep 1; [ -e "$HERE/mended" ] || { echo broken >&2; exit 1; }`;
+  runProgram("resumed", `let job = sh('''${script}''', env: { HERE: here }) on engine()`);
+  writeFileSync(join(folder, "mended"), "");
+  execFileSync(binary, ["resume", "resumed"], { cwd: folder, stdio: "ignore" });
+  await withLog("resumed", "job/sh", async (page) => {
+    await see(page, ".logs .badge", "succeeded");
+    await see(page, ".log .empty", "Nothing was printed.");
+    await page.getByRole("button", { name: "Attempt 1" }).click();
+    await see(page, ".log", "broken");
+    await page.locator("h1 a").click();
+    const events = readFileSync(join(folder, "resumed/events.jsonl"), "utf8").trim().split("\n");
+    const seconds = events.reduce((sum, line) => sum + (JSON.parse(line).engine_seconds ?? 0), 0);
+    await see(page, ".facts", `Engine time${duration(seconds)}`);
+  });
+});
+
+test("the log of a race is the winner's", async () => {
+  runProgram("race", `sh("echo winner >&2")`);
+  // The loser of a race, which no timing could be relied on to give.
+  const [started, ...rest] = readFileSync(join(folder, "race/events.jsonl"), "utf8").split("\n");
+  const loser = JSON.stringify({ ...JSON.parse(started), attempt: 2, engine: 1 });
+  writeFileSync(join(folder, "race/events.jsonl"), [started, loser, ...rest].join("\n"));
+  await withLog("race", "sh", async (page) => {
+    await see(page, "button[aria-pressed=false]", "Attempt 2");
+    await see(page, ".log", "winner");
+  });
+});
+
+test("view starts afresh when its folder holds another run", async () => {
+  runProgram("reused", `let first = sh("true")`);
+  await withPage(await startServer("view", "reused"), async (page) => {
+    await see(page, ".steps a", "first");
+    rmSync(join(folder, "reused"), { recursive: true });
+    runProgram("reused", `let second = sh("false")`);
+    await see(page, ".steps tr", /second.*failed/);
+    assert.equal(await page.locator(".steps a").count(), 1);
+  });
+});
+
+test("a log says if it was cut or is of no step, and its download has the exact bytes", async () => {
+  runProgram("odd", `sh('''printf 'caf\\351\\n' >&2; seq 400000 >&2''')`, "--log-limit", "1MiB", "--quiet");
+  await withLog("odd", "none", (page) => see(page, ".log .empty", "No command of this name"));
+  await withLog("odd", "sh", async (page) => {
+    await see(page, ".extent", "--log-limit");
+    assert.equal((await downloadLog(page)).toString("latin1", 0, 5), "caf\xe9\n");
   });
 });

@@ -1,0 +1,104 @@
+//! An upload is the submitter's tree, and a download is what the run wrote: no more, and no less.
+
+use crate::relay::{mentions, relay};
+use crate::support::{Service, assert_contains};
+use std::fs;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+const COPY: &str = r#"treatment main(from: String, to: String) { read_files("{from}/**") | write_files(to) }"#;
+
+fn with_program(program: &str) -> Service {
+    let service = Service::new(&[]);
+    service.write("p.flow", program);
+    service
+}
+
+#[test]
+fn a_download_leaves_the_upload_out_of_a_folder_that_the_run_also_wrote_in() {
+    let service = with_program(r#"treatment main() { "new" | bytes() | file("gen.c") | write_files("src") }"#);
+    service.shell("mkdir -p src/empty; echo old > src/main.c");
+    service.command(&["submit", "p.flow", "--upload", "src", "--download", "got"], 0);
+    assert_eq!(service.shell("find got -mindepth 1 | sort"), "got/src\ngot/src/gen.c\n");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_download_has_outputs_with_odd_names() {
+    let service = with_program(
+        r#"treatment main() {
+            read_files("songs/*") | each(song => song.data | write("out/{song.path}"))
+            read("app.tar") | untar() | write_files("out/app")
+        }"#,
+    );
+    service.shell(r#"mkdir -p songs app/.offshoot app/empty; echo la > "songs/$(printf 'caf\351')"; touch app/.offshoot/a; tar -C app -cf app.tar .offshoot empty"#);
+    service.command(&["run", "p.flow"], 0);
+    service.command(&["submit", "p.flow", "--upload", "songs", "--upload", "app.tar", "--download", "got"], 0);
+    service.shell("diff -r out got/out");
+}
+
+#[test]
+fn a_download_goes_through_the_submitters_link_to_an_outputs_folder() {
+    let service = with_program(COPY);
+    service.shell("mkdir in volume; echo a > in/a; ln in/a in/b; ln -s volume dist");
+    service.command(&["submit", "p.flow", "from=in", "to=dist", "--upload", "in", "--download", "."], 0);
+    assert_eq!(service.read("volume/b"), "a\n");
+}
+
+#[test]
+fn special_modes_link_targets_and_early_times_go_up_and_come_back() {
+    let service = with_program(COPY);
+    service.shell(&format!(
+        "mkdir -p in/tmp in/team; chmod 1755 in/tmp; chmod 2755 in/team; ln -s team//a/./b in/link; ln -s {}/./ in/long
+        touch in/epoch in/before in/team/a; touch -h -d @1600000000 in/* in/team/a; touch -d @0 in/epoch; touch -d @-9 in/before",
+        "x".repeat(200)
+    ));
+    service.command(&["submit", "p.flow", "from=in", "to=out", "--upload", "in", "--download", "."], 0);
+    let listing = |folder| service.shell(&format!("cd {folder}; find . -mindepth 1 -printf '%p %m %l %Ts\\n' | sort"));
+    assert_eq!(listing("out"), listing("in"));
+}
+
+#[test]
+fn a_file_that_changes_while_it_is_uploaded_is_named_and_nothing_runs() {
+    let service = with_program("treatment main() {}");
+    service.shell("mkdir in; head -c 32000000 /dev/urandom > in/a.db; echo text > in/b");
+    let file = fs::File::options().write(true).open(service.path("in/a.db")).unwrap();
+    // The client reads only a few parts ahead of the first.
+    let url =
+        relay(&service.url, move |_, piece| !mentions(piece, "POST /v1/uploads") || file.set_len(31_000_000).is_ok());
+    let (_, said) = service.command(&["submit", "p.flow", "--upload", "in", "--service", &url], 1);
+    assert_contains(said, "a.db`: it changed while it was read");
+    assert!(service.get("/v1/runs")["runs"].as_array().unwrap().is_empty());
+}
+
+#[test]
+fn a_download_that_is_cut_off_is_fetched_again() {
+    let service = with_program(COPY);
+    service.shell("mkdir in; for name in a b c d; do head -c 1000000 /dev/urandom > in/$name; done");
+    let received = AtomicUsize::new(0);
+    let url = relay(&service.url, move |is_request, piece| {
+        let before = if is_request { 0 } else { received.fetch_add(piece.len(), SeqCst) };
+        !(before..before + piece.len()).contains(&1_500_000)
+    });
+    service
+        .command(&["submit", "p.flow", "from=in", "to=out", "--upload", "in", "--download", ".", "--service", &url], 0);
+    service.shell("diff -r in out");
+}
+
+#[test]
+fn a_run_whose_record_is_gone_gives_no_empty_download() {
+    let service = with_program(r#"treatment main() { "new" | bytes() | write("app") }"#);
+    let words = ["submit", "p.flow", "--key", "k", "--download", "got"];
+    service.command(&words, 0);
+    service.shell("rm -r .offshoot/service/runs/*/state");
+    assert_contains(service.command(&words, 1).1, "record is gone");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_download_syncs_each_file_before_its_name_and_then_its_folder() {
+    let service = with_program(r#"treatment main() { "new" | bytes() | write("dist/app") }"#);
+    let calls = service.traced("fsync,rename", &["submit", "p.flow", "--download", "got"]);
+    let place = |call: &str, path: &str| calls.lines().position(|line| line.contains(call) && line.contains(path));
+    let order = [place("fsync", "/new>"), place("rename", "dist/app"), place("fsync", "got/dist>")];
+    assert!(order[0].is_some() && order.is_sorted(), "{calls}");
+}

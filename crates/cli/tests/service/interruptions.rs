@@ -1,0 +1,213 @@
+//! What befalls a service or its roots is no fault of the runs.
+
+use crate::support::{CLEANING, Process, Service, assert_contains, eventually};
+use std::fs;
+
+#[test]
+fn a_root_that_is_stopped_by_anything_but_its_service_leaves_finally_to_the_runs_true_end() {
+    let service = Service::new(&[]);
+    let id = service.submit_cleaning("a", &[]);
+    offshoot_os::terminate_process(service.root_pid(&id)).unwrap();
+    service.await_starts("a", 2);
+    service.offshoot(&["cancel"]).arg(service.run_path(&id, "state")).output().unwrap();
+    service.await_starts("a", 3);
+    service.release("a");
+    service.expect(&id, "succeeded");
+    assert_eq!(service.read("a.cleaned"), "succeeded\n");
+}
+
+#[test]
+fn a_run_whose_resume_is_refused_after_a_death_still_runs_finally() {
+    let service = Service::new(&[]);
+    service.write("p.flow", &CLEANING.replace("    sh('''\n", "    read(\"in\") | sh('''\n cat\n"));
+    service.write("in", "one");
+    service.write("a.hold", "");
+    let id = service.command(&["submit", "p.flow", &service.gate("a"), "out=out", "--lease=2s"], 0).0;
+    service.await_starts("a", 1);
+    service.write("in", "another");
+    offshoot_os::kill_process(service.root_pid(id.trim())).unwrap();
+    assert_contains(&service.expect(id.trim(), "failed")["message"], "has changed");
+    assert_eq!(service.read("a.cleaned"), "failed\n");
+}
+
+#[test]
+fn a_restart_before_a_runs_root_has_started_costs_it_no_resume() {
+    let mut service = Service::new(&["--concurrency", "0"]);
+    service.write("p.flow", "treatment main() {}");
+    let id = service.command(&["submit", "p.flow", "--upload", "p.flow"], 0).0.trim().to_owned();
+    service.kill();
+    // Unpacking waits here.
+    service.shell("part=$(echo .offshoot/service/uploads/*); mv $part part; mkfifo $part");
+    service.start(&["--resumes", "0"]);
+    eventually("the run to leave the queue", || {
+        (service.get(&format!("/v1/runs/{id}"))["status"] == "running").then_some(())
+    });
+    service.kill();
+    service.shell("mv part .offshoot/service/uploads/*");
+    service.start(&["--resumes", "0"]);
+    assert_eq!(service.expect(&id, "succeeded")["deaths"], 0);
+}
+
+#[test]
+fn a_database_that_is_older_than_a_runs_folder_does_not_begin_the_run_again() {
+    let mut service = Service::new(&["--concurrency", "0"]);
+    let id = service.submit(&service.submission("a"));
+    service.kill();
+    service.shell("mkdir backup; cp .offshoot/service/queue.db* backup");
+    for _ in 0..2 {
+        service.start(&[]);
+        service.expect_output(&id, "a");
+        service.kill();
+        service.shell("rm .offshoot/service/queue.db*; cp backup/* .offshoot/service");
+    }
+    assert_eq!(service.starts("a"), 1);
+}
+
+#[test]
+fn a_copied_data_folder_gives_what_is_finished_and_never_writes_in_the_original() {
+    let mut first = Service::new(&[]);
+    let program = r#"treatment main(gate: String) {
+        let first = "first" | bytes() | file("a") | write_files("dist")
+        sh('''test -e "$GATE"''', env: { GATE: gate }, after: [first]).stdout | write("second")
+    }"#;
+    first.write("p.flow", program);
+    first.command(&["submit", "p.flow", &first.gate("a"), "--download", "got"], 1);
+    let id = first.get("/v1/runs")["runs"][0]["id"].as_str().unwrap().to_owned();
+    first.kill();
+    first.write("a", "");
+    let mut second = Service::stopped();
+    second.shell(&format!("cp -a '{}' .", first.path(".offshoot").display()));
+    second.start(&[]);
+    let (_, said) = second.command(&["submit", "--resume", &id, "--download", "got"], 2);
+    assert_contains(said, "data folder is now elsewhere");
+    assert_eq!((&*second.read("got/dist/a"), first.run_path(&id, "work/second").exists()), ("first", false));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_service_whose_program_file_is_removed_still_starts_roots() {
+    let mut place = Service::stopped();
+    // By another process, so that no child of this one holds it open for writing.
+    place.shell(&format!("cp '{}' copy", crate::places::binary()));
+    let mut command = std::process::Command::new(place.path("copy"));
+    let (_service, url) =
+        Process::announced(command.args(["serve", "--listen=127.0.0.1:0"]).current_dir(&place.folder));
+    place.url = url;
+    fs::remove_file(place.path("copy")).unwrap();
+    let id = place.submit(&place.submission("a"));
+    place.expect_output(&id, "a");
+    assert_eq!(place.get(&format!("/v1/runs/{id}/status"))["status"], "succeeded");
+}
+
+#[cfg(target_os = "linux")]
+mod full_disk {
+    use super::*;
+    use std::path::Path;
+
+    /// Gives the test a service that is yet to start, and its data folder, which is a disk of 64 MiB.
+    fn on_small_disk(test: impl FnOnce(&mut Service, &Path) + Send) {
+        use rustix::thread::{UnshareFlags, unshare_unsafe};
+        let mut service = Service::stopped();
+        let mounted = || {
+            // SAFETY: only `FILES` could invalidate the descriptors of other threads.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+            service.shell("mount --make-rprivate /; mkdir -p .offshoot/service; mount -t tmpfs -o size=64m tmpfs .offshoot/service");
+            let data = service.path(".offshoot/service");
+            test(&mut service, &data);
+            service.kill();
+        };
+        std::thread::scope(|scope| scope.spawn(mounted).join()).unwrap();
+    }
+
+    fn fill(data: &Path, spare_bytes: u64) {
+        fs::write(data.join("filler"), vec![1; 64 << 20]).unwrap_err();
+        let filler = fs::File::options().write(true).open(data.join("filler")).unwrap();
+        filler.set_len(filler.metadata().unwrap().len() - spare_bytes).unwrap();
+    }
+
+    fn await_waiting(service: &Service, id: &str) {
+        eventually("the run to wait for room", || {
+            let run = service.get(&format!("/v1/runs/{id}"));
+            assert!(run["finished_at"].is_null(), "{run}");
+            service.read("service.log").contains("disk is full").then_some(())
+        });
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn an_upload_that_does_not_fit_yet_waits() {
+        on_small_disk(|service, data| {
+            service.start(&["--concurrency", "1", "--resumes", "0"]);
+            service.submit_held("a");
+            service.write("p.flow", "treatment main() {}");
+            service.shell("head -c 12000000 /dev/urandom > big");
+            let id = service.command(&["submit", "p.flow", "--upload", "big"], 0).0;
+            fill(data, 4 << 20);
+            service.release("a");
+            await_waiting(service, id.trim());
+            fs::remove_file(data.join("filler")).unwrap();
+            service.expect(id.trim(), "succeeded");
+        });
+    }
+
+    const SORT: &str = r#"treatment main(gate: String, lines: Int) {
+        sh('''seq 1000000; echo >> "$GATE.starts"; while [ -e "$GATE.hold" ]; do sleep 0.05; done; seq $LINES''', env: { GATE: gate, LINES: "{lines}" })
+            | lines() | sort_by(line => line) | unlines() | write("out")
+    }
+    treatment finally(gate: String, status: String) { sh('''echo $S >> "$GATE.cleaned"''', env: { GATE: gate, S: status }) }"#;
+
+    fn submit_sort(service: &Service, lines: &str) -> String {
+        service.write("p.flow", SORT);
+        service
+            .command(&["submit", "p.flow", &service.gate("a"), lines, "--memory=64MiB", "--lease=2s"], 0)
+            .0
+            .trim()
+            .into()
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_run_whose_end_frees_the_room_that_it_lacked_waits_without_its_finally() {
+        on_small_disk(|service, data| {
+            service.start(&["--resumes", "0"]);
+            service.write("a.hold", "");
+            let free_bytes = || offshoot_os::free_disk_bytes(data).unwrap();
+            let (before, id) = (free_bytes(), submit_sort(service, "lines=1000000"));
+            eventually("the sort to use the disk", || (free_bytes() + (1 << 20) < before).then_some(()));
+            fill(data, 0);
+            service.release("a");
+            await_waiting(service, &id);
+            fs::remove_file(data.join("filler")).unwrap();
+            service.expect(&id, "succeeded");
+            assert_eq!(service.read("a.cleaned"), "succeeded\n");
+        });
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_run_whose_own_scratch_files_can_never_fit_ends() {
+        on_small_disk(|service, _| {
+            service.start(&[]);
+            service.expect(&submit_sort(service, "lines=100000000"), "over_limit");
+            assert_eq!(service.read("a.cleaned"), "over_limit\n");
+        });
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn runs_end_and_expire_on_a_full_disk() {
+        on_small_disk(|service, data| {
+            service.start(&["--keep-runs", "1", "--keep-for", "1h", "--concurrency", "0"]);
+            let ids = ["a", "b", "c", "d"].map(|name| service.submit(&service.submission(name)));
+            for (index, pair) in ids.chunks(2).enumerate() {
+                // The first expiry has emptied the database's log by then.
+                if index == 1 {
+                    fill(data, 0);
+                }
+                pair.iter().for_each(|id| _ = service.order(id, "cancel", 200));
+                let expired = format!("offshoot_runs_expired_total {}", 1 + 2 * index);
+                eventually("retention", || service.text("/metrics").contains(&expired).then_some(()));
+            }
+        });
+    }
+}

@@ -1,0 +1,89 @@
+//! What a submitter is told, and what a repeated request means.
+
+use crate::support::{HELD, Process, Service, assert_contains, eventually};
+
+const ANA: &str = "aaaaaaaaaaaaaaaaaaaa";
+const BOB: &str = "bbbbbbbbbbbbbbbbbbbb";
+
+fn with_tokens(tokens: &str) -> Service {
+    let mut service = Service::stopped();
+    service.write("tokens", tokens);
+    service.write("ana", ANA);
+    service.write("bob", BOB);
+    service.start(&["--token-file", "tokens"]);
+    service
+}
+
+#[test]
+fn the_same_command_with_the_same_key_gives_the_same_run_though_its_download_is_in_its_upload() {
+    let service = Service::new(&[]);
+    service.write("in/p.flow", r#"treatment main() { "built" | bytes() | write("app") }"#);
+    for _ in 0..2 {
+        service.command(&["submit", "in/p.flow", "--key", "k", "--upload", "in", "--download", "in/dist"], 0);
+    }
+    assert_eq!(service.get("/v1/runs")["runs"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn each_team_has_its_own_keys_and_a_token_named_like_a_team_is_not_in_it() {
+    for bob in ["bob blue", "red"] {
+        let service = with_tokens(&format!("{ANA} ana red\n{BOB} {bob}\n"));
+        service.write(
+            "p.flow",
+            r#"treatment main() { sh("od -An -N8 -tx8 /dev/urandom", cache: true).stdout | stdout() }"#,
+        );
+        let by = |who, key| service.command(&["submit", "p.flow", "--wait", "--token-file", who, "--key", key], 0).0;
+        let first = by("ana", "nightly");
+        assert_eq!(by("ana", "other"), first);
+        assert_ne!(by("bob", if bob == "red" { "own" } else { "nightly" }), first, "{bob}");
+    }
+}
+
+#[test]
+fn a_follower_whose_token_is_withdrawn_never_says_that_nothing_ran() {
+    let service = with_tokens(&format!("{ANA}\n{BOB}\n"));
+    service.write("p.flow", HELD);
+    service.write("a.hold", "");
+    let gate = format!("gate={}", service.path("a").display());
+    let words = ["submit", "p.flow", &gate, "out=out", "--wait", "--token-file", "ana"];
+    let mut follower = Process(service.offshoot(&words).spawn().unwrap());
+    service.await_starts("a", 1);
+    service.write("tokens", BOB);
+    service.release("a");
+    assert_eq!(follower.0.wait().unwrap().code(), Some(1));
+    eventually("the run to end", || (service.read("out") == "DONE\n").then_some(()));
+}
+
+#[test]
+fn a_refused_resume_shows_no_parameter_in_the_runs_message_events_or_stderr() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main(database: String) { read("in") | sh("cat; exit 1", env: { URL: database }) }"#;
+    service.write("p.flow", program);
+    service.write("in", "one");
+    let id = service.command(&["submit", "p.flow", "database=hunter22"], 0).0.trim().to_owned();
+    service.expect(&id, "failed");
+    service.write("in", "another");
+    service.order(&id, "resume", 200);
+    assert_contains(&service.expect(&id, "failed")["message"], "has changed");
+    for part in ["", "/status", "/events", "/stderr"] {
+        assert!(!service.text(&format!("/v1/runs/{id}{part}")).contains("hunter22"), "{part}");
+    }
+}
+
+#[test]
+fn following_a_resumed_run_prints_only_what_is_new() {
+    let service = Service::new(&[]);
+    let program = r#"treatment main(gate: String) {
+        let rest = sh('''until [ -e "$GATE.go" ]; do sleep 0.05; done; test -e "$GATE.ok"; printf two''', env: { GATE: gate }, repeatable: true)
+        concat("one " | bytes(), rest) | stdout()
+    }"#;
+    service.write("p.flow", program);
+    let id = service.command(&["submit", "p.flow", &format!("gate={}", service.path("a").display())], 0).0;
+    let id = id.trim();
+    eventually("the first word", || (service.text(&format!("/v1/runs/{id}/stdout")) == "one ").then_some(()));
+    service.write("a.go", "");
+    service.expect(id, "failed");
+    service.write("a.ok", "");
+    let (printed, said) = service.command(&["submit", "--resume", id, "--wait"], 0);
+    assert_eq!((&*printed, said.contains("error")), ("two", false), "{said}");
+}
