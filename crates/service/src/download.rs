@@ -13,6 +13,9 @@ use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+/// With two random numbers, it makes a name that globs and uploads pass over.
+const STAGING_PREFIX: &str = ".download-offshoot-";
+const LOCK: &str = "lock";
 const OWNER_BITS: u32 = 0o700;
 const EXECUTE_BITS: u32 = 0o111;
 const READ_BITS: u32 = 0o444;
@@ -24,11 +27,12 @@ pub(crate) struct Delivery {
     links: HashSet<(u64, u64)>,
     /// The folders whose names have changed.
     unsynced: BTreeSet<PathBuf>,
+    swept: HashSet<PathBuf>,
 }
 
 impl Delivery {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new() }
+        Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new(), swept: HashSet::new() }
     }
 
     /// Returns once all is on disk. It may be repeated after a failure.
@@ -93,9 +97,16 @@ impl Delivery {
     }
 
     fn place(&mut self, mut entry: tar::Entry<impl Read>, path: &Path) -> io::Result<()> {
-        let private = path.with_file_name(format!(".offshoot-download-{:016x}", fastrand::u64(..)));
+        let folder = path.parent().unwrap_or(&self.folder);
+        if self.swept.insert(folder.into()) {
+            remove_abandoned(folder);
+        }
+        let private = folder.join(format!("{STAGING_PREFIX}{:016x}-{:016x}", fastrand::u64(..), fastrand::u64(..)));
         let staged = private.join("new");
         let placed = offshoot_os::create_private_dir(&private).and_then(|()| {
+            let lock = fs::File::create(private.join(LOCK))?;
+            // Without locks on this disk, no other download can take it for abandoned either.
+            _ = lock.lock();
             let unpacked = if entry.header().entry_type().is_hard_link() {
                 fs::hard_link(self.first_name(&entry.link_name_bytes().unwrap_or_default())?, &staged).map(|()| None)
             } else {
@@ -110,6 +121,17 @@ impl Delivery {
         });
         self.links.extend(link_at(path).filter(|_| placed.is_ok()));
         placed.and(remove_tree(&private))
+    }
+}
+
+/// Removes the half files of downloads that were killed.
+fn remove_abandoned(folder: &Path) {
+    for entry in folder.read_dir().into_iter().flatten().flatten() {
+        let is_unlocked =
+            || fs::File::options().write(true).open(entry.path().join(LOCK)).is_ok_and(|lock| lock.try_lock().is_ok());
+        if entry.file_name().as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes()) && is_unlocked() {
+            _ = remove_tree(&entry.path());
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! An upload is the submitter's tree, and a download is what the run wrote: no more, and no less.
 
 use crate::relay::{mentions, relay};
-use crate::support::{Service, assert_contains};
+use crate::support::{Process, Service, assert_contains, eventually};
 use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
@@ -101,4 +101,28 @@ fn a_download_syncs_each_file_before_its_name_and_then_its_folder() {
     let place = |call: &str, path: &str| calls.lines().position(|line| line.contains(call) && line.contains(path));
     let order = [place("fsync", "/new>"), place("rename", "dist/app"), place("fsync", "got/dist>")];
     assert!(order[0].is_some() && order.is_sorted(), "{calls}");
+}
+
+#[test]
+fn what_a_killed_download_leaves_is_hidden_from_globs_and_removed_by_the_next() {
+    let service = with_program(r#"treatment main() { random_bytes(4000000, seed: 1) | write("dist/app") }"#);
+    let received = AtomicUsize::new(0);
+    let url = relay(&service.url, move |is_request, piece| {
+        while !is_request && received.load(SeqCst) > 1_000_000 {
+            std::thread::park();
+        }
+        received.fetch_add(piece.len(), SeqCst);
+        true
+    });
+    let words = ["submit", "p.flow", "--key=k", "--download=got"];
+    let cut = Process(service.offshoot(&words).args(["--service", &url]).spawn().unwrap());
+    eventually("half a file", || Some(service.shell("find . -path './got/*' -name new")).filter(|it| !it.is_empty()));
+    drop(cut);
+    service.write(
+        "count.flow",
+        r#"treatment main() { "{read_files("got/dist/**/new", optional: true) | count()}" | bytes() | stdout() }"#,
+    );
+    assert_eq!(service.command(&["run", "count.flow"], 0).0, "0");
+    service.command(&words, 0);
+    assert_eq!(service.shell("ls -A got/dist"), "app\n");
 }

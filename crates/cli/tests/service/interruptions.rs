@@ -31,6 +31,19 @@ fn a_run_whose_resume_is_refused_after_a_death_still_runs_finally() {
 }
 
 #[test]
+fn a_run_whose_replacement_root_is_refused_has_failed_and_is_not_invalid() {
+    let service = Service::new(&[]);
+    service.write("p.flow", &crate::support::HELD.replace("out: String", "out: String, key: Secret"));
+    service.shell("echo secret > key; touch a.hold");
+    let id =
+        service.command(&["submit", "p.flow", &service.gate("a"), "out=out", "key=file:key", "--directory=."], 0).0;
+    service.await_starts("a", 1);
+    fs::remove_file(service.path("key")).unwrap();
+    offshoot_os::kill_process(service.root_pid(id.trim())).unwrap();
+    assert_contains(&service.expect(id.trim(), "failed")["message"], "cannot read `key`");
+}
+
+#[test]
 fn a_restart_before_a_runs_root_has_started_costs_it_no_resume() {
     let mut service = Service::new(&["--concurrency", "0"]);
     service.write("p.flow", "treatment main() {}");

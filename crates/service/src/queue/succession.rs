@@ -57,6 +57,11 @@ fn key_prefix(state: &str) -> String {
     format!("{state}/turns/")
 }
 
+/// Whether it is in its first turn after coming from a silent service.
+pub fn is_newly_inherited(row: &Row) -> bool {
+    row.turns == 1 && inherited_name(row).is_some()
+}
+
 fn inherited_name(row: &Row) -> Option<&str> {
     row.key.as_ref()?.strip_prefix(&key_prefix(&row.run.state))
 }
@@ -99,7 +104,7 @@ pub async fn has_heir(row: &Row) -> Result<bool> {
 
 /// How the run has ended under its earlier service, if it has come here unasked and no root has followed that.
 pub async fn inherited_ending(row: &Row) -> Result<Option<Outcome>> {
-    let Some(Turn { state, .. }) = turn_of(row).filter(|_| row.turns == 1 && inherited_name(row).is_some()) else {
+    let Some(Turn { state, .. }) = turn_of(row).filter(|_| is_newly_inherited(row)) else {
         return Ok(None);
     };
     in_store("look for the run's ending", move || {

@@ -121,7 +121,10 @@ fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
             if status != Some(Status::Cancelled) || row.run.cancelling =>
         {
             let verdict = if *owes_finally && outcome.message != TAKEN_OVER { Verdict::WindUp } else { Verdict::End };
-            verdict(outcome.status, shortened(outcome.message.clone()))
+            // `invalid` would say that nothing ran, to someone who never asked for this root.
+            let is_unasked =
+                outcome.status == Status::Invalid && (*owes_finally || succession::is_newly_inherited(row));
+            verdict(if is_unasked { Status::Failed } else { outcome.status }, shortened(outcome.message.clone()))
         }
         _ if row.run.cancelling => Verdict::WindUp(Status::Cancelled, "it was cancelled".into()),
         (_, Some(Cause::FullDisk)) => Verdict::AwaitRoom,
