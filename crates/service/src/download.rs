@@ -40,6 +40,8 @@ impl Delivery {
         offshoot_os::create_dir(&self.folder).map_err(about(&self.folder))?;
         // The output that is a folder, by its name with a `/` at the end.
         let mut tree: Option<(Vec<u8>, Folders)> = None;
+        // Of the last entry in it, and the folders above that.
+        let mut times = Vec::new();
         archive::read(parts, |archive| {
             for entry in archive.entries()? {
                 let entry = entry?;
@@ -55,6 +57,9 @@ impl Delivery {
                         let mut header =
                             FileHeader::new(name[top.len()..].to_vec(), kind, entry.header().mode()? & 0o7777);
                         header.notes.time = archive::time_of(entry.header());
+                        times.truncate(header.path.iter().filter(|byte| **byte == b'/').count());
+                        header.notes.folder_times = times.clone();
+                        times.push(header.notes.time);
                         folders.enter(&header, |_| ())
                     }
                     None if is_folder => self.make_way(&path).map(|()| {

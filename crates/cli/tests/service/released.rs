@@ -53,8 +53,8 @@ fn a_run_in_the_first_formats_is_carried_on() {
 
 #[test]
 fn the_second_releases_queue_opens_whole() {
-    const HALF: &str = "27426e5339f7a687";
-    const QUEUED: &str = "fbc6ad530257f994";
+    const HALF: &str = "a81284de25a93c19";
+    const QUEUED: &str = "13ed2889ef06c082";
     let mut service = Service::stopped();
     std::fs::create_dir(service.path(".offshoot")).unwrap();
     restore("service-2", &service.path(".offshoot/service"));
@@ -63,13 +63,13 @@ fn the_second_releases_queue_opens_whole() {
 
     let run = service.expect(HALF, "succeeded");
     assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some("ana"), Some("build")));
-    let printed = " afd14c9916928e35\n 8d34f6e3649efb5e\n 5e72d794460b9f13\n 78729f3ad808de34\n";
+    let printed = " 8190c6c5f5acedd1\n f914529ff4f2129e\n 09e0ed366d19e698\n 90dc395ad9f0f3fe\n";
     assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{printed}{SUMS}"));
     assert_eq!(
         service.text(&format!("/v1/runs/{HALF}/events")).matches(r#""command_started","name":"stamp"#).count(),
         4
     );
-    assert_contains(&service.expect("4b7c26a16928450a", "failed")["message"], "status 3");
+    assert_contains(&service.expect("ed690a079d1f4267", "failed")["message"], "status 3");
 
     // It has an upload, a secret and a key.
     service.expect(QUEUED, "succeeded");

@@ -129,7 +129,7 @@ impl Live {
             Writers::start(root, &driver, (&tenure, &interruption), launch.events, log_writer, launch.echo)
                 .map_err(cannot("write in the state folder"))?;
         mark_as_begun(root, has_finally)?;
-        offshoot_run::residence::note_root(&root.place, &launch.id, incarnation)
+        offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation())
             .map_err(cannot("write in the state folder"))?;
         let ports = Ports::new(cache, client, root.events.clone(), journal, log, numbering);
         Ok((

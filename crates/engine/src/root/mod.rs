@@ -25,7 +25,7 @@ use offshoot_orchestrator::LocalOptions;
 use offshoot_os::Stderr;
 use offshoot_run::turn::{self, Turn};
 use offshoot_run::{Record, folder};
-use offshoot_s3::limits::within;
+use offshoot_s3::limits::{stop_waiting, within};
 use offshoot_storage::{Observer, OutputEvent, STILL_GOING, Store};
 use offshoot_treatment::{Fault, Registry};
 use reception::Reception;
@@ -132,7 +132,9 @@ impl Successor {
     /// Call it before any thread starts.
     pub fn new(state: &Path, timeout: Option<Duration>) -> Result<(Self, Record), String> {
         let (process, reception) = start_process(timeout)?;
-        let record = within(timeout, || Record::require(state)).map_err(|error| error.to_string())?;
+        let record = within(timeout, || Record::require(state))
+            .inspect_err(|_| stop_waiting())
+            .map_err(|error| error.to_string())?;
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
         Ok((Self { presence, process, reception, state: state.into() }, record))
@@ -145,6 +147,7 @@ impl Successor {
         within(if self.reception.is_cancelled() { Some(Duration::ZERO) } else { timeout }, || {
             self.open(turn, only_ends)
         })
+        .inspect_err(|_| stop_waiting())
     }
 
     fn open(self, turn: Option<&Turn>, only_ends: bool) -> Result<Root, Outcome> {
