@@ -19,7 +19,9 @@ Only the third of these was built. The first two were dropped on paper.
    simulator found no wrong output in 13,000 seeds with `--cached 70`, with no change to recovery.
 
 Keeping is a command too, so a run can't end before its entries are written. It digests the inputs again, beside the real
-command, so an entry is filed under what the command was given and not under what was looked up.
+command, so an entry is filed under what the command was given and not under what was looked up. That was too little:
+see [cache-mixes-attempts](bugs/cache-mixes-attempts.md). The notes for `--reuse` below have since moved from CRCs to
+[hashes](bugs/reuse-equal-crc-swaps-outputs.md).
 
 A hand-off whose commands are all cached runs in place, and lends its needs or its pool to each miss. Moving `on` down in
 the compiler would have given two commands of one item two pools. With an `each` inside `on engine()`, every item would

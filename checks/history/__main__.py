@@ -31,12 +31,9 @@ def main() -> int:
     parser.add_argument("--only", nargs="+", default=[], choices=PROGRAMS, metavar="PROGRAM", help="only these")
     parser.add_argument("--faults", nargs="+", default=[], choices=FAULTS, metavar="KIND", help="only these")
     parser.add_argument(
-        "--upgrade",
-        nargs="?",
-        const="",
-        metavar="RELEASED",
-        help=f"this binary starts each run, and --binary resumes it (default: build {upgrade.RELEASED_COMMIT})",
+        "--upgrade", choices=upgrade.RELEASES, help="this release starts each run, and --binary resumes"
     )
+    parser.add_argument("--released-binary", type=Path, help="with --upgrade: a build of it (default: build it)")
     parser.add_argument(
         "--weed", nargs="?", const="weed", type=Path, help="with --upgrade: keep half of the runs in SeaweedFS"
     )
@@ -60,8 +57,9 @@ def main() -> int:
     selection = [word for option, names in chosen.items() if names for word in (option, *names)]
     campaign = Campaign(arguments.binary.resolve(), seeds, arguments.jobs, folder, selection)
     with contextlib.ExitStack() as stack:
-        if arguments.upgrade is not None:
-            campaign.released = Path(arguments.upgrade or upgrade.build_release(HERE.parents[1])).resolve()
+        if arguments.upgrade:
+            binary = arguments.released_binary or upgrade.build_release(HERE.parents[1], arguments.upgrade)
+            campaign.release, campaign.released = arguments.upgrade, binary.resolve()
             if arguments.weed:
                 disk = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="offshoot-store-")))
                 campaign.store_port = stack.enter_context(store.on_loopback(arguments.weed, disk))

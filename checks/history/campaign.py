@@ -25,7 +25,8 @@ class Campaign:
     folder: Path
     # The `--only` and `--faults` options, which a replay needs too.
     selection: list[str]
-    # The release that starts each run, if today's binary is only to finish it.
+    # The release that starts each run, if today's binary is only to finish it, and its binary.
+    release: str | None = None
     released: Path | None = None
     store_port: int | None = None
 
@@ -51,7 +52,11 @@ class Campaign:
         folder.mkdir()
         command = [sys.executable, str(HERE / "trial.py"), str(self.binary), str(seed), *self.selection]
         if self.released:
-            command += [f"--released={self.released}", f"--store-port={self.store_port or 0}"]
+            command += [
+                f"--release={self.release}",
+                f"--released={self.released}",
+                f"--store-port={self.store_port or 0}",
+            ]
         if isolated:
             command = [*network.ISOLATE, *command, "--network"]
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
@@ -74,7 +79,11 @@ class Campaign:
         for claim, detail in verdict["violations"].items():
             print(f"  {claim}: {detail}")
         print(f"  kept in {self.folder / str(seed)}")
-        mode = ["--upgrade", str(self.released), *["--weed"] * bool(self.store_port)] if self.released else []
+        mode = (
+            [f"--upgrade {self.release} --released-binary {self.released}", *["--weed"] * bool(self.store_port)]
+            if self.released
+            else []
+        )
         print(
             f"  replay: python3 checks/history --runs 1 --seed {seed} --binary {self.binary}",
             *self.selection,

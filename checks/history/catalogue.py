@@ -1,4 +1,4 @@
-"""Every program that a campaign draws from, with its weight. Upgrades and deployments draw only from `WORKLOADS`."""
+"""Every program that a campaign draws from, with its weight. Deployments draw only from `WORKLOADS`."""
 
 import re
 from pathlib import Path

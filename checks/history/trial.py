@@ -25,6 +25,7 @@ def main() -> None:
     parser.add_argument("--only", nargs="*", default=[])
     parser.add_argument("--faults", nargs="*", default=[])
     parser.add_argument("--network", action="store_true")
+    parser.add_argument("--release")
     parser.add_argument("--released")
     parser.add_argument("--store-port", type=int)
     arguments = parser.parse_args()
@@ -39,6 +40,7 @@ def main() -> None:
     binary, seed, only = arguments.binary, arguments.seed, arguments.only
     session: Session
     if arguments.released:
+        only = only or upgrade.RELEASES[arguments.release]
         session = upgrade.UpgradeSession(arguments.released, binary, seed, only, arguments.store_port)
     else:
         plan = make_plan(seed, only, arguments.faults, arguments.network)

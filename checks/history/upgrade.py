@@ -1,4 +1,4 @@
-"""Runs that the last release starts and today's binary finishes."""
+"""Runs that an earlier release starts and today's binary finishes."""
 
 import io
 import os
@@ -11,6 +11,7 @@ import check_endings
 import check_engines
 import check_outputs
 import store
+from catalogue import PROGRAMS
 from deployment.bucket import Bucket
 from deployment.site import BUCKET
 from plan import Plan, Step, make_plan
@@ -18,7 +19,6 @@ from record import IN_BUCKET, STATE_IN_BUCKET
 from session import MENDED, ROOT_SECONDS_MAX, Session
 from workloads import WORKLOADS
 
-RELEASED_COMMIT = "e4f34fd"
 CLAIMS = [
     check_outputs.right_outputs,
     check_outputs.right_stdout,
@@ -35,16 +35,18 @@ CLAIMS = [
 ]
 # The others can't succeed, or add only bulk.
 _PROGRAMS = [name for name in WORKLOADS if name not in ("poison", "liar", "orphans", "unrepeatable", "live_cut")]
+# Each release's commit, and the programs that it can run.
+RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _PROGRAMS + [name for name in PROGRAMS if name not in WORKLOADS]}
 _STOPS = ["kill_root", "kill_root", "power_loss", "cancel", "interrupt"]
 _CUES = [None, "output_acknowledged", "output_acknowledged", "engine_finished"]
 
 
-def build_release(repository: Path) -> Path:
+def build_release(repository: Path, commit: str) -> Path:
     """Builds the released commit, once, under `target`."""
-    folder = repository / "target" / f"released-{RELEASED_COMMIT}"
+    folder = repository / "target" / f"released-{commit}"
     binary = folder / "target/debug/offshoot"
     if not binary.exists():
-        sources = subprocess.check_output(["git", "archive", RELEASED_COMMIT], cwd=repository)
+        sources = subprocess.check_output(["git", "archive", commit], cwd=repository)
         with tarfile.open(fileobj=io.BytesIO(sources)) as archive:
             archive.extractall(folder, filter="data")
         subprocess.run(["cargo", "build", "--locked", "-p", "offshoot", "--target-dir=target"], cwd=folder, check=True)
@@ -61,7 +63,7 @@ class UpgradeSession(Session):
         super().__init__(released, self._plan(seed, only, random))
         self._prefix = f"{seed}/"
         self._bucket = Bucket(store.LOOPBACK, store_port) if store_port else None
-        if store_port:
+        if store_port and self.plan.name in WORKLOADS:
             os.environ.update(store.environment(store.LOOPBACK, store_port), TMPDIR=os.getcwd())
             self._use_store(random.choice([[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]))
 
@@ -88,7 +90,7 @@ class UpgradeSession(Session):
             self._bucket.remove(self._prefix)
 
     def _plan(self, seed: int, only: list[str], random: Random) -> Plan:
-        plan = make_plan(seed, only or _PROGRAMS, [], has_network=False)
+        plan = make_plan(seed, only, [], has_network=False)
         plan.starts_starved = False
         kinds = ["kill"] * (random.random() < 0.2) + random.choices(_STOPS, k=self._released_roots)
         span = plan.workload.seconds / len(kinds)

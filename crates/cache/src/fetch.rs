@@ -108,7 +108,7 @@ impl Errand {
             return Ok(Err(UNREADABLE));
         }
         let logs = vec!["[its result was taken from an earlier run]\n".into(); self.about.steps.len().max(1)];
-        let found = earlier.take(&self.about, &inputs, followed, &shared.taken);
+        let found = earlier.take(&self.about, &inputs, self.spec.timeout, followed, &shared.taken);
         Ok(found.map(|(origin, outputs)| (origin, Found::Hit { name, result: (outputs, logs) })))
     }
 

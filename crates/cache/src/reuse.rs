@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 /// How far back a line of runs that each reused the last is followed.
 const EARLIER_RUNS_MAX: usize = 32;
@@ -130,6 +131,7 @@ impl Earlier {
         &self,
         about: &CacheErrand,
         inputs: &[String],
+        timeout: Option<Duration>,
         followed: Option<Origin>,
         taken: &Mutex<Taken>,
     ) -> Result<(Option<Origin>, Outputs), &'static str> {
@@ -150,7 +152,10 @@ impl Earlier {
         let others = results.iter().filter(|(_, attempt, _)| may_borrow && attempt.name != about.name);
         let mut why = "the earlier run's result is another step's, or followed other steps";
         for (run, attempt, finished) in own.chain(others) {
-            if *taken.lock().takers.entry((*run, attempt.step)).or_insert(about.step) != about.step {
+            if timeout.is_some_and(|timeout| finished.worked > timeout) {
+                why = "in the earlier run it took longer than its `timeout` now allows";
+                continue;
+            } else if *taken.lock().takers.entry((*run, attempt.step)).or_insert(about.step) != about.step {
                 continue;
             }
             let origin =

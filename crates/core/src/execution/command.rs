@@ -257,6 +257,7 @@ impl Execution {
     }
 
     fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
+        self.count_work(id, false);
         let run = self.command(id);
         let (outcome, exit_code) = match *outcome {
             CommandOutcome::Accepted(code) if run.errand.is_some() => (CommandEnding::Cached, Some(code)),
@@ -607,7 +608,6 @@ impl Execution {
             return self.withdraw(self.top_of(id));
         }
         self.report_milestone(id, if is_accepted { Milestone::Delivered } else { Milestone::Failed });
-        self.count_work(id, false);
         let (code, message) = match outcome {
             CommandOutcome::Accepted(code) => {
                 let (run, last) = (self.command(id), Value::Int(code));

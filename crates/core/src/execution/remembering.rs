@@ -165,7 +165,7 @@ impl Execution {
             self.allowance_bytes = self.allowance_bytes.checked_sub(RECORD_BYTES + small_bytes as u64)?;
         }
         let outputs = memento.outputs.map(|digest| digest.unwrap_or_default().content());
-        Some(Box::new(Finished { identity, inputs, outputs, small: memento.small }))
+        Some(Box::new(Finished { identity, worked: node.worked, inputs, outputs, small: memento.small }))
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the root learns of attempts at commands, so that the cache and `--reuse` can keep their results.
 
-use crate::{CommandEnding, EngineId};
+use crate::{CommandEnding, EngineId, Time};
 use offshoot_graph::{Piece, StepId};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub enum Memo {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Finished {
     pub identity: [u8; 32],
+    /// As its `timeout` counts.
+    pub worked: Time,
     /// Each as an errand for the command is given it.
     pub inputs: Vec<String>,
     /// The [content](offshoot_graph::StreamDigest::content) of `stdout`, `stderr` and `files`.

@@ -184,7 +184,7 @@ impl Cached<'_> {
 
     fn errand(&self, task: CacheTask) -> Command {
         let (mut command, steps) = (self.command.clone(), self.command.steps.clone());
-        command.options.retain(|option, _| option.row().keyed);
+        command.options.retain(|option, _| option.row().keyed || *option == CommandOption::Timeout);
         let (number, causes) = (self.number, self.causes.clone());
         let errand = CacheErrand {
             task,

@@ -13,24 +13,34 @@ fn reuse<'f>(folder: &'f Folder, body: &str, earlier: &Ended) -> Run<'f> {
 }
 
 #[test]
-fn results_of_an_input_that_a_retry_took_back_are_not_filed_under_the_new_one() {
-    let body = r#"let download = sh('''
-            if [ -e "HERE/bad" ]; then head -c 24000 /dev/zero | tr '\0' A; hold download >&2; rm "HERE/bad"; exit 1; fi
-            head -c 24000 /dev/zero | tr '\0' B''', retries: 1) on engine()
-        download.stdout | chunks(size: 1000) | enumerate()
-            | each(part => part.item.data | sh('''head -c 1''', env: { N: part.index }, cache: true) on pool(size: 4), width: 4)
-            | write("out")"#;
-    // The fault that this guards against was a race, which showed in most rounds.
-    for _ in 0..3 {
+fn results_of_an_input_that_was_taken_back_are_not_filed_under_the_new_one() {
+    let body = r#"let all = {
+        let checkout = sh('''head -c 5000000 /dev/zero | tr '\0' "$(cat "HERE/head")" >code''', keep: ["code"]) on engine()
+        let tested = range(16) | each(shard =>
+            sh('''head -c 1 code''', files: checkout.files, env: { SHARD: shard }, cache: true) on pool(size: 4), width: 4)
+        let packed = sh('''hold packing; head -c 1 code''', files: checkout.files) on engine()
+        concat(tested, packed.stdout)
+    } on engine()
+    all | write("out")"#;
+    let tested = |events: &Events| {
+        events.of("command_finished").iter().filter(|it| it["name"].as_str().unwrap().contains("tested[")).count()
+    };
+    // The digests and the outputs race to the cache, so it takes a few rounds.
+    for _ in 0..4 {
         let folder = Folder::new();
-        folder.write("bad", "");
-        let mut first = start(&folder, body, "");
-        first.until("the items had run on the failing attempt", |events| events.of("command_finished").len() >= 23);
-        keep_up_for(1.5);
-        folder.release("download");
-        first.succeeds();
+        folder.write("head", "A");
+        let mut run = start(&folder, body, "");
+        run.until("all had been tested", |events| tested(events) == 16);
+        keep_up_for(0.2);
+        folder.write("head", "B");
+        let engine = run.engine_at(1);
+        run.lose(&engine);
+        run.until_held("packing", 2);
+        folder.release("packing");
+        run.succeeds();
+        assert!(["A", "B"].iter().any(|it| folder.text("out") == it.repeat(17)), "{}", folder.text("out"));
         start(&folder, body, "").succeeds();
-        assert_eq!(folder.text("out"), "B".repeat(24));
+        assert_eq!(folder.text("out"), "B".repeat(17));
     }
 }
 
@@ -228,4 +238,14 @@ fn a_result_from_another_time_zone_is_neither_a_hit_nor_reused() {
         );
         assert_eq!(folder.text("out"), hours);
     }
+}
+
+#[test]
+fn a_result_that_took_longer_than_the_new_timeout_is_not_reused() {
+    let folder = Folder::new();
+    let body = |timeout| format!(r#""x" | bytes() | sh('''cat; tally it; sleep 2''', timeout: {timeout})"#);
+    let first = start(&folder, &body("1h"), "").succeeds();
+    reuse(&folder, &body("10m"), &first).succeeds();
+    assert_eq!(folder.tally("it"), 1);
+    reuse(&folder, &body("200ms"), &first).ends("failed").assert_says("timeout");
 }
