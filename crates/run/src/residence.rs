@@ -12,13 +12,19 @@ use std::{fs, io};
 /// It holds the run's id, and the number of the last root that began here.
 const FILE: &str = "control.root";
 
-pub fn note_root(state: &Path, run_id: &str, incarnation: u32) -> io::Result<()> {
+/// The record must be durable by now. A local state needs the note only if it `is_served`.
+pub fn note_root(state: &Path, run_id: &str, incarnation: u32, is_served: bool) -> io::Result<()> {
     let local = folder::local(state);
-    if local == state {
+    if local == state && !is_served {
         Ok(())
     } else {
         offshoot_os::replace_private_file(&local.join(FILE), name(run_id, incarnation).as_bytes())
     }
+}
+
+/// Whether a root has begun in a service's local folder. If so, a missing record is damage, and no power loss's doing.
+pub fn has_begun(local: &Path) -> bool {
+    local.join(FILE).exists()
 }
 
 /// If not, the local folder says nothing of whether the run lives, or how it ended.

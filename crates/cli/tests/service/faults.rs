@@ -128,6 +128,8 @@ fn an_accepted_run_survives_the_loss_of_all_that_was_not_synced() {
     }
     fs::remove_dir_all(service.run_path(&ids[1], "")).unwrap();
     fs::write(service.run_path(&ids[2], "state/journal"), "").unwrap();
+    // This is written only once the journal is synced.
+    fs::remove_file(service.run_path(&ids[2], "state/control.root")).unwrap();
     service.start(&[]);
     for (id, name) in ids.iter().zip(names) {
         service.release(name);

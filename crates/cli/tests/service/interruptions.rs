@@ -77,6 +77,21 @@ fn a_database_that_is_older_than_a_runs_folder_does_not_begin_the_run_again() {
 }
 
 #[test]
+fn a_journal_that_is_damaged_from_its_first_byte_is_not_taken_for_a_power_loss() {
+    let mut service = Service::new(&[]);
+    let id = service.submit_held("a");
+    let root = service.root_pid(&id);
+    service.kill();
+    offshoot_os::kill_process(root).unwrap();
+    service.await_root_end(&id);
+    fs::write(service.run_path(&id, "state/journal"), [0; 100]).unwrap();
+    service.release("a");
+    service.start(&[]);
+    assert_contains(&service.expect(&id, "failed")["message"], "holds no run");
+    assert_eq!(service.starts("a"), 1);
+}
+
+#[test]
 fn a_copied_data_folder_gives_what_is_finished_and_never_writes_in_the_original() {
     let mut first = Service::new(&[]);
     let program = r#"treatment main(gate: String) {
@@ -94,6 +109,10 @@ fn a_copied_data_folder_gives_what_is_finished_and_never_writes_in_the_original(
     let (_, said) = second.command(&["submit", "--resume", &id, "--download", "got"], 2);
     assert_contains(said, "data folder is now elsewhere");
     assert_eq!((&*second.read("got/dist/a"), first.run_path(&id, "work/second").exists()), ("first", false));
+
+    first.shell(&format!("rm -r .offshoot; ln -s '{}' .offshoot", second.path(".offshoot").display()));
+    second.command(&["submit", "--resume", &id, "--download", "again"], 0);
+    assert_eq!(second.shell("find again -type f | sort"), "again/dist/a\nagain/second\n");
 }
 
 #[test]
@@ -203,6 +222,22 @@ mod full_disk {
             service.start(&[]);
             service.expect(&submit_sort(service, "lines=100000000"), "over_limit");
             assert_eq!(service.read("a.cleaned"), "over_limit\n");
+        });
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn retention_leaves_what_is_mounted_in_a_runs_folder() {
+        on_small_disk(|service, _| {
+            service.start(&["--keep-for", "1s"]);
+            let id = service.submit_held("a");
+            let inside = service.run_path(&id, "mounted");
+            service.shell(&format!("mkdir mine '{0}'; echo kept > mine/a; mount --bind mine '{0}'", inside.display()));
+            service.release("a");
+            eventually("retention", || {
+                service.text("/metrics").contains("offshoot_runs_expired_total 1").then_some(())
+            });
+            assert_eq!(service.read("mine/a"), "kept\n");
         });
     }
 

@@ -128,8 +128,8 @@ impl Live {
         let (writers, journal, log) =
             Writers::start(root, &driver, (&tenure, &interruption), launch.events, log_writer, launch.echo)
                 .map_err(cannot("write in the state folder"))?;
-        mark_as_begun(root, has_finally)?;
-        offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation())
+        mark_as_begun(root, has_finally || launch.is_served)?;
+        offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
         let ports = Ports::new(cache, client, root.events.clone(), journal, log, numbering);
         Ok((
@@ -294,13 +294,14 @@ fn conclude(
     }
 }
 
-/// After a power loss from here on, the folder says that the run was interrupted, and so owes its `finally`.
-fn mark_as_begun(root: &Root, has_finally: bool) -> Result<(), String> {
-    if has_finally {
+/// After a power loss from here on, the folder says that the run was interrupted, and not that it last ended otherwise.
+/// That it has begun at all `must_be_known` if it owes a `finally`, or if a service would begin it again.
+fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), String> {
+    if must_be_known {
         root.store.sync().map_err(|fault| Outcome::from(fault).message)?;
     }
     let mark = || {
-        if offshoot_run::Ending::forget(&root.state)? || has_finally {
+        if offshoot_run::Ending::forget(&root.state)? || must_be_known {
             offshoot_os::sync_dir(&root.state)
         } else {
             Ok(())

@@ -9,6 +9,7 @@ use crate::options::WEBHOOK_VARIABLE;
 use crate::{Error, Result, RunFile, ServeOptions, TOKEN_VARIABLE};
 use offshoot_core::Outcome;
 use offshoot_run::Briefing;
+use offshoot_run::residence::has_begun;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -74,7 +75,9 @@ impl Root {
         let is_saved = || offshoot_storage::recorded_run(state).map_err(Error::cannot("read the run's state"));
         let is_new = match errand {
             Errand::Begin => true,
-            Errand::CarryOn => submission.is_some() && !row.has_run && is_saved()?.is_none(),
+            Errand::CarryOn => {
+                submission.is_some() && !row.has_run && !has_begun(&folder.local_state) && is_saved()?.is_none()
+            }
             Errand::WindUp(outcome) => {
                 briefing.ended = Some(outcome);
                 false

@@ -7,6 +7,7 @@ use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, now};
 use offshoot_core::{Outcome, Request, Status};
+use offshoot_graph::Edition;
 use offshoot_run::turn::TAKEN_OVER;
 use offshoot_run::{Cause, Ending};
 use std::sync::Arc;
@@ -82,6 +83,7 @@ pub async fn supervise(queue: Arc<Queue>, row: Row, mut adoption: Option<Adoptio
             Verdict::AwaitRoom => this.wait_for_room().await,
             _ if this.has_heir().await => return this.finish(Status::Failed, TAKEN_OVER.into(), time).await,
             Verdict::Mourn => this.mourn(&stop.message(), time).await,
+            Verdict::Retry if stop.cause.is_some() => sleep(RETRY_PAUSE).await,
             Verdict::Retry => {}
         }
     }
@@ -263,7 +265,10 @@ impl Supervisor {
         if let Some(how) = self.unless_cancelled(root.wait()).await {
             return how;
         }
-        // Not by a signal, which the root couldn't tell from a shutdown.
+        // Not by a signal, which a root can't tell from a shutdown. But the first release's know no such request.
+        if self.row.edition == Edition::Second && !is_ending && matches!(root, Root::Found { .. }) {
+            _ = root.pid().map(offshoot_os::terminate_process);
+        }
         let (mut is_told, mut heard, mut pause) = (is_ending, Instant::now(), Duration::ZERO);
         loop {
             if let Ok(how) = timeout(pause, root.wait()).await {
