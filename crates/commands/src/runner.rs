@@ -3,7 +3,7 @@
 use crate::attempt::{Attempt, Controls, Events, Feed, SharedTree};
 use crate::guard::Guard;
 use crate::resources::Resources;
-use offshoot_graph::{CommandOutput, CommandSpec, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Piece};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -149,6 +149,17 @@ impl Runner {
     /// is `Lost`. One whose last process has exited by itself ends as usual.
     pub fn interrupt(&self, id: u64) {
         self.control(id, Controls::interrupt);
+    }
+
+    /// Stops the idle workers. `Finished` follows under this id once they are gone.
+    pub fn stop_workers(&self, id: u64) {
+        let (resources, events, unfinished) =
+            (self.resources.clone(), self.events.clone(), self.unfinished.subscribe());
+        self.runtime.spawn(async move {
+            resources.workers.stop_all().await;
+            events(id, CommandEvent::Finished(CommandOutcome::Lost));
+            drop(unfinished);
+        });
     }
 
     /// Removes some `shared` files, once the commands that use them have ended.

@@ -43,6 +43,7 @@ fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::EndInput { input } => runner.end_input(id, input),
         CommandOrder::Read { output, bytes_max } => runner.read(id, output, bytes_max),
         CommandOrder::LogSaved => runner.log_saved(id),
+        CommandOrder::StopWorkers => runner.stop_workers(id),
         CommandOrder::Unshare => runner.unshare(id),
         CommandOrder::Stop => runner.stop(id),
     }

@@ -1,6 +1,6 @@
 //! What stands for a stream of bytes or files in the cache's keys, and in the notes for `--reuse`.
 
-use crate::{FileHeader, FileTime, Piece, file};
+use crate::{Edition, FileHeader, FileTime, Piece, file};
 use blake3::Hasher;
 use std::collections::BTreeMap;
 
@@ -21,12 +21,14 @@ pub struct StreamDigest {
 struct Dating {
     origins: BTreeMap<u64, u32>,
     times: Vec<Dated>,
+    /// Earlier editions took equal times for times in the order of the paths.
+    tells_ties: bool,
 }
 
 impl StreamDigest {
     /// One that keeps something for each file, so as to give [`Self::with_order`].
-    pub fn dating() -> Self {
-        Self { dating: Some(Dating::default()), ..Self::default() }
+    pub fn dating(edition: Edition) -> Self {
+        Self { dating: Some(Dating { tells_ties: edition >= Edition::Fourth, ..Dating::default() }), ..Self::default() }
     }
 
     pub fn add(&mut self, piece: &Piece) {
@@ -35,7 +37,7 @@ impl StreamDigest {
             Piece::FileStart(header) => {
                 let part = file::digested_part(header);
                 self.files.update(&(part.len() as u64).to_le_bytes()).update(part);
-                if let Some(Dating { origins, times }) = &mut self.dating {
+                if let Some(Dating { origins, times, .. }) = &mut self.dating {
                     let (notes, next) = (FileHeader::decode(header).notes, origins.len() as u32);
                     let origin = *origins.entry(notes.origin).or_insert(next);
                     times.push((origin, notes.time.unwrap_or(FileTime::MAX), times.len() as u32));
@@ -67,11 +69,14 @@ impl StreamDigest {
 
     /// Of that, and of the order of the times within each origin.
     pub fn with_order(&mut self) -> [u8; 32] {
-        let (mut hasher, mut times) = (self.ended(), self.dating.take().unwrap_or_default().times);
-        // A source gives its files in the order of their paths, which thus settles equal times.
+        let (mut hasher, Dating { mut times, tells_ties, .. }) = (self.ended(), self.dating.take().unwrap_or_default());
         times.sort_unstable();
-        for (origin, _, place) in times {
+        let mut last = None;
+        for (origin, time, place) in times {
             hasher.update(&origin.to_le_bytes()).update(&place.to_le_bytes());
+            if tells_ties {
+                hasher.update(&[u8::from(last.replace((origin, time)) == Some((origin, time)))]);
+            }
         }
         hasher.finalize().into()
     }

@@ -13,7 +13,7 @@ pub const DIGEST: Entry = Entry {
     fails: Fails::Never,
     takes: Takes::Declared,
     reads: Reads::All,
-    start: |start| Digest::start(start, StreamDigest::dating(), Some(StreamDigest::with_order)),
+    start: |start| Digest::start(start, StreamDigest::dating(start.edition), Some(StreamDigest::with_order)),
 };
 
 pub const EXTENT: Entry = Entry {

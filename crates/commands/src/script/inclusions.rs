@@ -35,8 +35,14 @@ pub fn hook() -> Vec<u8> {
         [et]*:*[\\|.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
         code=$(builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
     let end = b" script 2>/dev/null) || code=";
-    [start.as_bytes(), &program, end, &quoted(WATCH.as_bytes()), b"; eval \"$code\";; esac; return $_sh_status; }; "]
-        .concat()
+    [
+        start.as_bytes(),
+        &program,
+        end,
+        &quoted(WATCH.as_bytes()),
+        b"; builtin eval \"$code\";; esac; return $_sh_status; }; ",
+    ]
+    .concat()
 }
 
 /// Prints the code for the words on its input, and exits. It fails if their pipelines can't be reached.

@@ -27,13 +27,14 @@ use std::ops::Range;
 const STRICT_SUBSTITUTIONS: &str = "shopt -s inherit_errexit 2>&- || :; ";
 
 /// The stage runs in the wrapper's background, since `stage || ...` would turn `-e` off inside it. It gets back the
-/// signals, `$_` and `$?` that it would have had. Closing `stderr` keeps all this out of `set -x`.
-const STAGE_START: &str = "{ ( { _sh_status=$? _sh_word=$_; trap - ERR INT QUIT; : \"$_sh_word\"; \
-    ((!_sh_status)) || (exit $_sh_status) && ((1)); } 2>&-; ";
+/// signals, `$_` and `$?` that it would have had. Closing `stderr` keeps all this out of `set -x`. The script
+/// may have functions of its own with the names of built-ins.
+const STAGE_START: &str = "{ ( { _sh_status=$? _sh_word=$_; builtin trap - ERR INT QUIT; : \"$_sh_word\"; \
+    ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
 const STAGE_END: &str = concat!(
-    " ) <&0 & { wait $! || { _sh_status=$?; if ",
+    " ) <&0 & { builtin wait $! || { _sh_status=$?; if ",
     lost_reader!(),
-    "; then exit 0; fi; exit $_sh_status; }; } 2>&-; } "
+    "; then builtin exit 0; fi; builtin exit $_sh_status; }; } 2>&-; } "
 );
 
 /// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
@@ -82,7 +83,8 @@ fn wrapped(script: &[u8], part: Part<'_>) -> Result<Vec<u8>, String> {
         insert(stage.text.end, 1, &[if stage.joins_stderr { " 2>&1" } else { "" }, STAGE_END]);
     }
     for inside in &substitutions {
-        insert(inside.start, 2, &[STAGE_START]);
+        let is_lone_input = scan::is_lone_input(&script[inside.clone()]);
+        insert(inside.start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
         insert(inside.end, 3, &substitutions::end(script[inside.start - 2] == b'>'));
     }
     edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));

@@ -74,11 +74,32 @@ struct Scanner<'t> {
 }
 
 pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
-    let mut scanner =
-        Scanner { text, at: 0, depth: 0, awaited: Vec::new(), last_array: 0, outline: Outline::default() };
+    let mut scanner = Scanner::new(text);
     scanner.list("")?;
     scanner.here_bodies()?;
     Ok(scanner.outline)
+}
+
+/// Whether this is only `< file`, which bash takes for `cat file` in a substitution.
+pub fn is_lone_input(text: &[u8]) -> bool {
+    let mut scanner = Scanner::new(text.trim_ascii());
+    matches!(scanner.text, [b'<', next, ..] if !b"(<&>".contains(next))
+        && scanner.redirection().is_ok()
+        && scanner.rest().is_empty()
+}
+
+fn unquoted(word: &[u8]) -> Vec<u8> {
+    let (mut plain, mut quote, mut bytes) = (Vec::new(), None, word.iter().copied().peekable());
+    while let Some(byte) = bytes.next() {
+        match (quote, byte) {
+            (None, b'\'' | b'"') => quote = Some(byte),
+            (None, b'\\') => plain.extend(bytes.next()),
+            (Some(b'"'), b'\\') => plain.push(bytes.next_if(|next| b"$`\"\\".contains(next)).unwrap_or(byte)),
+            _ if quote == Some(byte) => quote = None,
+            _ => plain.push(byte),
+        }
+    }
+    plain
 }
 
 fn ends_word(byte: &u8) -> bool {
@@ -99,6 +120,10 @@ fn descriptor_length(text: &[u8]) -> usize {
 }
 
 impl<'t> Scanner<'t> {
+    fn new(text: &'t [u8]) -> Self {
+        Self { text, at: 0, depth: 0, awaited: Vec::new(), last_array: 0, outline: Outline::default() }
+    }
+
     fn rest(&self) -> &'t [u8] {
         self.text.get(self.at..).unwrap_or_default()
     }
@@ -370,7 +395,7 @@ impl<'t> Scanner<'t> {
         if word.is_empty() {
             return Err(Stop::Unknown);
         } else if let Some("<<" | "<<-") = operator {
-            let last_line: Vec<u8> = word.iter().copied().filter(|byte| !b"'\"\\".contains(byte)).collect();
+            let last_line = unquoted(word);
             let (strips_tabs, expands) = (operator == Some("<<-"), last_line == word);
             self.awaited.push(HereDocument { last_line, strips_tabs, expands });
         }
@@ -379,10 +404,12 @@ impl<'t> Scanner<'t> {
 
     fn here_bodies(&mut self) -> Scanned {
         for HereDocument { last_line, strips_tabs, expands } in std::mem::take(&mut self.awaited) {
-            let mut line_start = self.at;
+            let (mut line_start, mut is_continued) = (self.at, false);
             let after = self.rest().split_inclusive(|&byte| byte == b'\n').find_map(|line| {
                 let tabs = line.iter().take_while(|&&byte| strips_tabs && byte == b'\t').count();
-                match line[tabs..].strip_prefix(&last_line[..]) {
+                let backslashes = line.iter().rev().skip(1).take_while(|&&byte| byte == b'\\').count();
+                let is_own_line = !std::mem::replace(&mut is_continued, expands && backslashes % 2 == 1);
+                match line[tabs..].strip_prefix(&last_line[..]).filter(|_| is_own_line) {
                     Some([] | [b'\n']) => return Some(line_start + line.len()),
                     // As in `$(cat <<END ... END)`.
                     Some([b')', ..]) if self.depth > 0 => return Some(line_start + tabs + last_line.len()),

@@ -15,7 +15,7 @@ macro_rules! note {
 pub const PRELUDE: &str = concat!(
     "_sh_note=${PWD%/*}/",
     note!(),
-    "; trap '{ [[ ! -s $_sh_note ]] || { read _sh_status <\"$_sh_note\"; exit $_sh_status; }; } 2>&-' URG; "
+    "; builtin trap '{ [[ ! -s $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\"; builtin exit $_sh_status; }; } 2>&-' URG; "
 );
 
 /// What the wrapper of a `>(...)` calls its process, by which the guard knows that it is no daemon.
@@ -25,17 +25,17 @@ pub const READER_NAME: &str = "sh-reader";
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
 /// it doesn't in a condition. An exported function has no note to write.
 pub fn end(is_reader: bool) -> Vec<&'static str> {
-    let start = ") <&0 & { _sh_killed=; trap '_sh_killed=1; kill $!' TERM; ";
+    let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
     let wait = concat!(
-        "wait $! && exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
+        "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
         lost_reader!(),
-        "; }; then exit $_sh_status; fi; "
+        "; }; then builtin exit $_sh_status; fi; "
     );
-    let tell = "case ${_sh_note:+noted}$(trap - ERR; false; echo lax) in noted) \
-        echo $_sh_status >> \"$_sh_note\"; kill -URG $$;; esac; exit $_sh_status; } 2>&-; } ";
+    let tell = "case ${_sh_note:+noted}$(builtin trap - ERR; builtin false; builtin echo lax) in noted) \
+        builtin echo $_sh_status >> \"$_sh_note\"; builtin kill -URG $$;; esac; builtin exit $_sh_status; } 2>&-; } ";
     match is_reader {
-        true => vec![start, "printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; ", wait, tell],
-        false => vec![start, wait, "((_sh_status != 137)) || kill -0 $$ || exit; ", tell],
+        true => vec![start, "builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; ", wait, tell],
+        false => vec![start, wait, "((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; ", tell],
     }
 }
 

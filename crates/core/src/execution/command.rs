@@ -243,6 +243,7 @@ impl Execution {
             self.note_start(id);
         }
         self.report_milestone(id, Milestone::Began);
+        self.has_workers |= spec.worker;
         self.order(id, CommandOrder::Spawn(spec));
         self.wake(id);
     }
@@ -337,6 +338,11 @@ impl Execution {
                 let name = self.step_name(id);
                 self.stop_command(command, Some(name));
             }
+        }
+        if std::mem::take(&mut self.has_workers) {
+            let id = self.outbox.new_id();
+            self.stopped_commands.insert(id, None);
+            self.outbox.act(Action::Command { id, order: CommandOrder::StopWorkers });
         }
     }
 

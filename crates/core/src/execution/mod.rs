@@ -147,6 +147,8 @@ pub(crate) struct Execution {
     commands: BTreeMap<u64, NodeId>,
     /// Commands that were told to stop and aren't gone yet. Those of a run that has ended still log, under their names.
     stopped_commands: BTreeMap<u64, Option<String>>,
+    /// Whether a `worker` may have outlived its attempt here.
+    has_workers: bool,
     commits: BTreeMap<u64, groups::Committing>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
     copies_due: VecDeque<(Time, FrameId)>,
@@ -211,6 +213,7 @@ impl Execution {
             lanes: BTreeMap::new(),
             commands: BTreeMap::new(),
             stopped_commands: BTreeMap::new(),
+            has_workers: false,
             commits: BTreeMap::new(),
             copies_due: VecDeque::new(),
             lingering_eaches: BTreeSet::new(),

@@ -166,6 +166,8 @@ pub enum CommandOrder {
     Stop,
     /// Comes with the id of a [`offshoot_graph::SharedTree`], which no later command will use.
     Unshare,
+    /// Comes with a new id, for which `Finished` follows once the idle workers are gone.
+    StopWorkers,
 }
 
 /// A source that will never start from an earlier state than this.

@@ -93,3 +93,16 @@ fn a_cached_reader_of_emitted_and_kept_files_hits_in_the_second_run() {
     (0..2).for_each(|_| drop(folder.start_file("p.flow", "").succeeds()));
     assert_eq!(folder.tally("reader"), 1);
 }
+
+#[test]
+fn files_that_cache_folders_brought_back_may_be_pruned_and_made_again() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        sh('''
+            if [ -d o ]; then echo B > o/2.ts; rm o/1.ts; else mkdir o; for n in 1 2 3; do echo $n > o/$n.ts; done; fi
+        ''', emit: ["o/*.ts"], cache_folders: ["o"]).files | each(it => it.data) | stdout()
+    }"#;
+    folder.write("p.flow", program);
+    let run = || folder.start_file("p.flow", "--scratch scratch").succeeds().text().to_owned();
+    assert_eq!([run(), run()], ["1\n2\n3\n", "B\n3\n"]);
+}

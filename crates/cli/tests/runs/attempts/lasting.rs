@@ -40,6 +40,7 @@ fn a_changed_input_is_new_though_it_is_a_hard_link_to_an_unchanged_one() {
     assert_eq!(run(&folder), "debug");
     fs::remove_file(folder.path("in/config")).unwrap();
     fs::hard_link(folder.path("in/release"), folder.path("in/config")).unwrap();
+    fs::File::open(folder.path("in/release")).unwrap().set_modified(std::time::SystemTime::now()).unwrap();
     assert_eq!(run(&folder), "release");
 }
 

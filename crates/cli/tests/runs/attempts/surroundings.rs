@@ -40,3 +40,26 @@ fn items_with_one_label_have_their_own_cache_folders() {
     let run = || folder.start_file("p.flow", "--scratch scratch").succeeds().text().to_owned();
     assert_eq!([run(), run()], ["a\nb\n", "a a\nb b\n"]);
 }
+
+#[test]
+fn the_cache_tells_equal_times_from_a_later_path_that_is_newer() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        let tree = read_files("in/*")
+        sh('''tally ran > /dev/null; [ parser.y -nt parser.c ] && echo stale || echo current''', files: SOURCE, cache: true) | stdout()
+    }"#;
+    let run = |source: &str, seconds: u64| {
+        for (name, seconds) in [("in/parser.c", 100), ("in/parser.y", seconds)] {
+            folder.write(name, "");
+            let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+            std::fs::File::open(folder.path(name)).unwrap().set_modified(time).unwrap();
+        }
+        folder.write("p.flow", program.replace("SOURCE", source));
+        folder.start_file("p.flow", "").succeeds().text().to_owned()
+    };
+    assert_eq!([run("tree", 100), run("tree", 200), run("tree", 300)], ["current\n", "stale\n", "stale\n"]);
+    assert_eq!(folder.tally("ran"), 2);
+    let undated = "tree | tar() | untar()";
+    assert_eq!([run(undated, 100), run(undated, 200)], ["current\n"; 2]);
+    assert!(folder.tally("ran") <= 3);
+}

@@ -37,3 +37,33 @@ fn an_answer_counts_though_the_log_waits_for_longer_than_the_timeout() {
     folder.signal(run.pid(), Signal::CONT);
     assert_eq!(run.succeeds().text(), "1\n");
 }
+
+#[test]
+fn the_roots_workers_are_gone_before_finally_starts() {
+    let folder = Folder::new();
+    let ask = worker(&folder, "echo $$ > \"$LC_TEST_FOLDER/worker\"; echo 1");
+    let program = format!(
+        r#"treatment main() {{ items([1]) | {ask}) | write("out") }}
+        treatment finally() {{ sh('''test ! -e /proc/$(cat "$LC_TEST_FOLDER/worker")''') }}"#
+    );
+    folder.run(&program, "");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn items_wait_while_many_folders_are_still_to_be_removed() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        range(300) | each(n => sh('''ls ../.. | wc -l'''), width: 4) | stdout()
+    }"#;
+    folder.write("p.flow", program);
+    let mut slowed = folder.command("strace");
+    slowed.args(
+        "-f -qq --seccomp-bpf -o /dev/null -e trace=rmdir,unlinkat -e inject=rmdir,unlinkat:delay_enter=5000"
+            .split(' '),
+    );
+    let output = slowed.arg(crate::places::binary()).args(["run", "-q", "p.flow"]).output().unwrap();
+    let counts = Vec::from_iter(str::from_utf8(&output.stdout).unwrap().lines().map(|it| it.parse::<u32>().unwrap()));
+    assert_eq!(counts.len(), 300);
+    assert!(counts.iter().all(|&count| count < 80), "{counts:?}");
+}

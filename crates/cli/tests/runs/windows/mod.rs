@@ -117,8 +117,9 @@ fn the_commands_of_a_lost_engine_end_and_run_again(signal: Signal) {
     let body = r#"
         let held = exec(["tool.exe", "hold", "gate"]) on engine(os: "windows")
         bytes("status {held.status}") | stdout()"#;
-    let (mut run, machine) = (site.start(body, ""), &site.machine);
-    run.until("its command was held", |_| machine.tally("gate") == 1);
+    // Commands have the root's `LC_*`, which names the folder for their tallies.
+    let (mut run, machine, folder) = (site.start(body, ""), &site.machine, &site.folder);
+    run.until("its command was held", |_| folder.tally("gate") == 1);
     let [engines, commands, children] = ["engine", "hold", "wait"].map(|word| windows_processes(machine, word));
     assert_eq!([engines.len(), commands.len(), children.len()], [1; 3]);
     // Or it would end a frozen engine first.
@@ -127,8 +128,8 @@ fn the_commands_of_a_lost_engine_end_and_run_again(signal: Signal) {
     wait_until("its command had ended", || !machine.is_alive(commands[0]) && !machine.is_alive(children[0]));
     assert!(signal == Signal::KILL || machine.is_alive(engines[0]));
     machine.signal(site.orchestrator.id(), Signal::CONT);
-    run.until("it was held again", |_| machine.tally("gate") == 2);
-    machine.release("gate");
+    run.until("it was held again", |_| folder.tally("gate") == 2);
+    folder.release("gate");
     let ended = run.succeeds();
     assert_eq!((ended.text(), ended.events.lost().len()), ("status 0", 1));
 }

@@ -13,6 +13,7 @@ use follower::Cue;
 use offshoot_filetree::{Glob, TreeReader};
 use offshoot_graph::{CommandOutput, CommandSpec, Edition};
 use std::path::PathBuf;
+use std::sync::Arc;
 use tokio::sync::mpsc;
 use tracker::Tracker;
 
@@ -31,14 +32,15 @@ pub fn is_faithful(spec: &CommandSpec) -> bool {
 
 impl Emitter {
     /// Call it before the command starts. There is none if there are no patterns.
-    pub async fn start(attempt: &Attempt, folder: &Folder, patterns: Vec<Pattern>) -> Step<(Option<Self>, Cues)> {
+    pub async fn start(attempt: &Arc<Attempt>, folder: &Folder, patterns: Vec<Pattern>) -> Step<(Option<Self>, Cues)> {
         let (work, aside, (sender, cues)) = (folder.work(), folder.root.join("emit"), Cues::new());
         if patterns.is_empty() {
             return Ok((None, sender));
         }
         let left = is_faithful(&attempt.spec).then(|| work.clone());
+        let own = attempt.clone();
         let start = move || {
-            let tracker = Tracker::start(patterns, work, aside.clone(), left.is_some())?;
+            let tracker = Tracker::start(patterns, work, aside.clone(), &own.spec)?;
             Ok(Self { tracker, aside, left, cues })
         };
         match attempt.resources.on_disk(start).await {

@@ -35,6 +35,8 @@ struct Unfinished {
     /// The last step to do so failed, so it is never given.
     is_cut: bool,
     was_closed_late: bool,
+    /// An earlier run may have left it.
+    is_old: bool,
     number: u64,
 }
 
@@ -51,6 +53,8 @@ pub struct Series {
     unfinished: BTreeMap<Name, Unfinished>,
     /// The greatest complete name. Every file up to it is complete.
     last: Option<Name>,
+    /// No file is complete before the end.
+    is_held: bool,
 }
 
 impl Series {
@@ -63,7 +67,12 @@ impl Series {
     }
 
     pub fn unfinished(&self) -> impl Iterator<Item = &Name> {
-        self.unfinished.iter().filter(|(_, file)| !file.is_cut).map(|(name, _)| name)
+        self.unfinished.iter().filter(|(_, file)| !file.is_cut && !file.is_old).map(|(name, _)| name)
+    }
+
+    /// For files whose folder has gone.
+    pub fn forget(&mut self, has_gone: impl Fn(&Name) -> bool) {
+        self.unfinished.retain(|name, _| !has_gone(name));
     }
 
     /// `number` is for a file that has just appeared. The error says what the command did wrong.
@@ -79,7 +88,8 @@ impl Series {
                 let is_new = change == Change::Created;
                 self.unfinished.insert(name, Unfinished { is_new, is_fresh: true, number, ..Unfinished::default() });
             }
-            (Change::Removed, false) if self.unfinished.remove(&name).is_some_and(|file| file.is_cut) => {}
+            (Change::Removed, false)
+                if self.unfinished.remove(&name).is_some_and(|file| file.is_cut || file.is_old) => {}
             (Change::Removed, false) => return Err("was removed or renamed before it was complete"),
             (Change::Opened | Change::Written | Change::Closed | Change::ClosedByWriter, false) => {
                 let has_later = self.unfinished.last_key_value().is_some_and(|(last, _)| *last > name);
@@ -99,6 +109,12 @@ impl Series {
         Ok(())
     }
 
+    /// Its files so far may be from `cache_folders`, which the command is free to change or remove at any time.
+    pub fn hold_if_begun(&mut self) {
+        self.is_held = !self.unfinished.is_empty();
+        self.unfinished.values_mut().for_each(|file| file.is_old = true);
+    }
+
     pub fn end_step(&mut self, has_passed: bool) {
         for file in self.unfinished.values_mut() {
             file.is_cut |= std::mem::take(&mut file.is_fresh) && !has_passed;
@@ -110,7 +126,7 @@ impl Series {
     pub fn next_complete(&mut self, has_succeeded: bool) -> Option<Complete> {
         loop {
             let (_, file) = self.unfinished.first_key_value()?;
-            if !has_succeeded && (self.unfinished.len() == 1 || file.opens > 0 || file.is_new) {
+            if !has_succeeded && (self.is_held || self.unfinished.len() == 1 || file.opens > 0 || file.is_new) {
                 return None;
             }
             let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;

@@ -5,6 +5,7 @@ use super::series::{Complete, Name, Series};
 use crate::attempt::keep::{Stamp, stamp_of};
 use bytes::Bytes;
 use offshoot_filetree::Glob;
+use offshoot_graph::CommandSpec;
 use offshoot_graph::Edition;
 use offshoot_os::supervise::{Change, FolderWatch};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
@@ -77,7 +78,8 @@ fn wrong(path: &Path, what: &str) -> io::Error {
 }
 
 impl Tracker {
-    pub fn start(patterns: Vec<Pattern>, work: PathBuf, aside: PathBuf, gives_folders: bool) -> io::Result<Self> {
+    pub fn start(patterns: Vec<Pattern>, work: PathBuf, aside: PathBuf, spec: &CommandSpec) -> io::Result<Self> {
+        let gives_folders = super::is_faithful(spec);
         let (series, modes) = patterns.iter().map(|_| Default::default()).unzip();
         let (watch, (complete, folder_modes, numbered, backlog, listed, maybe_open)) =
             (FolderWatch::new()?, Default::default());
@@ -97,6 +99,9 @@ impl Tracker {
             maybe_open,
         };
         tracker.enter(PathBuf::new())?;
+        if !spec.cache_folders.is_empty() {
+            tracker.series.iter_mut().for_each(Series::hold_if_begun);
+        }
         while tracker.catch_up()? {}
         Ok(tracker)
     }
@@ -249,8 +254,10 @@ impl Tracker {
         }
         self.watch.forget(folder);
         self.listed.retain(|path| !path.starts_with(folder));
-        let mut paths = self.series.iter().flat_map(Series::unfinished).map(|name| path_from_bytes(&name.path));
-        let moved = paths.find(|path| path.starts_with(folder));
+        let is_inside = |name: &Name| path_from_bytes(&name.path).starts_with(folder);
+        let moved = self.series.iter().flat_map(Series::unfinished).find(|name| is_inside(name));
+        let moved = moved.map(|name| path_from_bytes(&name.path));
+        self.series.iter_mut().for_each(|series| series.forget(is_inside));
         moved.map_or(Ok(()), |path| Err(wrong(&path, "was moved away with its folder before it was complete")))
     }
 

@@ -51,7 +51,8 @@ impl Attempt {
             let heard = hearing.ask(&worker, &line, is_new).await;
             let is_untouched = !is_new && worker.exit.initialized() && heard == Ok(false);
             let status = hearing.conclude(&worker, heard).await;
-            let unwanted = if hearing.has_answer() { self.resources.workers.keep(worker) } else { vec![worker] };
+            let is_wanted = hearing.has_answer() && !self.abandoned.initialized();
+            let unwanted = if is_wanted { self.resources.workers.keep(worker) } else { vec![worker] };
             for worker in unwanted {
                 worker.retire(&self.resources).await;
             }
