@@ -21,14 +21,16 @@ pub struct StreamDigest {
 struct Dating {
     origins: BTreeMap<u64, u32>,
     times: Vec<Dated>,
-    /// Earlier editions took equal times for times in the order of the paths.
-    tells_ties: bool,
+    /// For each file that an item gave, short hashes of its path and of its items.
+    givers: Vec<[[u8; 8]; 2]>,
+    /// Earlier editions took equal times for times in the order of the paths, and left the items out.
+    is_exact: bool,
 }
 
 impl StreamDigest {
     /// One that keeps something for each file, so as to give [`Self::with_order`].
     pub fn dating(edition: Edition) -> Self {
-        Self { dating: Some(Dating { tells_ties: edition >= Edition::Fourth, ..Dating::default() }), ..Self::default() }
+        Self { dating: Some(Dating { is_exact: edition >= Edition::Fourth, ..Dating::default() }), ..Self::default() }
     }
 
     pub fn add(&mut self, piece: &Piece) {
@@ -37,8 +39,12 @@ impl StreamDigest {
             Piece::FileStart(header) => {
                 let part = file::digested_part(header);
                 self.files.update(&(part.len() as u64).to_le_bytes()).update(part);
-                if let Some(Dating { origins, times, .. }) = &mut self.dating {
-                    let (notes, next) = (FileHeader::decode(header).notes, origins.len() as u32);
+                if let Some(Dating { origins, times, givers, is_exact }) = &mut self.dating {
+                    let (FileHeader { path, notes, .. }, next) = (FileHeader::decode(header), origins.len() as u32);
+                    if *is_exact && !notes.items.is_empty() {
+                        let items = postcard::to_stdvec(&notes.items).expect("it is plain data");
+                        givers.push([short_hash(&path), short_hash(&items)]);
+                    }
                     let origin = *origins.entry(notes.origin).or_insert(next);
                     times.push((origin, notes.time.unwrap_or(FileTime::MAX), times.len() as u32));
                 }
@@ -50,7 +56,7 @@ impl StreamDigest {
         }
     }
 
-    /// What it keeps for the files so far.
+    /// What it keeps for the files so far, or half of that if items gave them.
     pub fn list_bytes(&self) -> usize {
         self.dating.as_ref().map_or(0, |dating| dating.times.len() * size_of::<Dated>())
     }
@@ -67,19 +73,29 @@ impl StreamDigest {
         self.ended().finalize().into()
     }
 
-    /// Of that, and of the order of the times within each origin.
+    /// Of that, of the order of the times within each origin, and of the items that gave a path more than once.
     pub fn with_order(&mut self) -> [u8; 32] {
-        let (mut hasher, Dating { mut times, tells_ties, .. }) = (self.ended(), self.dating.take().unwrap_or_default());
+        let (mut hasher, Dating { mut times, mut givers, is_exact, .. }) =
+            (self.ended(), self.dating.take().unwrap_or_default());
         times.sort_unstable();
         let mut last = None;
         for (origin, time, place) in times {
             hasher.update(&origin.to_le_bytes()).update(&place.to_le_bytes());
-            if tells_ties {
+            if is_exact {
                 hasher.update(&[u8::from(last.replace((origin, time)) == Some((origin, time)))]);
             }
         }
+        // Whether a path that comes again replaces its file or clashes with it depends on the items that gave the two.
+        givers.sort_by_key(|[path, _]| *path);
+        for repeated in givers.chunk_by(|[one, _], [other, _]| one == other).filter(|same| same.len() > 1) {
+            hasher.update(repeated.as_flattened().as_flattened());
+        }
         hasher.finalize().into()
     }
+}
+
+fn short_hash(bytes: &[u8]) -> [u8; 8] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("it is longer")
 }
 
 /// What `--reuse` knows an input by: its content, and the system and processor of the engine that reads it.

@@ -48,8 +48,8 @@ impl Treatment for Digest {
     }
 
     fn memory(&self, _input_bytes: usize) -> Memory {
-        // The list grows by doubling.
-        Memory::held(size_of::<Self>() + 2 * self.digest.list_bytes())
+        // There may be two lists, and they grow by doubling.
+        Memory::held(size_of::<Self>() + 4 * self.digest.list_bytes())
     }
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<(), Fault> {

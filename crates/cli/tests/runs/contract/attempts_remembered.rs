@@ -249,3 +249,20 @@ fn a_result_that_took_longer_than_the_new_timeout_is_not_reused() {
     assert_eq!(folder.tally("it"), 1);
     reuse(&folder, &body("200ms"), &first).ends("failed").assert_says("timeout");
 }
+
+#[test]
+fn items_that_clash_fail_although_the_same_files_were_cached_as_an_overlay() {
+    let folder = Folder::new();
+    ["a", "b"].iter().for_each(|name| folder.write(&format!("{name}/report"), name));
+    let body = |groups| {
+        format!(
+            r#"let reports = items({groups}) | each(group => {{
+                let first = read_files("{{group[0]}}/*")
+                if len(group) > 1 {{ concat(first, read_files("{{group[1]}}/*")) }} else {{ first }}
+            }})
+            exec(["cat", "report"], files: reports, cache: true) | write("out")"#
+        )
+    };
+    start(&folder, &body(r#"[["b", "a"]]"#), "").succeeds();
+    start(&folder, &body(r#"[["b"], ["a"]]"#), "").ends("failed").assert_says("different files");
+}
