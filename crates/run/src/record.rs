@@ -3,7 +3,8 @@
 use crate::error::{Error, Result};
 use crate::options::GivenOptions;
 use crate::sources::Sources;
-use offshoot_graph::{Program, Value};
+use offshoot_graph::{Location, Program, Value};
+use offshoot_s3::notes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -63,14 +64,35 @@ impl Record {
 
     /// The options that the run last had.
     pub fn latest_options(&self, state: &Path) -> Result<GivenOptions> {
-        match fs::read(self.options_path(state)) {
+        let read = || match self.with_options_note(state, notes::read)?.flatten() {
+            Some(note) => Ok(note),
+            // Earlier releases kept them here for any state.
+            None => fs::read(self.options_path(state)),
+        };
+        match read() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.options.clone()),
             read => decode(&read.map_err(|error| Error::invalid(format!("cannot read the run's options: {error}")))?),
         }
     }
 
     pub fn save_options(&self, state: &Path, options: &GivenOptions) -> io::Result<()> {
-        offshoot_os::replace_private_file(&self.options_path(state), &encode(options)?)
+        let content = encode(options)?;
+        match self.with_options_note(state, |url| notes::write(url, content.clone()))? {
+            Some(()) => Ok(()),
+            None => offshoot_os::replace_private_file(&self.options_path(state), &content),
+        }
+    }
+
+    /// `None` for a local state. The note is in a folder that globs pass over.
+    fn with_options_note<T>(
+        &self,
+        state: &Path,
+        call: impl FnOnce(&str) -> offshoot_s3::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let Some(state) = state.to_str().filter(|url| Location::is_object(url.as_bytes())) else { return Ok(None) };
+        let url = format!("{}/.offshoot/{OPTIONS_FILE_STEM}-{}.json", state.trim_end_matches('/'), self.id);
+        let timeout = self.options.parse().ok().and_then(|options| options.timeout);
+        offshoot_s3::limits::within(timeout, || call(&url)).map(Some).map_err(io::Error::other)
     }
 
     /// The run's folder in a `--scratch`. Two roots of a run may live at once, as with a copy of its state, but never

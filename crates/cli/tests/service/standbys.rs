@@ -269,3 +269,19 @@ fn a_local_folder_speaks_only_for_the_root_that_began_in_it() {
         assert_eq!(place.read("out"), "early\nlate\n");
     });
 }
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn an_option_that_a_resume_has_changed_holds_on_any_machine_and_is_in_no_glob() {
+    seaweed::with_bucket(|| {
+        let (one, two, state) = (Service::stopped(), Service::stopped(), "s3://test/options/state");
+        one.write("p.flow", crate::support::HELD);
+        one.write("a.fail", "");
+        one.command(&["run", "p.flow", &one.gate("a"), "out=out", "--state", state], 1);
+        one.command(&["resume", state, "--events=changed"], 1);
+        one.shell("rm a.fail changed");
+        two.command(&["resume", state], 0);
+        assert_contains(one.read("changed"), "succeeded");
+        assert_eq!(objects(&one, "options/**"), "");
+    });
+}
