@@ -11,7 +11,7 @@ use std::{fs, io};
 /// The file that [`mark_own`] leaves.
 const MARK: &str = ".offshoot-folder";
 /// The one that [`mark_service_data`] leaves.
-const SERVICE_MARK: &str = ".offshoot-service";
+const SERVICE_MARK: &str = ".offshoot.service";
 
 /// The default place of everything, and what any run has staged or runs commands in.
 const NAMES: [&[u8]; 2] = [b".offshoot", b"*offshoot-????????????????-????????????????"];
