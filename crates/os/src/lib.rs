@@ -46,7 +46,10 @@ pub use room::{disk_bytes, has_lacked_room, is_disk_full, lacks_room, watch_room
 pub use session::lead_own_session;
 pub use signals::{Stop, StopSignals, unblock_signals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};
-pub use staging::{can_sync_disk_of, label, read_at, set_label, sync_disk_of, watch_disk_of, write_at};
+pub use staging::{
+    can_sync_disk_of, forget_cached, is_no_more_open, is_out_of_descriptors, label, read_at, set_label, sync_disk_of,
+    watch_disk_of, write_at,
+};
 pub use stderr::Stderr;
 pub use stdio::{Patient, file_behind, grow_stdin_pipe, reopen_stdout};
 pub use trees::{may_have_holes, name_count, next_data, set_modified};

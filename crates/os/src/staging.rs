@@ -55,6 +55,26 @@ pub fn sync_disk_of(folder: &Path) -> io::Result<()> {
     return Err(io::ErrorKind::Unsupported.into());
 }
 
+/// Has a plain file read from the disk again, but for what is yet to be written there. Only Linux has this.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn forget_cached(path: &Path) {
+    #[cfg(target_os = "linux")]
+    if path.is_file()
+        && let Ok(file) = File::open(path)
+    {
+        _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}
+
+/// Whether this process, or the machine, has as many files open as it may.
+pub fn is_out_of_descriptors(error: &io::Error) -> bool {
+    #[cfg(unix)]
+    let codes = [libc::EMFILE, libc::ENFILE];
+    #[cfg(windows)]
+    let codes = [windows_sys::Win32::Foundation::ERROR_TOO_MANY_OPEN_FILES as i32];
+    error.raw_os_error().is_some_and(|code| codes.contains(&code))
+}
+
 pub use system::*;
 
 #[cfg(unix)]
@@ -62,6 +82,7 @@ mod system {
     use super::*;
     use rustix::buffer::spare_capacity;
     use rustix::io::{Errno, pread, retry_on_intr};
+    use std::os::unix::fs::MetadataExt;
 
     const LABEL_NAME: &str = "user.offshoot";
     #[cfg(target_os = "linux")]
@@ -84,6 +105,20 @@ mod system {
 
     pub fn write_at(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
         std::os::unix::fs::FileExt::write_all_at(file, data, offset)
+    }
+
+    /// Whether a file has the owner, group and ACL of another, and gives nobody else more rights.
+    pub fn is_no_more_open(file: &Path, other: &Path) -> io::Result<bool> {
+        const ACL_BYTES_MAX: usize = 64 << 10;
+        let acl = |path: &Path| {
+            ["system.posix_acl_access", "system.nfs4_acl"].map(|name| {
+                let mut acl = Vec::with_capacity(ACL_BYTES_MAX);
+                rustix::fs::getxattr(path, name, spare_capacity(&mut acl)).ok().map(|_| acl)
+            })
+        };
+        let (own, limit) = (file.metadata()?, other.metadata()?);
+        let has_same_owners = (own.uid(), own.gid()) == (limit.uid(), limit.gid());
+        Ok(has_same_owners && own.mode() & 0o077 & !limit.mode() == 0 && acl(file) == acl(other))
     }
 
     /// Attaches a few bytes to a file, which stay with it when it is renamed. Not every file system can.
@@ -128,6 +163,10 @@ mod system {
             }
         }
         Ok(())
+    }
+
+    pub fn is_no_more_open(_file: &Path, _other: &Path) -> io::Result<bool> {
+        Ok(true)
     }
 
     pub fn set_label(_file: &File, _label: &[u8]) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use crate::answers::{COPY_SOURCE, element};
 use crate::bucket::Request;
 use crate::error::{Error, ErrorKind, Result};
-use crate::limits::REQUESTS_MAX;
+use crate::limits::{FIRST_SILENCE_MAX, REQUESTS_MAX, SILENCES_MAX, is_ending};
 use crate::object::{Head, Metadata, Object};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -12,11 +12,14 @@ use http::header::ETAG;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Attribute, Attributes, ObjectStoreExt};
 use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 /// A server may be silent while it copies, so a larger object goes in parts. Ten thousand of them make 5 TiB.
 const COPY_BYTES_MAX: u64 = 526 << 20;
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Upload {
@@ -58,6 +61,8 @@ struct PartsPage {
 struct ListedPart {
     /// From 1.
     part_number: usize,
+    #[serde(default)]
+    e_tag: String,
 }
 
 impl Object {
@@ -159,31 +164,63 @@ impl Upload {
     ///
     /// They are counted, since on some servers a part that arrives after an abort brings the upload back, with it alone.
     pub async fn is_lost(&self, parts: usize) -> bool {
-        let mut found = 0;
+        match self.list_parts(parts).await {
+            Ok(listed) => listed.len() < parts,
+            Err(error) => error.kind == ErrorKind::Missing,
+        }
+    }
+
+    /// The ETags of those of the first `parts` that the store has, by number. A part that was sent twice may be listed twice.
+    async fn list_parts(&self, parts: usize) -> Result<BTreeMap<usize, String>> {
+        let (mut listed, mut last) = (BTreeMap::new(), 0);
         loop {
-            let query = &[("part-number-marker", &*found.to_string()), ("uploadId", &self.id)];
-            let answer = self.object.bucket.send(Request { key: self.object.key(), query, ..Default::default() }).await;
-            let answer = match answer {
-                Ok(answer) => answer,
-                Err(error) => return error.kind == ErrorKind::Missing,
-            };
-            let Ok(Listed::ListPartsResult(page)) = quick_xml::de::from_reader(&answer.body()[..]) else {
-                return false;
-            };
-            let in_order = page.part.iter().zip(found + 1..).take_while(|(part, next)| part.part_number == *next);
-            let more = in_order.count();
-            found += more;
-            if found >= parts || more == 0 || !page.is_truncated {
-                return found < parts;
+            let query = &[("part-number-marker", &*last.to_string()), ("uploadId", &self.id)];
+            let answer =
+                self.object.bucket.send(Request { key: self.object.key(), query, ..Default::default() }).await?;
+            let Listed::ListPartsResult(page) =
+                quick_xml::de::from_reader(&answer.body()[..]).map_err(|error| Error::other(error.to_string()))?;
+            let (marker, found) = (last, page.part.into_iter().map(|part| (part.part_number, part.e_tag)));
+            listed
+                .extend(found.inspect(|(number, _)| last = last.max(*number)).filter(|it| (1..=parts).contains(&it.0)));
+            if last >= parts || last == marker || !page.is_truncated {
+                return Ok(listed);
             }
         }
     }
 
     /// Gives the object's ETag.
+    ///
+    /// Of two tries at one part, the store may keep the one whose answer was lost. It has the same bytes, but under
+    /// SSE-KMS another ETag.
     pub async fn complete(&self, etags: &[String]) -> Result<Option<String>> {
+        let completed = self.complete_with(etags).await;
+        if completed.as_ref().is_err_and(|error| error.message.contains("InvalidPart"))
+            && let Ok(listed) = self.list_parts(etags.len()).await.map(|listed| Vec::from_iter(listed.into_values()))
+            && listed.len() == etags.len()
+            && listed != etags
+        {
+            return self.complete_with(&listed).await;
+        }
+        completed
+    }
+
+    async fn complete_with(&self, etags: &[String]) -> Result<Option<String>> {
         let parts = etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
         let completed = self.object.bucket.client.complete_multipart(&self.object.key, &self.id, parts).await;
         completed.map(|object| object.e_tag).map_err(|error| self.object.cant("write", error))
+    }
+
+    /// Follows a completion that didn't find the upload. An earlier try may have taken it, and still be at work, so this
+    /// looks for the object for as long as a silent store is waited for.
+    pub async fn appears(&self, is_ours: impl Fn(&Head) -> bool) -> Result<bool> {
+        let end = Instant::now() + FIRST_SILENCE_MAX * ((1 << SILENCES_MAX) - 1);
+        while !self.object.head().await?.is_some_and(|head| is_ours(&head)) {
+            if is_ending() || Instant::now() >= end {
+                return Ok(false);
+            }
+            tokio::time::sleep(LOOK_INTERVAL).await;
+        }
+        Ok(true)
     }
 
     /// What a failure leaves behind only takes up room, so it isn't reported.

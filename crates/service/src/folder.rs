@@ -105,6 +105,13 @@ impl RunFolder {
             .map_err(Error::cannot("mend the run's stdout"))
     }
 
+    /// Starts `stdout` afresh if another service has printed more since. Call it before anyone follows the run again.
+    pub fn restart_stdout(&self, state: &Path) -> Result {
+        let confirmed = || offshoot_storage::stdout_offset(state).map_err(|error| io::Error::other(error.to_string()));
+        offshoot_storage::restart_own_stdout(&self.file(RunFile::Stdout), confirmed)
+            .map_err(Error::cannot("restart the run's stdout"))
+    }
+
     /// It may be that of an earlier root.
     pub fn ending(&self) -> Option<Ending> {
         Ending::last(&self.local_state)

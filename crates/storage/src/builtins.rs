@@ -84,12 +84,14 @@ const SINKS: &[(&str, Kind, &str)] = &[
     (
         "write_files(files: Stream<File>, dir: String) -> Block<Int>",
         Kind::Tree,
-        "Saves files under `dir`, which may start with `s3://`. Each appears whole. Gives the number of bytes in their bodies.",
+        "Saves files under `dir`, which may start with `s3://`. Each appears whole. Gives the size of the plain files, \
+         leaving out the further names of a hard link on a disk.",
     ),
     (
-        "append(data: Stream<Byte>, path: String) -> Block<Int>",
+        "append(data: Stream<Byte>, path: String, replace: Bool = false) -> Block<Int>",
         Kind::Append,
-        "Starts an empty file, and lets it grow as bytes are acknowledged. Gives the number of bytes.",
+        "Starts an empty file, and lets it grow as bytes are acknowledged. It fails if a file that holds anything is there, \
+         unless `replace`. Gives the number of bytes.",
     ),
     (
         "stdout(data: Stream<Byte>) -> Block<Int>",

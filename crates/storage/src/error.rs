@@ -41,7 +41,11 @@ impl<T> Context<T> for io::Result<T> {
     fn cant(self, verb: &str, path: &Path) -> Result<T> {
         self.map_err(|error| {
             let message = format!("can't {verb} `{}`: {error}", path.display());
-            if offshoot_os::is_disk_full(&error) { Fault::OverLimit(message) } else { Fault::Failed(message) }
+            if offshoot_os::is_disk_full(&error) || offshoot_os::is_out_of_descriptors(&error) {
+                Fault::OverLimit(message)
+            } else {
+                Fault::Failed(message)
+            }
         })
     }
 }

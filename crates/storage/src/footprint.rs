@@ -9,8 +9,10 @@ use crate::journal::{self, Entry, Journal};
 use crate::remote::{Audit, Fact};
 use crate::root::Root;
 use crate::sources;
-use crate::staging::Label;
+use crate::staging::{Label, Linkers};
 use crate::store::OutputEvent;
+use crate::syncs::folder_of;
+use crate::table::Table;
 use offshoot_os::{file_identity, path_bytes, path_from_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -87,14 +89,23 @@ pub struct Footprint {
     /// Not yet in the journal.
     written: Mutex<Paths<Written>>,
     folders: Mutex<Paths<u32>>,
+    /// Every file that has been noted as written, by any root.
+    published: Mutex<Table>,
     is_rival_suspected: AtomicBool,
     next_look: Mutex<Instant>,
 }
 
 impl Footprint {
-    pub fn new(journal: Arc<Journal>) -> Self {
+    pub fn new(journal: Arc<Journal>, state_folder: &Path) -> Self {
         let (written, folders) = Default::default();
-        Self { journal, written, folders, is_rival_suspected: false.into(), next_look: Instant::now().into() }
+        Self {
+            journal,
+            published: Table::new(state_folder).into(),
+            written,
+            folders,
+            is_rival_suspected: false.into(),
+            next_look: Instant::now().into(),
+        }
     }
 
     /// Call it before anything that was read is passed on.
@@ -102,8 +113,18 @@ impl Footprint {
         if paths.is_empty() { Ok(()) } else { self.journal.append(&Entry::Read(paths)) }
     }
 
+    /// Whether the run has published a file there. In doubt, it hasn't.
+    pub fn has_written(&self, path: &Path) -> bool {
+        matches!(self.published.lock().get(key_of(&path_bytes(path))), Ok(Some(_)))
+    }
+
+    pub fn recall_written(&self, path: &Path) {
+        self.published.lock().insert(key_of(&path_bytes(path)), 0);
+    }
+
     /// A file that a reader has already taken away needs no note.
     pub fn note_written(&self, path: &Path, owner: u64) -> Result<()> {
+        self.recall_written(path);
         let Some(metadata) = found(path.symlink_metadata()).cant("read", path)? else { return Ok(()) };
         let mut written = self.written.lock();
         written.push(path, Written::new(owner, &metadata));
@@ -157,6 +178,28 @@ pub fn check_outputs(root: &Root) -> Result<()> {
     remote.finish()
 }
 
+/// Learns which files earlier roots have published, and warns if a folder of them has gone, as an unmounted volume does.
+pub fn recall_written(root: &Root) -> Result<()> {
+    let (mut last, mut gone) = (PathBuf::new(), None);
+    visit(root, |entry| {
+        let Entry::Written(paths) = entry else { return Ok(()) };
+        for (path, _) in paths.iter() {
+            root.footprint.recall_written(&path);
+            if gone.is_none() && folder_of(&path) != last {
+                last = folder_of(&path).into();
+                gone = (!last.exists()).then(|| last.clone());
+            }
+        }
+        Ok(())
+    })?;
+    if let Some(folder) = gone {
+        let notice =
+            format!("`{}` has gone since the run wrote in it. Those outputs aren't made again", folder.display());
+        (root.observer)(OutputEvent::Notice(notice));
+    }
+    Ok(())
+}
+
 /// Takes over what earlier roots claimed. A clash among them is remembered for whoever meets it next.
 pub fn recall_claims(root: &Root) -> Result<()> {
     visit(root, |entry| claim(root, entry).or(Ok(())))
@@ -166,6 +209,7 @@ fn claim(root: &Root, entry: &Entry) -> Result<()> {
     match entry {
         Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| root.claims.lock().read(&path)),
         Entry::Written(paths) => paths.iter().try_for_each(|(path, it)| root.claims.lock().write(&path, it.owner)),
+        Entry::Glob(glob) => glob.claim(root),
         Entry::Remote(Fact::Written(objects)) => {
             objects.iter().try_for_each(|(name, owner)| root.claims.lock().write(&name, owner))
         }
@@ -182,7 +226,7 @@ pub fn recall(root: &Root) -> Result<()> {
             Entry::Read(paths) => paths.iter().try_for_each(|(path, identity)| {
                 let Some(identity) = identity else { return Ok(()) };
                 match found(path.metadata()).cant("read", &path)? {
-                    Some(now) if sources::file::identity(&now) as u32 != identity => {
+                    Some(now) if sources::file::identity_in(root, &path, &now) as u32 != identity => {
                         return sources::changed(path.display());
                     }
                     Some(_) => {}
@@ -190,6 +234,10 @@ pub fn recall(root: &Root) -> Result<()> {
                 }
                 Ok(())
             }),
+            Entry::GlobBase { given, canonical } => match path_from_bytes(given).canonicalize() {
+                Ok(now) if path_bytes(&now) != *canonical => sources::changed(path_from_bytes(given).display()),
+                _ => Ok(()),
+            },
             Entry::Remote(Fact::Written(_)) => Ok(()),
             Entry::Remote(fact) => remote.recall(fact),
             _ => Ok(()),
@@ -217,13 +265,16 @@ fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> 
 
 /// Any other program may edit an output, or take it away.
 fn check_output(root: &Root, path: &Path, written: Written) -> Result<()> {
-    let is_replaced = || {
-        let now = path.symlink_metadata().ok().filter(Metadata::is_file).map(|now| Written::new(written.owner, &now));
-        now.is_some_and(|now| now.file != written.file && now.version != written.version)
+    let Ok(now) = path.symlink_metadata() else { return Ok(()) };
+    let seen = Written::new(written.owner, &now);
+    let (is_other_file, is_other_version) = (seen.file != written.file, seen.version != written.version);
+    let by_another_run = match now.is_symlink() {
+        true => Linkers::of(root, path).map(|linkers| linkers.has_rival(root) && (is_other_file || is_other_version)),
+        false => Label::run_of(path).map(|run| run.is_some_and(|run| run != root.run_id)),
     };
-    match Label::run_of(path) {
-        Ok(run) if run.is_some_and(|run| run != root.run_id) => replaced("another run", path),
-        Err(_) if is_replaced() => replaced("another run or program", path),
+    match by_another_run {
+        Ok(true) => replaced("another run", path),
+        Err(_) if !now.is_dir() && is_other_file && is_other_version => replaced("another run or program", path),
         _ => Ok(()),
     }
 }

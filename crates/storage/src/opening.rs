@@ -7,13 +7,13 @@ use crate::journal::{self, Entry, Journal, Summary};
 use crate::remote::Mirror;
 use crate::root::Root;
 use crate::sinks::{ClosedFolders, Kind, SinkState, Sinks, printed_part};
-use crate::sources::Identities;
+use crate::sources::{Identities, Relinked};
 use crate::store::{Observer, Recovered, Store};
-use crate::{commit, footprint};
+use crate::{commit, footprint, unsaved};
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 type MayTakeOver<'a> = &'a dyn Fn() -> Result<()>;
 type TakeRecord<'a> = &'a mut dyn FnMut(&[u8]);
@@ -89,6 +89,7 @@ impl Recalled {
         let (mut identities, mut sinks) = (Identities::new(&folder.path), Sinks::new(&folder.path));
         let (mut closed, folder) = (ClosedFolders::new(&folder.path), Arc::new(folder));
         let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
+        let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
@@ -98,11 +99,14 @@ impl Recalled {
                 sinks.settle(state);
                 untidy.extend((state.kind == Kind::Tree).then(|| state.clone()));
             }
+            Entry::Uploaded(folder) => _ = uploaded.set(path_from_bytes(folder)),
+            Entry::Relinked { file, changed_ns } => relinked.recall(*file, *changed_ns),
             Entry::Area(area) => areas.push(path_from_bytes(area)),
             Entry::Folders(folders) => folders.iter().for_each(|(path, mode)| closed.note(&path, mode)),
             entry => identities.recall(entry),
         })?;
-        let root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
+        let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
+        (root.uploaded, root.relinked) = (uploaded, relinked.into());
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
         Ok(Self { root, summary, run: header.run, untidy, last_acks })
     }
@@ -111,6 +115,8 @@ impl Recalled {
     fn carry_on(&mut self) -> Result<()> {
         self.check_working_directory()?;
         footprint::check_outputs(&self.root)?;
+        footprint::recall_written(&self.root)?;
+        unsaved::save_staged_again(&self.root, self.summary.sinks.values())?;
         commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;
         let root = &self.root;
         let printing = printed_part(&root.folder.path, &self.summary)?;

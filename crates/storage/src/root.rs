@@ -6,8 +6,8 @@ use crate::folder::Folder;
 use crate::footprint::Footprint;
 use crate::journal::{Header, Journal};
 use crate::remote::Leftovers;
-use crate::sinks::{ClosedFolders, Printer, Route, SinkState, Sinks, check_replaceable};
-use crate::sources::{Identities, Intake};
+use crate::sinks::{ClosedFolders, Printer, Route, SinkState, Sinks, check_replaceable, nearest_folder};
+use crate::sources::{Identities, Intake, Relinked};
 use crate::staging::{Areas, hidden_name, stem_of};
 use crate::store::{Observer, OutputEvent};
 use crate::syncs::{Syncs, folder_of};
@@ -39,12 +39,15 @@ pub struct Root {
     pub keeps_records: bool,
     base: PathBuf,
     pub lost_base: OnceLock<LostBase>,
+    /// Its canonical path, if it holds what was uploaded for the run.
+    pub uploaded: OnceLock<PathBuf>,
     pub observer: Observer,
     pub claims: Mutex<Claims>,
     pub areas: Arc<Areas>,
     pub footprint: Footprint,
     pub route: Mutex<Route>,
     pub identities: Mutex<Identities>,
+    pub relinked: Arc<Relinked>,
     pub sinks: Mutex<Sinks>,
     pub closed_folders: Mutex<ClosedFolders>,
     /// New folders, which the next commit makes durable.
@@ -69,7 +72,7 @@ impl Root {
         let (journal, base) = (Arc::new(journal), path_from_bytes(&header.base));
         let areas = Arc::new(Areas::new(header.run_id, journal.clone(), &folder.path, &base, areas));
         Self {
-            footprint: Footprint::new(journal.clone()),
+            footprint: Footprint::new(journal.clone(), &folder.path),
             journal,
             run_id: header.run_id,
             created_ns: header.created_ns,
@@ -77,11 +80,13 @@ impl Root {
             keeps_records: true,
             base,
             lost_base: OnceLock::new(),
+            uploaded: OnceLock::new(),
             observer,
             claims: Mutex::new(Claims::new(&folder.path, areas.clone())),
             areas,
             route: Mutex::default(),
             identities: Mutex::new(Identities::new(&folder.path)),
+            relinked: Relinked::new(&folder.path).into(),
             sinks: Mutex::new(Sinks::new(&folder.path)),
             closed_folders: Mutex::new(ClosedFolders::new(&folder.path)),
             folder,
@@ -138,32 +143,46 @@ impl Root {
         Ok(self.locate(given))
     }
 
-    /// Makes a folder and its missing parents, and gives its canonical path.
-    pub fn make_folder(&self, folder: &Path) -> Result<PathBuf> {
-        let canonical = match found(fs::canonicalize(folder)).cant("open the folder", folder)? {
-            Some(canonical) => canonical,
-            None => {
-                let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
-                if let Some(link) = folder.ancestors().take(missing).find(|it| it.is_symlink() && !it.exists()) {
-                    return leads_nowhere(link);
+    /// The canonical path that a folder has, or will have once it is made. An attempt that is discarded must leave none.
+    pub fn locate_folder(&self, folder: &Path) -> Result<PathBuf> {
+        let mut there = folder;
+        let canonical = loop {
+            match (found(fs::canonicalize(there)).cant("open the folder", folder)?, there.parent()) {
+                (Some(canonical), _) => break canonical,
+                _ if there.is_symlink() => return leads_nowhere(there),
+                (None, Some(above)) if there.file_name().is_some() => there = above,
+                // Only the system can say where a `..` leads.
+                _ => {
+                    self.make_folder(there)?;
+                    break fs::canonicalize(there).cant("open the folder", folder)?;
                 }
-                offshoot_os::create_dir(folder).cant("make the folder", folder)?;
-                folder.ancestors().take(missing).for_each(|made| self.unsynced.lock().name(made));
-                fs::canonicalize(folder).cant("open the folder", folder)?
             }
         };
         watch_disk_of(&canonical);
-        Ok(canonical)
+        Ok(canonical.components().chain(folder.components().skip(there.components().count())).collect())
     }
 
-    /// The canonical path of an output file, whose folder is made. Like a shell, it writes through a link.
+    /// Makes a folder and its missing parents, and says how many that were.
+    pub fn make_folder(&self, folder: &Path) -> Result<usize> {
+        let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
+        if let Some(link) = folder.ancestors().take(missing).find(|it| it.is_symlink() && !it.exists()) {
+            return leads_nowhere(link);
+        }
+        if missing > 0 {
+            offshoot_os::create_dir(folder).cant("make the folder", folder)?;
+            folder.ancestors().take(missing).for_each(|made| self.unsynced.lock().name(made));
+        }
+        Ok(missing)
+    }
+
+    /// The canonical path of an output file. Like a shell, it writes through a link.
     pub fn locate_output(&self, given: &[u8]) -> Result<PathBuf> {
         let path = self.locate_for_writing(given)?;
         let is_named = !matches!(given.rsplit(|byte| *byte == b'/').next(), Some(b"" | b"." | b".."));
         let (true, Some(folder), Some(name)) = (is_named, path.parent(), path.file_name()) else {
             return fail(format!("can't write `{}`: it isn't the name of a file", String::from_utf8_lossy(given)));
         };
-        let path = self.make_folder(folder)?.join(name);
+        let path = self.locate_folder(folder)?.join(name);
         let path = match found(fs::metadata(&path)).cant("write", &path)? {
             None => end_of_links(path)?,
             Some(metadata) if metadata.is_file() || metadata.is_dir() => {
@@ -201,20 +220,32 @@ impl Root {
         path.with_file_name(format!(".{}{}", stem_of(path), hidden_name(self.run_id, sink)))
     }
 
-    /// Where a sink stages. One that has nothing acknowledged has it made at `beside`, and moved away from there.
+    /// Where a sink stages. One that has nothing acknowledged has it made at `beside`, or in the nearest folder above
+    /// that exists, and moved away from there.
     pub fn staging_for(
         &self,
         state: &SinkState,
         beside: PathBuf,
-        make: impl FnOnce(&Path) -> Result<()>,
+        make: impl Fn(&Path) -> Result<()>,
     ) -> Result<PathBuf> {
+        self.areas.look_for_others(folder_of(&beside))?;
         match self.areas.find(&beside)? {
             Some(place) if place != beside => return Ok(place),
             _ if !state.is_first() => return Ok(beside),
-            Some(_) => {}
-            None => make(&beside)?,
+            _ => {}
         }
-        self.areas.take_in(&beside, &self.unsynced)
+        let made = nearest_folder(&beside)?.join(beside.file_name().unwrap_or_default());
+        if made.symlink_metadata().is_err() {
+            make(&made)?;
+        }
+        let place = self.areas.take_in(&made, folder_of(&beside), &self.unsynced)?;
+        if place != made || made == beside {
+            return Ok(place);
+        }
+        // The file system moves nothing between folders.
+        _ = offshoot_filetree::remove_tree(&made);
+        self.make_folder(folder_of(&beside))?;
+        make(&beside).map(|()| beside)
     }
 }
 

@@ -86,6 +86,14 @@ impl Store {
         Ok(Arc::new(Self::with(Some(root))))
     }
 
+    /// Says, before a new run reads anything, that its working directory holds what was uploaded for it. Those files are
+    /// then known by what a restore from a backup keeps.
+    pub fn note_uploaded_base(&self) -> Result<(), Fault> {
+        let root = self.root()?;
+        let folder = root.base().canonicalize().cant("open", root.base())?;
+        root.journal.append(&Entry::Uploaded(path_bytes(root.uploaded.get_or_init(|| folder))))
+    }
+
     /// 1 for the root that started the run, and one more for each that resumed it.
     pub fn incarnation(&self) -> u32 {
         self.root.as_ref().map_or(0, |root| root.incarnation)

@@ -8,6 +8,7 @@ mod own_process;
 #[path = "../places/mod.rs"]
 mod places;
 mod progress;
+mod saving;
 #[path = "../../../storage/tests/remote/seaweed.rs"]
 #[allow(dead_code)]
 mod seaweed;

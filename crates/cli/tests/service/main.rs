@@ -14,6 +14,7 @@ mod places;
 mod relay;
 mod released;
 mod repeats;
+mod restoring;
 mod standbys;
 mod submit;
 mod succession;

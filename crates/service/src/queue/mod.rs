@@ -198,6 +198,11 @@ impl Queue {
 
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
         succession::reclaim(&self.row(id).await?).await?;
+        let (run, folder) = (self.run(id).await?, self.folder(id));
+        if run.status.is_over() && run.state.starts_with("s3://") {
+            // If the store is out of reach, the root still refuses to leave a gap.
+            _ = crate::blocking(move || folder.restart_stdout(run.state.as_ref())).await;
+        }
         let queue = self.clone();
         let resume = move |db: &Connection, id: &str| {
             let was_over = rows::get(db, id)?.run.status.is_over();

@@ -55,6 +55,20 @@ pub enum Entry<'a> {
     Revoked,
     /// Folders that `write_files` was given by themselves or read-only, with their modes. Kept in the ledger.
     Folders(Paths<u32>),
+    /// The run reads whatever this could match on the disk. Kept in the ledger.
+    Glob(crate::sources::tree::NotedGlob),
+    /// Where a link among a glob's fixed folders led. Kept in the ledger.
+    GlobBase {
+        given: &'a [u8],
+        canonical: &'a [u8],
+    },
+    /// The working directory, by its canonical path, holds what was uploaded for the run. Kept in the ledger.
+    Uploaded(&'a [u8]),
+    /// The change time that a file had before the run replaced one of its names. Kept in the ledger.
+    Relinked {
+        file: u64,
+        changed_ns: i64,
+    },
 }
 
 impl Entry<'_> {
@@ -69,6 +83,10 @@ impl Entry<'_> {
                 | Self::Written(_)
                 | Self::Remote(_)
                 | Self::Folders(_)
+                | Self::Glob(_)
+                | Self::GlobBase { .. }
+                | Self::Uploaded(_)
+                | Self::Relinked { .. }
         )
     }
 }
@@ -125,6 +143,7 @@ impl Summary {
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Revoked => self.sinks.values_mut().for_each(|sink| sink.acknowledged = sink.published.clone()),
             Entry::Record(_) | Entry::Source { .. } | Entry::Listed { .. } | Entry::Folders(_) => {}
+            Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}
             Entry::Area(_) | Entry::Read(_) | Entry::Written(_) | Entry::Remote(_) => {}
         }
     }

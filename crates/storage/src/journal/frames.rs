@@ -64,7 +64,17 @@ pub fn read(file: &File, path: &Path, offset: u64) -> Result<Vec<u8>> {
 }
 
 /// Gives each payload in the first `limit` bytes to `visit`, and returns where the whole frames end.
-pub fn scan(mut file: &File, path: &Path, limit: u64, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<u64> {
+pub fn scan(file: &File, path: &Path, limit: u64, visit: impl FnMut(&[u8]) -> Result<()>) -> Result<u64> {
+    scan_with_durable(file, path, limit, visit).map(|(end, _)| end)
+}
+
+/// Also returns how much the frames say was durable.
+pub fn scan_with_durable(
+    mut file: &File,
+    path: &Path,
+    limit: u64,
+    mut visit: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<(u64, u64)> {
     let size = file.metadata().cant("read", path)?.len().min(limit);
     file.rewind().cant("read", path)?;
     let mut reader = BufReader::new(file.take(size));
@@ -78,6 +88,7 @@ pub fn scan(mut file: &File, path: &Path, limit: u64, mut visit: impl FnMut(&[u8
         return fail(format!("`{}` was written by another version of Offshoot", path.display()));
     }
     let mut end = if buffer == MAGIC { MAGIC.len() as u64 } else { 0 };
+    let mut durable = 0;
     while end > 0 {
         take(HEADER_BYTES, &mut buffer)?;
         let Some(header) = Header::parse(end, &buffer) else { break };
@@ -85,9 +96,10 @@ pub fn scan(mut file: &File, path: &Path, limit: u64, mut visit: impl FnMut(&[u8
             break;
         }
         visit(&buffer)?;
+        durable = durable.max(header.durable);
         end += (HEADER_BYTES + header.length) as u64;
     }
-    if was_durable(file, end, size).cant("read", path)? { damaged(path, end) } else { Ok(end) }
+    if was_durable(file, end, size).cant("read", path)? { damaged(path, end) } else { Ok((end, durable)) }
 }
 
 /// Whether any frame after `torn` says that the log was durable beyond it.

@@ -1,8 +1,9 @@
 //! A file of frames that one thread can append to while another syncs it.
 
 use super::frames;
-use crate::error::{Context, Result, fail};
+use crate::error::{Context, Result, fail, found};
 use crate::folder::{Folder, open_private};
+use crate::unsaved::save_again;
 use offshoot_os::{sync_dir, write_at};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
@@ -44,6 +45,16 @@ impl Log {
         }
         let (len, durable, fault) = (len.into(), durable.into(), Mutex::new(None));
         Ok(Self { folder: folder.clone(), path, file, fault, len, durable, named: Mutex::new(false) })
+    }
+
+    /// Call it before reading a log that an earlier root has written, whose last sync may have failed.
+    pub fn save_end_again(folder: &Folder, name: &str) -> Result<()> {
+        let path = folder.path.join(name);
+        let Some(file) = found(File::open(&path)).cant("read", &path)?.filter(|_| !folder.is_mirrored()) else {
+            return Ok(());
+        };
+        let (end, durable) = frames::scan_with_durable(&file, &path, u64::MAX, |_| Ok(()))?;
+        if end == 0 { Ok(()) } else { save_again(&path, durable).cant("sync", &path) }
     }
 
     pub fn len(&self) -> u64 {

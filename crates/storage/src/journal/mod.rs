@@ -37,6 +37,7 @@ impl Journal {
 
     /// Gives every entry to `visit`, the ledger's first.
     pub fn open(folder: &Arc<Folder>, visit: impl FnMut(&Entry)) -> Result<(Self, Header, Summary)> {
+        Log::save_end_again(folder, JOURNAL)?;
         let (header, summary) = read(&folder.path, visit)?;
         let journal = Log::open(folder, JOURNAL, u64::MAX, |_| Ok(()))?;
         let ledger = (header.ledger_len > 0).then(|| Log::open(folder, LEDGER, header.ledger_len, |_| Ok(())));

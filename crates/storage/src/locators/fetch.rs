@@ -69,9 +69,9 @@ fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Resul
         }
         Locator::File { path, identity, holes, .. } => {
             let layout = FileLayout { holes: holes.clone(), ..FileLayout::default() };
-            store
-                .root()
-                .and_then(|_| Ok(Opened::File(OpenFile::open(&path_from_bytes(path), *identity)?, layout.into())))
+            store.root().and_then(|root| {
+                Ok(Opened::File(OpenFile::open(root, &path_from_bytes(path), *identity)?, layout.into()))
+            })
         }
         Locator::Staged { .. } => misplaced(),
     }

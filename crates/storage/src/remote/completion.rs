@@ -170,6 +170,10 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
             fail(format!("can't write `{object}`: something else wrote it at the same time, and the store kept that"))
         }
         (Ok(_), looked) => looked.map(drop),
+        (Err(error), _) if error.kind == ErrorKind::UploadLost => {
+            let is_ours = |head: &Head| stamp_of(&head.metadata) == Some(&staged.stamp);
+            if upload.appears(is_ours).await == Ok(true) { Ok(()) } else { lost(&object) }
+        }
         (Err(error), _) => Err(error.into()),
     }
 }

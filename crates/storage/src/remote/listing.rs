@@ -13,6 +13,7 @@ use super::{reach, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::locators::{extra_argument, record_of_bytes};
+use crate::sources::Matches;
 use crate::sources::files::{self, Listing, Match, Position};
 use crate::sources::pattern::{Pattern, escaped, is_optional};
 use crate::store::Store;
@@ -80,10 +81,13 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
     let base = Object::parse(format!("{bucket}{base}"))?;
     let claimed = ObjectGlob { base: base.to_string(), glob: text.to_owned().into(), excluded };
+    let matches = Matches::new(key_of(&claimed), position.files);
     wait(ask(store.clone(), Question::Globs(start.edition, claimed)))?;
     reach::trust(store, &base);
     Ok(ObjectListing {
         located_above: extra_argument(start.args, 3).map(|keeps_tiny| if keeps_tiny { TINY_BYTES_MAX } else { 0 }),
+        name: start.args[0].to_text(),
+        matches,
         record: Bytes::new(),
         store: store.clone(),
         listed: search(&base, text).fuse(),
@@ -107,6 +111,8 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
 struct ObjectListing {
     store: Arc<Store>,
     listed: Fuse<BoxStream<'static, offshoot_s3::Result<Listed>>>,
+    name: String,
+    matches: Matches,
     base: Object,
     glob: Glob,
     origin: u64,
@@ -247,7 +253,10 @@ impl Listing for ObjectListing {
     fn next(&mut self) -> Result<Option<Match>> {
         loop {
             self.begin_more()?;
-            let Some(Upcoming { path, download, look }) = self.upcoming.pop_front() else { return Ok(None) };
+            let Some(Upcoming { path, download, look }) = self.upcoming.pop_front() else {
+                self.matches.push(None);
+                return Ok(None);
+            };
             let download = self.current.insert(download);
             let found = match look {
                 Some(look) => wait(look)?,
@@ -263,9 +272,16 @@ impl Listing for ObjectListing {
                     None => Bytes::new(),
                 };
                 let len = if self.located_above.is_some() { self.record.len() as u64 } else { download.len };
+                self.matches.push(Some(&header.path));
                 return Ok(Some(Match { header, identity: download.identity(), len }));
             }
         }
+    }
+
+    fn record(&mut self) -> Result<()> {
+        self.matches.check(&self.name, |key, first, paths| {
+            Ok((wait(ask(self.store.clone(), Question::Lists { key, first, paths }))? as usize).checked_sub(1))
+        })
     }
 
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes> {

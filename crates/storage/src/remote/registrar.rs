@@ -45,6 +45,8 @@ pub(super) enum Question {
     Endpoint { object: String },
     /// Gives 1 if bodies that are bound for `folder` are to be staged there as hidden objects.
     MayStage { folder: String, is_away: bool },
+    /// A glob has these matches from `first` on. Gives 0, or the place from 1 of the first that was once another.
+    Lists { key: u64, first: u64, paths: Vec<u32> },
 }
 
 /// A refusal says whether it is a matter of a limit.
@@ -115,6 +117,10 @@ fn register(root: &Root, question: Question) -> Result<u64> {
         Question::Uploads { object } => super::leftovers::note_upload(root, &object)?,
         Question::Endpoint { object } => return Ok(Object::parse(object).map_or(0, |it| reach::endpoint_of(&it))),
         Question::MayStage { folder, is_away } => return super::upload::stage::is_allowed(root, &folder, is_away),
+        Question::Lists { key, first, paths } => {
+            let differs = root.identities.lock().check_listed(&root.journal, key, first, paths)?;
+            return Ok(differs.map_or(0, |place| place as u64 + 1));
+        }
         Question::Acknowledged(state) => {
             let sink = Sinks::find(root, &state.first())?;
             return Ok(sink.map_or(u64::MAX, |sink| sink.lock().acknowledged().files()));

@@ -35,8 +35,6 @@ const PARTS_AHEAD: u64 = 4;
 /// At the end of a file, it waits for all requests and so has a state again, if either of these has been reached.
 const UNSAVED_FILES_MAX: usize = 512;
 const UNSAVED_TIME_MAX: Duration = Duration::from_millis(500);
-/// A sink that ends sooner than this doesn't ask whether the store still has its uploads.
-const UNCHECKED_TIME_MAX: Duration = Duration::from_secs(1);
 /// How often one engine makes a sink's uploads again.
 const LOSSES_MAX: u32 = 3;
 
@@ -101,7 +99,6 @@ struct Uploader {
     /// Staged bytes that can be a part only if nothing follows them.
     short_end: Option<(Object, Range<u64>)>,
     requests: VecDeque<Request>,
-    started_at: Instant,
     saved_at: Option<Instant>,
     is_done: bool,
 }
@@ -145,7 +142,6 @@ impl Uploader {
             records: None,
             short_end: None,
             requests: VecDeque::new(),
-            started_at: Instant::now(),
             saved_at: None,
             is_done: false,
         })
@@ -323,9 +319,6 @@ impl Uploader {
     fn end(&mut self) -> Result<()> {
         self.close().and_then(|()| self.settle())?;
         // The root would find a loss too, but could then only fail the run.
-        if self.started_at.elapsed() < UNCHECKED_TIME_MAX {
-            return Ok(());
-        }
         check_staged(&self.store, &self.target, &self.state)
     }
 

@@ -1,7 +1,7 @@
 //! `append`: stages in the state folder, and copies to the destination what is acknowledged.
 
 use super::file::staging_file;
-use super::placing::{Mode, Placing};
+use super::placing::{Mode, Placing, check_not_overtaken};
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
@@ -10,7 +10,7 @@ use crate::root::Root;
 use crate::staging::{GROWING, Label, LockedFile, Occupant, Segmented, occupant};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_graph::Piece;
-use offshoot_os::{read_at, write_at};
+use offshoot_os::{file_identity, read_at, write_at};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -19,8 +19,12 @@ pub struct GrowingFile {
     id: u64,
     path: PathBuf,
     segmented: Segmented,
+    /// Whether it may take the place of a file that holds something.
+    may_replace: bool,
     /// Whether it has put an empty file at `path`, where there was none.
     has_made_file: bool,
+    /// How many folders it has made for that.
+    made_folders: usize,
     /// Whether what an earlier root published has been read back.
     is_verified: bool,
     /// Whether `prepare` has found that the file agrees with what `publish` is about to be given.
@@ -33,18 +37,38 @@ impl GrowingFile {
         let path = root.locate_output(&state.path)?;
         let mut segmented = Segmented::new(root, state.id);
         segmented.segments.trim(state.received.len..state.received.len);
-        Ok(Self { id: state.id, path, segmented, has_made_file: false, is_verified: false, is_compared: false })
+        Ok(Self {
+            id: state.id,
+            path,
+            segmented,
+            may_replace: true,
+            has_made_file: false,
+            made_folders: 0,
+            is_verified: false,
+            is_compared: false,
+        })
     }
 
     /// Puts an empty file where there is none, so that a reader can follow it from the start.
     fn make_if_missing(&mut self, root: &Root) -> Result<()> {
         if found(self.path.symlink_metadata()).cant("write", &self.path)?.is_none() {
             root.claims.lock().check_writable(&self.path, self.id)?;
+            self.made_folders = root.make_folder(folder_of(&self.path))?;
             let file = File::options().append(true).create(true).open(&self.path).cant("write", &self.path)?;
             Label { owner: self.id, acknowledged: GROWING }.attach(root, &file);
             self.has_made_file = true;
         }
         Ok(())
+    }
+
+    fn check_nothing_is_lost(&self, old: &Occupant) -> Result<()> {
+        match old {
+            Occupant::Foreign(old) if !self.may_replace && old.is_file() && old.len() > 0 => fail(format!(
+                "`append` starts an empty file, but `{}` isn't empty. Move it away, or give `replace: true` to replace it",
+                self.path.display()
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The empty file that waits to replace what is at `path`, if there is one.
@@ -55,9 +79,9 @@ impl GrowingFile {
     /// Unless `path` is this sink's own already, stages an empty file to replace it, and returns true.
     fn prepare_successor(&mut self, root: &Root, first: &SinkState, syncs: &mut Syncs) -> Result<bool> {
         self.successor(root)?.map_or(Ok(()), fs::remove_file).cant("write", &self.path)?;
-        root.make_folder(folder_of(&self.path))?;
         self.make_if_missing(root)?;
         let old = occupant(root, &self.path, self.id)?;
+        self.check_nothing_is_lost(&old)?;
         if matches!(old, Occupant::Ours(_)) {
             syncs.content(&self.path);
             syncs.name(&self.path);
@@ -123,7 +147,12 @@ impl GrowingFile {
 
 impl Stager for GrowingFile {
     fn appear(&mut self, root: &Root) -> Result<()> {
-        self.make_if_missing(root)
+        self.make_if_missing(root)?;
+        if self.may_replace { Ok(()) } else { self.check_nothing_is_lost(&occupant(root, &self.path, self.id)?) }
+    }
+
+    fn spare_old_file(&mut self) {
+        self.may_replace = false;
     }
 
     fn rewind(&mut self, _root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
@@ -169,6 +198,26 @@ impl Publisher for GrowingFile {
         }
         self.is_compared = true;
         Ok(())
+    }
+
+    fn prepare_again(&mut self, root: &Root, from: &SinkState, _to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        if !from.is_first() {
+            return Ok(());
+        }
+        check_not_overtaken(root, &self.path)?;
+        match occupant(root, &self.path, self.id)? {
+            Occupant::Foreign(now)
+                if now.len() > 0
+                    && file_identity(&now).modified_ns >= root.created_ns
+                    && !root.areas.is_kept(&self.path, &now) =>
+            {
+                fail(format!(
+                    "something else has written `{}` since `append` began it. Move it away",
+                    self.path.display()
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
@@ -221,6 +270,7 @@ impl Publisher for GrowingFile {
         if self.has_made_file && !claims.is_owned(&self.path) && self.path.metadata().is_ok_and(|file| file.len() == 0)
         {
             let _ = fs::remove_file(&self.path);
+            _ = self.path.ancestors().skip(1).take(self.made_folders).try_for_each(fs::remove_dir);
         }
     }
 }

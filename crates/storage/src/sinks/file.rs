@@ -1,10 +1,10 @@
 //! `write`: stages a file, and renames it when all of it is acknowledged.
 
-use super::placing::{Mode, Placing, has_content, to_replace};
+use super::placing::{Mode, Placing, check_not_overtaken, has_content, has_own_label, to_replace};
 use super::{Publisher, SinkState, Stager, bytes_of, not_staged};
 use crate::error::{Context, Result, diverged, found};
 use crate::root::Root;
-use crate::staging::{Label, Occupant, Staged, occupant};
+use crate::staging::{Label, NamingMark, Occupant, Staged, occupant};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_graph::Piece;
 use std::fs::{self, File};
@@ -14,13 +14,27 @@ pub struct WholeFile {
     id: u64,
     path: PathBuf,
     staged: Staged,
+    /// Where its [`NamingMark`] is.
+    mark: PathBuf,
 }
 
 impl WholeFile {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
         let staging = staging_file(root, state, &path)?;
-        Ok(Self { id: state.id, staged: Staged::new(staging, state.id), path })
+        let mark = staging.with_added_extension("named");
+        let mark = root.areas.find(&mark)?.unwrap_or(mark);
+        Ok(Self { id: state.id, staged: Staged::new(staging, state.id), path, mark })
+    }
+
+    /// Whether a root has renamed the whole file into place. Anyone may have edited it since, or taken it away.
+    fn is_named(&self, root: &Root, whole: &SinkState) -> Result<bool> {
+        let was_reached = NamingMark::read(&self.mark) > 0;
+        if self.staged.path.try_exists().cant("read", &self.staged.path)? {
+            return Ok(was_reached && has_own_label(root, &self.path)
+                || to_replace(root, &self.path, self.id, whole.received)?.is_none());
+        }
+        Ok(was_reached && !root.areas.has_old_file(&self.path) || has_content(&self.path, whole.received)?)
     }
 
     /// Opens the staging file. If a newer state folder has renamed it into place, it is copied back.
@@ -100,38 +114,41 @@ impl Publisher for WholeFile {
         Ok(())
     }
 
+    fn prepare_again(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        if !to.complete {
+            return Ok(());
+        }
+        check_not_overtaken(root, &self.path)?;
+        if self.is_named(root, to)? { Ok(()) } else { self.prepare(root, from, to, syncs) }
+    }
+
     fn publish(&mut self, root: &Root, _from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        let (path, id) = (&self.path, self.id);
-        let is_published = self.staged.visit(root, |staged| {
-            if !to.complete {
-                staged.protect(root, to.received.len)?;
-                syncs.content(&staged.path);
-            } else if to_replace(root, path, id, to.received)?.is_none() {
-                return Ok(false);
-            } else if staged.len()? == to.received.len && staged.holds(to.received)? {
-                Placing { root, staged: &staged.path, path, owner: id, mode: Mode::Usual }.publish(syncs)?;
-            } else {
-                return not_staged(to, &staged.path);
-            }
-            Ok(true)
-        })?;
-        if to.complete {
+        if !to.complete {
+            let protect =
+                |staged: &mut Staged| staged.protect(root, to.received.len).map(|()| syncs.content(&staged.path));
+            return self.staged.visit(root, protect).map(drop);
+        }
+        let (path, owner) = (&self.path, self.id);
+        if self.is_named(root, to)? {
             self.staged.close();
-        }
-        if to.complete && is_published != Some(true) {
-            // An earlier root got this far.
-            if !has_content(path, to.received)? {
-                return not_staged(to, &self.staged.path);
-            }
             syncs.name(path);
-            root.footprint.note_written(path, id)?;
+            return root.footprint.note_written(path, owner);
         }
-        Ok(())
+        let is_published = self.staged.visit(root, |staged| {
+            let is_whole = staged.len()? == to.received.len && staged.holds(to.received)?;
+            if is_whole {
+                NamingMark::at(&self.mark).reach(0);
+                Placing { root, staged: &staged.path, path, owner, mode: Mode::Usual }.publish(syncs)?;
+            }
+            Ok(is_whole)
+        })?;
+        self.staged.close();
+        if is_published == Some(true) { Ok(()) } else { not_staged(to, &self.staged.path) }
     }
 
     fn tidy(&mut self, from: &SinkState, to: &SinkState) {
         if to.complete {
-            _ = fs::remove_file(&self.staged.path);
+            [&self.staged.path, &self.mark].into_iter().for_each(|path| _ = fs::remove_file(path));
             if !from.is_first() {
                 Label::remove_beside(&self.staged.path);
             }

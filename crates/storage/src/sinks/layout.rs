@@ -2,14 +2,14 @@
 
 use super::closed::OWNER;
 use super::manifest::Record;
-use super::placing::{Mode, Placing, nearest_folder, to_replace};
+use super::placing::{Mode, Placing, check_not_overtaken, has_content, has_own_label, nearest_folder, to_replace};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::prefix::{BLOCK_BYTES, Checkpoints, Prefix};
 use crate::root::Root;
-use crate::staging::{Label, Occupant, occupant};
+use crate::staging::{Label, NamingMark, Occupant, occupant};
 use crate::syncs::Syncs;
-use offshoot_filetree::{Folders, check_relative, hard_link, locate, lost_first_name, real_place, write_sparse};
+use offshoot_filetree::{Folders, check_relative, locate, lost_first_name, real_place, write_sparse};
 use offshoot_graph::{FileHeader, FileKind};
 use offshoot_os::{file_identity, file_mode, path_from_bytes, read_at, set_file_mode, set_modified, symlink};
 use std::fs::{self, File};
@@ -68,6 +68,37 @@ impl Layout {
         last: &mut LastFolder,
         syncs: &mut Syncs,
     ) -> Result<()> {
+        self.claim(root, index, record, last)?;
+        if record.header.kind == FileKind::Folder { Ok(()) } else { self.prepare(root, index, record, syncs) }
+    }
+
+    /// The same for a commit that an earlier root left unfinished, having begun to name `reached` files.
+    pub fn check_again(
+        &self,
+        root: &Root,
+        (index, reached): (u64, u64),
+        record: &Record,
+        last: &mut LastFolder,
+        syncs: &mut Syncs,
+    ) -> Result<()> {
+        self.claim(root, index, record, last)?;
+        let (header, path) = (&record.header, self.place(&record.header.path));
+        if header.kind == FileKind::Folder {
+            return Ok(());
+        }
+        if !(header.kind == FileKind::Symlink && has_content(&path, content_of(record))?) {
+            check_not_overtaken(root, &path)?;
+        }
+        if self.is_named(root, (index, reached), record)? {
+            return Ok(());
+        }
+        if is_staged(header) && !has_content(&self.body(index), record.body)? {
+            return self.lost(index, record);
+        }
+        self.prepare(root, index, record, syncs)
+    }
+
+    fn claim(&self, root: &Root, index: u64, record: &Record, last: &mut LastFolder) -> Result<()> {
         let path = self.place(&record.header.path);
         let header = &record.header;
         for folder in self.folders(&path, record, last) {
@@ -87,7 +118,12 @@ impl Layout {
             return fail(format!("can't write `{}`: {}", path.display(), lost_first_name(first)));
         }
         root.check_outside_record(&path)?;
-        root.claims.lock().write(&path, self.owner(index))?;
+        root.claims.lock().write(&path, self.owner(index))
+    }
+
+    fn prepare(&self, root: &Root, index: u64, record: &Record, syncs: &mut Syncs) -> Result<()> {
+        let (header, path) = (&record.header, self.place(&record.header.path));
+        let first = header.layout.same_as.as_ref().filter(|_| header.lacks_content());
         let Some(old) = self.to_replace(root, index, record)? else { return Ok(()) };
         let (staged, owner) = match first {
             // It can't be made before the file that it names is published, so something else is tried in its place.
@@ -124,7 +160,45 @@ impl Layout {
             Ok(label) if place.is_file() && !place.is_symlink() => label.is_some(),
             _ => matches!(occupant(root, &place, 0), Ok(Occupant::Ours(_))),
         };
-        check_relative(path).is_ok() && (root.claims.lock().is_owned(&place) || is_ours())
+        check_relative(path).is_ok()
+            && (root.claims.lock().is_owned(&place) || root.footprint.has_written(&place) || is_ours())
+    }
+
+    /// Whether the file that is at this path of the tree now is one that this run has put there.
+    fn is_published(&self, root: &Root, path: &[u8]) -> bool {
+        let place = self.place(path);
+        check_relative(path).is_ok()
+            && match Label::read(root.run_id, &place) {
+                Ok(label) if !place.is_symlink() => label.is_some(),
+                _ => root.footprint.has_written(&place),
+            }
+    }
+
+    /// Whether a root has given a record its name, having begun to name `reached` files. Anyone may have edited the file
+    /// since, or taken it away. It fails if the record is neither named nor staged.
+    fn is_named(&self, root: &Root, (index, reached): (u64, u64), record: &Record) -> Result<bool> {
+        let (header, path, body) = (&record.header, self.place(&record.header.path), self.body(index));
+        let was_reached = index < reached;
+        if was_reached && has_own_label(root, &path) {
+            return Ok(true);
+        }
+        if is_staged(header) && !body.try_exists().cant("read", &body)? {
+            let is_in_place = || match header.layout.holes.is_empty() {
+                true => has_content(&path, record.body),
+                false => Ok(path.exists() && has_body(&path, record)?),
+            };
+            let is_named = was_reached && !root.areas.has_old_file(&path) || is_in_place()?;
+            return if is_named { Ok(true) } else { self.lost(index, record) };
+        }
+        let has_lost_first = || header.layout.same_as.as_ref().is_some_and(|first| !self.place(first).exists());
+        if header.lacks_content() && index + 1 < reached && has_lost_first() && !root.areas.has_old_file(&path) {
+            return Ok(true);
+        }
+        Ok(self.to_replace(root, index, record)?.is_none())
+    }
+
+    fn lost<T>(&self, index: u64, record: &Record) -> Result<T> {
+        super::lost_staging(&self.place(&record.header.path).display(), &self.body(index))
     }
 
     /// What a record is to replace, or `None` if this run has already put it in its place.
@@ -133,22 +207,20 @@ impl Layout {
         let inode = |path: &Path| {
             path.symlink_metadata().ok().map(|file| file_identity(&file).inode).filter(|&inode| inode != 0)
         };
-        let label = || Label::read(root.run_id, &path);
         // Two names of one file share the first's label.
         if let Some(first) = &header.layout.same_as
             && inode(&path).is_some_and(|own| inode(&self.place(first)) == Some(own))
-            && label().map_or_else(|_| root.incarnation > 1 && self.is_written(root, first), |label| label.is_some())
+            && self.is_published(root, first)
         {
             return Ok(None);
         }
-        if header.kind == FileKind::Symlink && !is_staged(header) {
-            return to_replace(root, &path, owner, Prefix::default().then(&header.layout.target));
-        }
-        if is_staged(header) && header.layout.holes.is_empty() {
-            return to_replace(root, &path, owner, record.body);
+        if header.kind == FileKind::Symlink || is_staged(header) && header.layout.holes.is_empty() {
+            return to_replace(root, &path, owner, content_of(record));
         }
         match occupant(root, &path, owner)? {
-            Occupant::Ours(_) if !is_staged(header) || has_body(&path, record)? => Ok(None),
+            // Nothing says what a hard link holds but its first name, so it is made again.
+            Occupant::Ours(file) if !is_staged(header) => Ok(Some(Occupant::Foreign(file))),
+            Occupant::Ours(_) if has_body(&path, record)? => Ok(None),
             Occupant::Ours(_) => diverged(path.display()),
             other => Ok(Some(other)),
         }
@@ -219,46 +291,67 @@ impl Layout {
         folders.enter(&completed, |folder| syncs.name(folder)).cant("write", &path)
     }
 
+    /// Gives a record its name, unless it has one. Earlier passes had begun to name `reached` files.
     pub fn publish(
         &self,
         root: &Root,
-        index: u64,
+        (index, reached): (u64, u64),
         record: &Record,
-        folders: &mut Folders,
+        (folders, mark): (&mut Folders, &NamingMark),
         syncs: &mut Syncs,
     ) -> Result<()> {
-        let (header, path, body) = (&record.header, self.place(&record.header.path), self.body(index));
+        let (header, path) = (&record.header, self.place(&record.header.path));
         self.enter_folders(root, header, folders, syncs)?;
         syncs.name(&path);
         if header.kind == FileKind::Folder {
             return Ok(());
         }
-        let owner = self.owner(index);
-        if found(path.symlink_metadata()).cant("write", &path)?.is_some()
-            && (is_staged(header) && !body.try_exists().cant("read", &body)?
-                || self.to_replace(root, index, record)?.is_none())
-        {
+        let (owner, mode) = (self.owner(index), mode_of(header));
+        if self.is_named(root, (index, reached), record)? {
             return root.footprint.note_written(&path, owner);
         }
-        let staged = match self.first_name(root, record).cant("write", &path)? {
-            Some(first) => self.make_link(|link| hard_link(&first, link))?,
-            None if header.kind == FileKind::Symlink => self.ready(root, index, record)?,
-            None if header.layout.holes.is_empty() => body.clone(),
-            None => self.sparse_copy(index),
+        if index >= reached {
+            mark.reach(index);
+        }
+        if let Some(first) = self.first_name(root, record)? {
+            let link = Placing { root, staged: &first, path: &path, owner, mode };
+            if link.publish_link(syncs)? {
+                return Ok(());
+            } else if header.lacks_content() {
+                return link.publish_copy(syncs);
+            }
+        }
+        let staged = match header.kind {
+            FileKind::Symlink => self.ready(root, index, record)?,
+            _ if header.layout.holes.is_empty() => self.body(index),
+            _ => self.sparse_copy(index),
         };
-        Placing { root, staged: &staged, path: &path, owner, mode: mode_of(header) }.publish(syncs)?;
-        if staged == body { Ok(()) } else { found(fs::remove_file(&body)).map(drop).cant("remove", &body) }
+        Placing { root, staged: &staged, path: &path, owner, mode }.publish(syncs)
+    }
+
+    /// Removes what is left of a record that is published for good.
+    pub fn tidy(&self, index: u64) {
+        [self.body(index), self.sparse_copy(index)].into_iter().for_each(|path| _ = fs::remove_file(path));
     }
 
     /// The published file that a hard link is another name of. One that has a body can do without.
-    fn first_name(&self, root: &Root, record: &Record) -> io::Result<Option<PathBuf>> {
+    fn first_name(&self, root: &Root, record: &Record) -> Result<Option<PathBuf>> {
         let Some(first) = &record.header.layout.same_as else { return Ok(None) };
-        let place = real_place(&self.dir, first);
-        if record.header.lacks_content() {
-            return place.map(Some);
+        let place = real_place(&self.dir, first).ok().filter(|_| self.is_published(root, first));
+        match place {
+            None if record.header.lacks_content() => fail(format!(
+                "can't write `{}`: it is a hard link to `{}`, which has been removed or replaced",
+                self.place(&record.header.path).display(),
+                self.place(first).display()
+            )),
+            _ => Ok(place.filter(|place| record.header.lacks_content() || has_body(place, record) == Ok(true))),
         }
-        Ok(place.ok().filter(|place| self.is_written(root, first) && has_body(place, record) == Ok(true)))
     }
+}
+
+/// Of a symbolic link, its target.
+fn content_of(record: &Record) -> Prefix {
+    if is_staged(&record.header) { record.body } else { Prefix::default().then(&record.header.layout.target) }
 }
 
 /// Whether a file's body is staged. The rest are made from their headers.

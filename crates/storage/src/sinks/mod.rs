@@ -15,6 +15,7 @@ mod spellings;
 mod state;
 mod stdout;
 pub mod stored;
+mod tally;
 mod tree;
 mod writer;
 
@@ -23,14 +24,14 @@ use crate::root::Root;
 use crate::syncs::Syncs;
 pub use closed::ClosedFolders;
 use offshoot_graph::Piece;
-pub use own_stdout::{OWN_STDOUT_VARIABLE, mend_own_stdout};
-pub use placing::{Route, check_replaceable};
+pub use own_stdout::{OWN_STDOUT_VARIABLE, mend_own_stdout, restart_own_stdout};
+pub use placing::{Route, check_replaceable, nearest_folder};
 pub use printed_file::PrintedFile;
 pub use printer::{Printer, printed_part};
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
 use std::path::Path;
-pub use tree::labelled_parts;
+pub use tree::{MANIFEST, labelled_parts};
 pub use writer::start;
 
 /// The half of a sink that takes pieces.
@@ -39,6 +40,9 @@ pub trait Stager {
     fn appear(&mut self, _root: &Root) -> Result<()> {
         Ok(())
     }
+
+    /// Makes it fail rather than replace a file that holds something.
+    fn spare_old_file(&mut self) {}
 
     /// Gets ready to stage what follows `to`, which isn't below `acknowledged`. It returns false, and keeps what it
     /// has, if `to` doesn't describe what is staged.
@@ -90,7 +94,6 @@ pub trait Publisher: Send {
     fn discard(&mut self, root: &Root);
 }
 
-/// Makes missing folders.
 fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Publisher>> {
     Ok(match state.kind {
         Kind::File => Box::new(file::WholeFile::new(root, state)?),
@@ -109,6 +112,10 @@ fn bytes_of(piece: &Piece) -> Result<&[u8]> {
 }
 
 fn not_staged<T>(state: &SinkState, staging: &Path) -> Result<T> {
-    let (name, staging) = (state.name(), staging.display());
+    lost_staging(&state.name(), staging)
+}
+
+fn lost_staging<T>(name: &impl std::fmt::Display, staging: &Path) -> Result<T> {
+    let staging = staging.display();
     crate::error::fail(format!("what was staged for `{name}` in `{staging}` has been changed or removed"))
 }

@@ -22,6 +22,30 @@ fn first_offset(path: &Path) -> io::Result<u64> {
     text.map_or(Ok(0), |text| text.parse().map_err(io::Error::other))
 }
 
+/// Whether the file holds a part of the stream that ends before `offset`, since another machine has printed more.
+fn ends_before(path: &Path, offset: u64) -> io::Result<bool> {
+    let len = crate::error::found(path.metadata())?.map_or(0, |file| file.len());
+    Ok(len > 0 && first_offset(path)? + len < offset)
+}
+
+/// Someone may be following the file, so a root can't start it afresh.
+pub(super) fn check_no_gap(path: &Path, offset: u64) -> io::Result<()> {
+    let why = "another machine has printed what follows its end. Resume the run again to start the file afresh";
+    if ends_before(path, offset)? { Err(io::Error::other(why)) } else { Ok(()) }
+}
+
+/// Starts the file afresh if the next root would go on from beyond its end, at the offset that `confirmed` gives. What it
+/// held is kept beside it, named by its first offset. No root may be running.
+pub fn restart_own_stdout(path: &Path, confirmed: impl FnOnce() -> io::Result<Option<u64>>) -> io::Result<()> {
+    let Some(offset) = ends_before(path, u64::MAX)?.then(confirmed).transpose()?.flatten() else { return Ok(()) };
+    if ends_before(path, offset)? {
+        fs::rename(path, path.with_extension(first_offset(path)?.to_string()))?;
+        offshoot_os::private_file_options().write(true).create_new(true).open(path)?;
+        replace_private_file(&start_path(path), offset.to_string().as_bytes())?;
+    }
+    Ok(())
+}
+
 /// Gets the file ready for the stream's bytes from `offset` on.
 pub(super) fn continue_at(path: &Path, file: &File, offset: u64) -> io::Result<()> {
     let (first, len) = (first_offset(path)?, file.metadata()?.len());

@@ -3,17 +3,20 @@
 //! After the journal's record it is too late to fail, so [`prepare`] proves that [`publish`] can work.
 
 use crate::error::{Context, Result, diverged, fail, found};
+use crate::footprint::replaced;
 use crate::prefix::{Checkpoints, Prefix};
 use crate::root::Root;
-use crate::staging::{Label, Occupant, hidden_name, occupant};
+use crate::staging::{GROWING, Label, Linkers, Occupant, hidden_name, is_of_a_rival, occupant};
 use crate::syncs::{Syncs, folder_of};
-use offshoot_os::{file_identity, file_mode, path_bytes, read_at};
+use offshoot_os::{file_mode, path_bytes, read_at};
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 /// Stands in a hidden name for the one file that tries a rename out.
 const PROBE: u64 = u64::MAX;
+/// The same for a hard link that is about to be named.
+const LINK: u64 = u64::MAX - 1;
 /// A staged file has to be read and synced.
 const OWNER_USE: u32 = 0o600;
 
@@ -92,25 +95,25 @@ impl Placing<'_> {
         let Self { root, path, mode, .. } = *self;
         let folder = nearest_folder(path)?;
         let Trial { is_direct, allowed } = root.route.lock().try_out(root, folder_of(self.staged), folder)?;
-        let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)? };
+        let ready = if is_direct { self.staged.into() } else { self.carry_over(folder)?.0 };
         let metadata = ready.symlink_metadata().cant("read", &ready)?;
         match old {
             _ if metadata.is_symlink() => {}
-            Occupant::Foreign(old) if old.is_file() => {
-                let mode = mode.after(file_mode(old)) | OWNER_USE;
-                offshoot_os::pass_access_on(path, old, &ready, mode).cant("set the rights to", path)?;
-            }
+            Occupant::Foreign(old) if old.is_file() => self.inherit(old, &ready).cant("set the rights to", path)?,
             _ if file_mode(&metadata) == mode.of_new(allowed) | OWNER_USE => {}
             _ => set_mode(&ready, mode.of_new(allowed) | OWNER_USE).cant("set the mode of", path)?,
         }
         if let Occupant::Foreign(old) = old {
             check_replaceable(path, old)?;
-            if file_identity(old).changed_ns >= root.created_ns && Label::is_of_another_run(root.run_id, path) {
+            if is_of_a_rival(root, path, old) {
                 root.footprint.suspect_rival();
+            }
+            if offshoot_os::name_count(old) > 1 {
+                root.relinked.note(&root.journal, old)?;
             }
             // An abandoned `append` of this run may have left an empty file.
             if old.len() > 0 || !matches!(Label::read(root.run_id, path), Ok(Some(_))) {
-                root.areas.keep(path).inspect(|kept| syncs.name(kept));
+                root.areas.keep(path, old).inspect(|kept| syncs.name(kept));
             }
         }
         if !is_direct {
@@ -122,27 +125,70 @@ impl Placing<'_> {
         Ok(())
     }
 
-    /// Any part of it may have been done before.
+    /// Follows `prepare`, and only renames.
     pub fn publish(&self, syncs: &mut Syncs) -> Result<()> {
         let Self { root, staged, path, owner, .. } = *self;
-        if path.symlink_metadata().is_ok_and(|old| old.len() > 0) {
-            root.areas.keep_at_last(path);
-        }
-        match self.rename(staged) {
-            Err(error) if error.kind() == ErrorKind::CrossesDevices => {
-                let folder = folder_of(path);
-                let carried = match root.areas.find(&self.carried_name(folder))? {
-                    Some(carried) => carried,
-                    // Only an earlier version acknowledges a file that it hasn't carried over.
-                    None => self.carry_over(folder).inspect(|_| syncs.content(path))?,
-                };
-                // The original stays until this is durable, which its own file system can't see to.
-                self.rename(&carried).cant("write", path)?;
+        if let Ok(old) = path.symlink_metadata() {
+            if old.is_dir() {
+                return check_replaceable(path, &old);
+            } else if old.len() > 0 {
+                root.areas.keep_at_last(path);
             }
-            renamed => renamed.cant("write", path)?,
         }
+        if staged.is_symlink() {
+            Linkers::join(root, path);
+        }
+        match (self.rename(staged), self.carried_name(folder_of(path))) {
+            // The original stays until this is durable, which its own file system can't see to.
+            (Err(error), carried) if error.kind() == ErrorKind::CrossesDevices => {
+                self.rename(&root.areas.find(&carried)?.unwrap_or(carried))
+            }
+            (renamed, _) => renamed,
+        }
+        .cant("write", path)?;
         syncs.name(path);
         root.footprint.note_written(path, owner)
+    }
+
+    /// Makes the path another name of `staged`, which is published. Returns false if the file system refuses that,
+    /// or if it would open the path to someone who can't use the file that is there.
+    pub fn publish_link(&self, syncs: &mut Syncs) -> Result<bool> {
+        let (root, folder) = (self.root, folder_of(self.path));
+        let link = folder.join(hidden_name(root.run_id, LINK));
+        found(fs::remove_file(&link)).cant("write", self.path)?;
+        // An empty file shows which rights a copy would get.
+        let keeps_rights = self.old_file().map_or(Ok(true), |old| {
+            offshoot_os::private_file_options().write(true).create_new(true).open(&link)?;
+            let keeps = self.inherit(&old, &link).and_then(|()| offshoot_os::is_no_more_open(self.staged, &link));
+            fs::remove_file(&link).and(keeps)
+        });
+        if !keeps_rights.cant("set the rights to", self.path)? || fs::hard_link(self.staged, &link).is_err() {
+            return Ok(false);
+        }
+        let published = Placing { staged: &link, ..*self }.publish(syncs);
+        // A rename between two names of one file leaves both. A body that was carried over is no longer needed.
+        [Some(link), root.areas.find(&self.carried_name(folder))?]
+            .into_iter()
+            .flatten()
+            .for_each(|it| _ = fs::remove_file(it));
+        published.map(|()| true)
+    }
+
+    /// The same with a copy, which is whole on the disk before it has the name.
+    pub fn publish_copy(&self, syncs: &mut Syncs) -> Result<()> {
+        let (copy, file) = self.carry_over(folder_of(self.path))?;
+        self.old_file().map_or(Ok(()), |old| self.inherit(&old, &copy)).cant("set the rights to", self.path)?;
+        file.map_or(Ok(()), |file| file.sync_all()).cant("sync", self.path)?;
+        Placing { staged: &copy, ..*self }.publish(syncs)
+    }
+
+    /// The plain file that is to be replaced by a plain file.
+    fn old_file(&self) -> Option<Metadata> {
+        self.path.symlink_metadata().ok().filter(|old| old.is_file() && !self.staged.is_symlink())
+    }
+
+    fn inherit(&self, old: &Metadata, new: &Path) -> std::io::Result<()> {
+        offshoot_os::pass_access_on(self.path, old, new, self.mode.after(file_mode(old)) | OWNER_USE)
     }
 
     fn rename(&self, ready: &Path) -> std::io::Result<()> {
@@ -159,8 +205,8 @@ impl Placing<'_> {
         folder.join(hidden_name(self.root.run_id, !self.owner))
     }
 
-    /// Copies it to the file system of a folder that no rename reaches.
-    fn carry_over(&self, folder: &Path) -> Result<PathBuf> {
+    /// Copies it to the file system of a folder that no rename reaches. Gives the copy, open unless it is a link.
+    fn carry_over(&self, folder: &Path) -> Result<(PathBuf, Option<File>)> {
         let Self { root, staged, path, owner, .. } = *self;
         let beside = self.carried_name(folder);
         if let Some(earlier) = root.areas.find(&beside)? {
@@ -168,11 +214,11 @@ impl Placing<'_> {
         }
         if staged.symlink_metadata().cant("read", staged)?.is_symlink() {
             offshoot_os::symlink(&fs::read_link(staged).cant("read", staged)?, &beside).cant("write", path)?;
-            return root.areas.take_in(&beside, &root.unsynced);
+            return Ok((root.areas.take_in(&beside, folder, &root.unsynced)?, None));
         }
         let mut copy =
             offshoot_os::private_file_options().write(true).create_new(true).open(&beside).cant("write", path)?;
-        let carried = root.areas.take_in(&beside, &root.unsynced)?;
+        let carried = root.areas.take_in(&beside, folder, &root.unsynced)?;
         let mut original = File::open(staged).cant("read", staged)?;
         std::io::copy(&mut original, &mut copy).cant("write", path)?;
         let acknowledged = Label::read(root.run_id, staged).ok().flatten().map_or(0, |label| label.acknowledged);
@@ -181,7 +227,7 @@ impl Placing<'_> {
         // Some file systems have no times or modes to set.
         _ = metadata.modified().and_then(|time| copy.set_modified(time));
         _ = copy.set_permissions(metadata.permissions());
-        Ok(carried)
+        Ok((carried, Some(copy)))
     }
 }
 
@@ -204,6 +250,21 @@ fn set_mode(path: &Path, mode: u32) -> std::io::Result<()> {
 pub fn check_replaceable(path: &Path, old: &Metadata) -> Result<()> {
     let why = if old.is_dir() { Some("it is a folder") } else { offshoot_os::why_irreplaceable(path, old) };
     why.map_or(Ok(()), |why| fail(format!("can't write `{}`: {why}", path.display())))
+}
+
+/// For a path of a commit that an earlier root left unfinished. It fails if another run has written there since.
+pub fn check_not_overtaken(root: &Root, path: &Path) -> Result<()> {
+    match found(path.symlink_metadata()).cant("write", path)? {
+        Some(now) if is_of_a_rival(root, path, &now) && !root.areas.is_kept(path, &now) => {
+            replaced("another run", path)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether this run has put the file there by a rename, whatever has been done to it since.
+pub fn has_own_label(root: &Root, path: &Path) -> bool {
+    matches!(Label::read(root.run_id, path), Ok(Some(label)) if label.acknowledged != GROWING)
 }
 
 /// What `content` is to replace at `path`, or `None` if this run has already put exactly that there.

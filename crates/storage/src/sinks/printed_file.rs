@@ -1,16 +1,27 @@
-//! A standard output that is a file, in which a resumed root can see what the last one printed but didn't journal.
+//! A standard output that is a file, in which a resumed root can see what earlier ones printed beyond its journal's word.
+//!
+//! The journal names the file. The file also has a label of its own, for a state folder that is older than it.
 
 use crate::encoding::key_of;
+use crate::error::{Context, Result};
 use crate::prefix::block_length;
 use crate::staging::Segments;
+use crate::unsaved::save_again;
+use bytes::Buf;
 use offshoot_os::{file_identity, read_at};
 use serde::{Deserialize, Serialize};
-use std::fs::File;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
+use std::path::Path;
+
+/// Sets its label apart from that of an output file.
+const LABEL_KIND: u8 = 2;
+const STDOUT_PATH: &str = "/dev/stdout";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PrintedFile {
+    /// A hash of its inode. Its device may have another number after a restart.
     file: u64,
     /// What makes an offset in the stream into one in the file, with wrapping.
     shift: u64,
@@ -20,23 +31,72 @@ impl PrintedFile {
     /// Of a file whose end is at this offset in the stream.
     pub fn new(file: &File, offset: u64) -> io::Result<Self> {
         let identity = file_identity(&file.metadata()?);
-        Ok(Self { file: key_of(&(identity.device, identity.inode)), shift: identity.size.wrapping_sub(offset) })
+        Ok(Self { file: key_of(&identity.inode), shift: identity.size.wrapping_sub(offset) })
     }
 
-    /// The offset in `doubtful` up to which standard output holds the stream, if it is this file and ends there.
-    pub fn end_within(self, doubtful: Range<u64>, segments: &mut Segments) -> Option<u64> {
-        let now = Self::new(&offshoot_os::file_behind(io::stdout())?, 0).ok().filter(|now| now.file == self.file)?;
-        let end =
-            Some(now.shift.wrapping_sub(self.shift)).filter(|end| (doubtful.start..=doubtful.end).contains(end))?;
-        let (file, mut offset) = (offshoot_os::reopen_stdout().ok()?, doubtful.start);
+    /// Says on the file that a run is about to have printed this much. Not every file can have a label.
+    pub fn label(self, file: &File, run_id: u64, end: u64) {
+        let words = [run_id, self.shift, end].map(u64::to_le_bytes);
+        _ = offshoot_os::set_label(file, &[&[LABEL_KIND], words.as_flattened()].concat());
+    }
+}
+
+/// What standard output holds where the stream would be, if an earlier root of the run has printed to that file.
+pub struct Earlier {
+    reader: File,
+    pub place: PrintedFile,
+    /// The offset in the stream at which the file ends. Another program may have added the last of it.
+    pub end: u64,
+    /// How much the run has printed, if the file's label says. Nothing is its own if that is another run's.
+    pub labelled: Option<u64>,
+}
+
+impl Earlier {
+    /// `None` unless the file goes on beyond the offset `printed`.
+    pub fn find(run_id: u64, journalled: Option<PrintedFile>, printed: u64) -> Option<Self> {
+        let identity = file_identity(&offshoot_os::file_behind(io::stdout())?.metadata().ok()?);
+        let label = fs::canonicalize(STDOUT_PATH).and_then(|path| offshoot_os::label(&path)).ok().flatten();
+        let words = label.as_ref().and_then(|it| it.strip_prefix(&[LABEL_KIND])).filter(|words| words.len() == 24);
+        let label = words.map(|mut words| (words.get_u64_le() == run_id, words.get_u64_le(), words.get_u64_le()));
+        let file = key_of(&identity.inode);
+        // Earlier releases hashed the device too.
+        let known = journalled.filter(|it| [file, key_of(&(identity.device, identity.inode))].contains(&it.file));
+        let shift = label.filter(|(is_ours, ..)| *is_ours).map(|(_, shift, _)| shift).or(known.map(|it| it.shift))?;
+        let end = printed + identity.size.checked_sub(printed.wrapping_add(shift)).filter(|more| *more > 0)?;
+        let labelled = label.map(|(is_ours, _, end)| if is_ours { end } else { 0 });
+        Some(Self { reader: offshoot_os::reopen_stdout().ok()?, place: PrintedFile { file, shift }, end, labelled })
+    }
+
+    /// What the file has in the place of up to `length` bytes of the stream.
+    pub fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let length = self.end.saturating_sub(offset).min(length as u64) as usize;
+        read_at(&self.reader, offset.wrapping_add(self.place.shift), length).cant("read", Path::new("stdout"))
+    }
+
+    /// The offset in `doubtful` up to which the file holds the stream for good. Zeros that a power loss or a failed write
+    /// has left in place of the rest are cut off.
+    pub fn confirm(&self, doubtful: Range<u64>, segments: &mut Segments) -> Result<u64> {
+        let (mut offset, end, name) = (doubtful.start, self.end.min(doubtful.end), Path::new("stdout"));
+        save_again(Path::new(STDOUT_PATH), offset.wrapping_add(self.place.shift)).cant("write to", name)?;
         while offset < end {
             let length = block_length(offset, end);
-            let printed = read_at(&file, offset.wrapping_add(self.shift), length).ok()?;
-            if printed.len() < length || printed != segments.read(offset, length).ok()? {
-                return None;
+            let (printed, staged) = (self.read(offset, length)?, segments.read(offset, length)?);
+            let same = printed.iter().zip(&staged).take_while(|(printed, staged)| printed == staged).count();
+            offset += same as u64;
+            if same < length {
+                let is_torn = printed.get(same) == Some(&0) && same < staged.len() && self.end <= doubtful.end;
+                match offshoot_os::file_behind(io::stdout()).filter(|_| is_torn) {
+                    Some(file) => cut(&file, offset.wrapping_add(self.place.shift)).cant("write to", name)?,
+                    None => return Ok(doubtful.start),
+                }
+                break;
             }
-            offset += length as u64;
         }
-        file.sync_data().ok().map(|()| end)
+        self.reader.sync_data().cant("sync", name).map(|()| offset)
     }
+}
+
+/// Drops the end of a file that is being printed to.
+pub fn cut(mut file: &File, len: u64) -> io::Result<()> {
+    file.set_len(len).and_then(|()| file.seek(SeekFrom::End(0))).map(drop)
 }

@@ -1,8 +1,9 @@
 //! The thread that writes acknowledged bytes to standard output, so that a slow reader never holds up the journal.
 
-use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, continue_at};
+use super::own_stdout::{FILE_WRITE_BYTES_MAX, OWN_STDOUT_VARIABLE, check_no_gap, continue_at};
+use super::printed_file::{Earlier, cut};
 use super::{Kind, PrintedFile, SinkState};
-use crate::error::{Context, Result, fail};
+use crate::error::{Context, Result, diverged, fail};
 use crate::journal::{Entry, Journal, Summary};
 use crate::quota::Quota;
 use crate::root::Root;
@@ -11,7 +12,7 @@ use crate::store::OutputEvent;
 use offshoot_treatment::Fault;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,8 +65,55 @@ impl Destination {
     fn write(&mut self, block: &[u8]) -> io::Result<()> {
         match self {
             Self::Stream(stream) => stream.write_all(block).and_then(|()| stream.flush()),
-            Self::File(file) => file.write_all(block).and_then(|()| file.sync_data()),
+            Self::File(file) => {
+                file.write_all(block)?;
+                // The cache would go on showing what the disk lacks.
+                let take_back =
+                    |_: &_| _ = (&*file).stream_position().map(|end| cut(file, end.saturating_sub(block.len() as u64)));
+                file.sync_data().inspect_err(take_back)
+            }
         }
+    }
+}
+
+/// Keeps a user's file free of repeats. A file of the run's own is cut back instead.
+struct UsersFile {
+    file: File,
+    run_id: u64,
+    /// Where the stream lies in it, once the journal has that.
+    place: Option<PrintedFile>,
+    /// What it holds beyond all that the journal knew to be acknowledged.
+    ahead: Option<Earlier>,
+}
+
+impl UsersFile {
+    /// Gets ready for the block at `offset`, and says how much of it the file already has.
+    fn prepare(&mut self, journal: &Journal, offset: u64, block: &[u8]) -> Result<usize> {
+        let mut known = 0;
+        if let Some(ahead) = &self.ahead {
+            let held = ahead.read(offset, block.len())?;
+            match (block.starts_with(&held), ahead.labelled) {
+                (true, _) => known = held.len(),
+                (false, Some(printed)) if offset < printed => return diverged("stdout"),
+                // Another program has added it.
+                (false, _) => (self.ahead, self.place) = (None, None),
+            }
+        }
+        let place = match (self.place, &self.ahead) {
+            (Some(place), _) => place,
+            (None, ahead) => {
+                let new = || PrintedFile::new(&self.file, offset).cant("read", Path::new("stdout"));
+                let place = ahead.as_ref().map_or_else(new, |ahead| Ok(ahead.place))?;
+                journal.append(&Entry::PrintingTo(place))?;
+                journal.sync()?;
+                *self.place.insert(place)
+            }
+        };
+        if known < block.len() {
+            self.ahead = None;
+            place.label(&self.file, self.run_id, offset + block.len() as u64);
+        }
+        Ok(known)
     }
 }
 
@@ -84,6 +132,10 @@ struct State {
     output: Option<Box<dyn Write + Send>>,
     acknowledged: u64,
     printed: u64,
+    /// The file that the journal says was last printed to, and how much was acknowledged by then.
+    journalled: (Option<PrintedFile>, u64),
+    /// How much a root with a newer state folder has printed.
+    printed_before: u64,
     fault: Option<Fault>,
     is_running: bool,
     has_named_offset: bool,
@@ -99,13 +151,16 @@ impl Printer {
     /// Takes over from an earlier root. Printing starts with the next commit, step or drain.
     pub fn resume(&self, root: &Root, sink: &SinkState, mut printed: u64, file: Option<PrintedFile>) -> Result<()> {
         let (mut segments, known) = (Segments::new(root, sink.id), printed);
-        if let Some(end) = file.and_then(|file| file.end_within(known..sink.received.len, &mut segments)) {
-            root.journal.append(&Entry::Printed(end))?;
-            printed = end;
+        if let Some(path) = std::env::var_os(OWN_STDOUT_VARIABLE) {
+            check_no_gap(path.as_ref(), printed).cant("write to", Path::new("stdout"))?;
+        } else if let Some(earlier) = Earlier::find(root.run_id, file, printed) {
+            printed = earlier.confirm(known..sink.received.len, &mut segments)?;
+            root.journal.append(&Entry::Printed(printed))?;
         }
         segments.trim(known..printed);
         let mut state = self.state.lock();
         (state.sink, state.printed, state.acknowledged) = (sink.id, printed, sink.received.len);
+        state.journalled = (file, sink.received.len);
         Ok(())
     }
 
@@ -183,7 +238,7 @@ impl Printer {
                 break;
             }
         }
-        Ok(())
+        if is_patient && state.printed < state.printed_before { diverged("stdout") } else { Ok(()) }
     }
 
     pub fn stop(&self) {
@@ -200,16 +255,16 @@ impl Printer {
             Some(stream) => Destination::Stream(stream),
             None => Destination::stdout(state.printed, root.incarnation > 1).cant("write to", Path::new("stdout"))?,
         };
-        // A file of the run's own is cut back instead.
-        if let Some(file) = offshoot_os::file_behind(io::stdout())
-            && std::env::var_os(OWN_STDOUT_VARIABLE).is_none()
-        {
-            journal.append(&Entry::PrintingTo(
-                PrintedFile::new(&file, state.printed).cant("read", Path::new("stdout"))?,
-            ))?;
-        }
+        let is_users = matches!(output, Destination::File(_)) && std::env::var_os(OWN_STDOUT_VARIABLE).is_none();
+        let users_file = offshoot_os::file_behind(io::stdout()).filter(|_| is_users).map(|file| {
+            let (journalled, acknowledged) = state.journalled;
+            let ahead = (root.incarnation > 1).then(|| Earlier::find(root.run_id, journalled, state.printed)).flatten();
+            let ahead = ahead.filter(|it| it.labelled.is_none_or(|printed| printed > acknowledged));
+            state.printed_before = ahead.as_ref().and_then(|it| Some(it.labelled?.min(it.end))).unwrap_or(0);
+            UsersFile { file, run_id: root.run_id, place: None, ahead }
+        });
         let run = move || {
-            if let Err(fault) = printer.print(&journal, &folder.quota, segments, output) {
+            if let Err(fault) = printer.print(&journal, &folder.quota, segments, output, users_file) {
                 printer.fail(fault);
             }
         };
@@ -218,7 +273,14 @@ impl Printer {
         Ok(())
     }
 
-    fn print(&self, journal: &Journal, quota: &Quota, mut segments: Segments, mut output: Destination) -> Result<()> {
+    fn print(
+        &self,
+        journal: &Journal,
+        quota: &Quota,
+        mut segments: Segments,
+        mut output: Destination,
+        mut users_file: Option<UsersFile>,
+    ) -> Result<()> {
         loop {
             let mut state = self.state.lock();
             self.changed.wait_while(&mut state, |state| state.printed == state.acknowledged && state.fault.is_none());
@@ -229,7 +291,8 @@ impl Printer {
             if (block.len() as u64) < length {
                 return fail("acknowledged bytes of `stdout` are missing from the state folder");
             }
-            match quota.while_freeing(|| output.write(&block)) {
+            let known = users_file.as_mut().map_or(Ok(0), |file| file.prepare(journal, from, &block))?;
+            match quota.while_freeing(|| output.write(&block[known..])) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                     return fail(format!("`stdout` was closed by its reader, after offset {from}"));
                 }

@@ -157,6 +157,10 @@ impl Sink {
         if self.acknowledged.is_first() { self.stager(root)?.appear(root) } else { Ok(()) }
     }
 
+    pub fn spare_old_file(&mut self, root: &Root) -> Result<()> {
+        if self.acknowledged.is_first() { self.stager(root).map(Stager::spare_old_file) } else { Ok(()) }
+    }
+
     pub fn check_bid(&mut self, root: &Root, bid: Bid) -> Result<()> {
         let is_outbid = root.claims.lock().is_outbid(bid);
         self.destination(root)?

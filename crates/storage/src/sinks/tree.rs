@@ -9,7 +9,7 @@ use super::{Publisher, SinkState, Stager, not_staged};
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::prefix::Prefix;
 use crate::root::Root;
-use crate::staging::{Occupant, Staged, occupant};
+use crate::staging::{NamingMark, Occupant, Staged, occupant};
 use crate::syncs::Syncs;
 use bytes::Bytes;
 use offshoot_filetree::{check_link_target, check_relative};
@@ -21,6 +21,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 pub const MANIFEST: &str = "manifest";
+const NAMING_MARK: &str = "named";
 /// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
 const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
 const REMEMBERED_BODIES_MAX: usize = 64;
@@ -49,8 +50,8 @@ pub fn labelled_parts(staging: &Path, state: &SinkState) -> impl Iterator<Item =
 
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
-        let dir = root.make_folder(&root.locate_for_writing(&state.path)?)?;
-        if !dir.metadata().cant("write in", &dir)?.is_dir() {
+        let dir = root.locate_folder(&root.locate_for_writing(&state.path)?)?;
+        if found(dir.metadata()).cant("write in", &dir)?.is_some_and(|it| !it.is_dir()) {
             return fail(format!("can't write files in `{}`: it isn't a folder", dir.display()));
         }
         let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
@@ -175,6 +176,7 @@ impl Tree {
         if to.complete && self.manifest.protected() > to.log.len {
             return diverged(self.layout.dir.display());
         }
+        root.make_folder(&self.layout.dir)?;
         let mut last_folder = LastFolder::default();
         let spellings = Spellings::if_needed(&self.layout.staging, MANIFEST);
         let check = |index, record: Record| {
@@ -267,8 +269,22 @@ impl Publisher for Tree {
         outcome
     }
 
+    fn prepare_again(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let (reached, mut last) = (NamingMark::read(&self.layout.staging.join(NAMING_MARK)), LastFolder::default());
+        root.make_folder(&self.layout.dir)?;
+        let checked = self.manifest.visit(root, |manifest| {
+            manifest.assume(from.log)?;
+            let check = |index, record| {
+                self.layout.check_again(root, (index, reached), &record, &mut last, syncs).map(|()| true)
+            };
+            Ok(manifest.holds(to.log)? && manifest::visit(manifest, &mut place_of(from), to.log.len, check)?)
+        })?;
+        if checked == Some(true) { Ok(()) } else { not_staged(to, &self.layout.staging) }
+    }
+
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        let mut folders = self.layout.folder_maker();
+        let (mut folders, mark) = (self.layout.folder_maker(), self.layout.staging.join(NAMING_MARK));
+        let (reached, mark) = (NamingMark::read(&mark), NamingMark::at(&mark));
         let published = self.manifest.visit(root, |manifest| {
             manifest.assume(from.log)?;
             if !manifest.holds(to.log)? {
@@ -276,7 +292,9 @@ impl Publisher for Tree {
             }
             manifest.protect(root, to.log.len)?;
             syncs.content(&manifest.path);
-            let publish = |index, record| self.layout.publish(root, index, &record, &mut folders, syncs).map(|()| true);
+            let publish = |index, record| {
+                self.layout.publish(root, (index, reached), &record, (&mut folders, &mark), syncs).map(|()| true)
+            };
             manifest::visit(manifest, &mut place_of(from), to.log.len, publish)
         })?;
         if published != Some(true) {
@@ -294,10 +312,12 @@ impl Publisher for Tree {
         Ok(())
     }
 
-    fn tidy(&mut self, _from: &SinkState, to: &SinkState) {
+    fn tidy(&mut self, from: &SinkState, to: &SinkState) {
         if to.complete {
             self.pause();
             let _ = offshoot_filetree::remove_tree(&self.layout.staging);
+        } else {
+            (place_of(from).files..place_of(to).files).for_each(|index| self.layout.tidy(index));
         }
     }
 

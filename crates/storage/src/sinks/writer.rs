@@ -1,5 +1,6 @@
 //! The treatment behind every sink: one attempt at writing it.
 
+use super::tally::Tally;
 use super::{Kind, SharedSink, SinkState, Sinks};
 use crate::claims::Bid;
 use crate::encoding::{decode_state, encode, key_of};
@@ -7,7 +8,7 @@ use crate::error::{Result, diverged};
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::{FileForm, Piece, Value};
+use offshoot_graph::{Edition, FileForm, Piece, Value};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
@@ -25,6 +26,9 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     if state.first() != first {
         return Err(Fault::StaleState);
     }
+    let saved_tally =
+        || decode_state::<(SinkState, Tally)>(start.state).map(|saved| saved.unzip().1.unwrap_or_default());
+    let tally = (kind == Kind::Tree && start.edition >= Edition::Fourth).then(saved_tally).transpose()?;
     if kind == Kind::Stdout {
         root.stdout.name_offset(root);
     }
@@ -36,6 +40,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         bid: None,
         form: FileForm::of_arguments(start.args),
         state,
+        tally,
         behind: None,
         was_saved: Cell::new(true),
         asked_at: 0,
@@ -45,7 +50,11 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     if let Some(mut sink) = writer.sink.as_ref().map(|sink| sink.lock()) {
         writer.bid = sink.take_over(root, writer.generation, &writer.state)?;
         writer.behind = sink.rewind(root, &writer.state)?;
-        let waits_for_others = kind == Kind::Append && start.args.get(1) == Some(&Value::Bool(true));
+        let [replaces, waits_for_others] =
+            [1, 2].map(|place| kind == Kind::Append && start.args.get(place) == Some(&Value::Bool(true)));
+        if kind == Kind::Append && !replaces && start.edition >= Edition::Fourth {
+            sink.spare_old_file(root)?;
+        }
         if !waits_for_others {
             sink.appear(root)?;
         }
@@ -62,6 +71,8 @@ struct Writer {
     bid: Option<Bid>,
     form: FileForm,
     state: SinkState,
+    /// It is saved behind the state, where a commit passes over it.
+    tally: Option<Tally>,
     /// An acknowledged state that is still ahead. Input is only compared until it gets there.
     behind: Option<SinkState>,
     was_saved: Cell<bool>,
@@ -162,11 +173,14 @@ impl Treatment for Writer {
 
     fn step(&mut self, input: Input, out: &mut Output) -> Result<()> {
         match input {
-            Input::Piece(piece) => return self.take(Some(piece)),
+            Input::Piece(piece) => {
+                self.tally.iter_mut().for_each(|tally| tally.add(&piece));
+                return self.take(Some(piece));
+            }
             Input::End => self.take(None)?,
             Input::Room => {}
         }
-        out.value(&Value::Int(self.state.received.len as i64));
+        out.value(&Value::Int(self.tally.map_or(self.state.received.len, |tally| tally.bytes) as i64));
         self.is_done = true;
         Ok(())
     }
@@ -177,7 +191,7 @@ impl Treatment for Writer {
 
     fn save(&self) -> Option<Vec<u8>> {
         self.was_saved.set(true);
-        Some(encode(&self.state))
+        Some(self.tally.map_or_else(|| encode(&self.state), |tally| encode(&(&self.state, tally))))
     }
 }
 

@@ -1,10 +1,11 @@
 //! `read`: a local file.
 
-use super::READ_BYTES_MAX;
 use super::identities::changed;
+use super::{READ_BYTES_MAX, Relinked};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Context, Result, fail};
 use crate::footprint::Paths;
+use crate::root::Root;
 use crate::staging::Label;
 use crate::store::Store;
 use bytes::Bytes;
@@ -15,6 +16,11 @@ use offshoot_treatment::{Input, Output, Start, Treatment, Want};
 use std::fs::{self, File, Metadata};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Any number of sources may wait for their readers, but only this many hold a descriptor meanwhile.
+const HELD_FILES_MAX: usize = 256;
+static HELD_FILES: AtomicUsize = AtomicUsize::new(0);
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
@@ -33,8 +39,9 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     if let Ok(Some(_)) = Label::read(root.run_id, &path) {
         return root.claims.lock().read_and_written(&path);
     }
-    let (identity, offset) = decode_state(start.state)?.unwrap_or((identity(&metadata), 0));
-    let file = OpenFile::open(&given, identity)?;
+    let (identity, offset) = decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), 0));
+    let file = OpenFile::open(root, &given, identity)?;
+    root.identities.lock().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));
     if !root.identities.lock().is_known(key)? {
         // As it was given too, in case a link is turned to another file.
@@ -52,35 +59,60 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 }
 
 /// Any write changes a file's times, and no program can set the second of them back.
-pub fn identity(metadata: &Metadata) -> u64 {
-    let identity = file_identity(metadata);
+fn identity(relinked: &Relinked, metadata: &Metadata) -> u64 {
+    let identity = relinked.identity_of(metadata);
     key_of(&(identity.size, identity.modified_ns, identity.changed_ns))
+}
+
+/// What a restore from a backup keeps.
+fn restorable_identity(metadata: &Metadata) -> u64 {
+    let identity = file_identity(metadata);
+    key_of(&("uploaded", identity.size, identity.modified_ns.div_euclid(1_000_000_000)))
+}
+
+/// A file that was uploaded for the run is backed up with its state, and nobody else has a reason to touch it.
+pub fn identity_in(root: &Root, path: &Path, metadata: &Metadata) -> u64 {
+    let is_uploaded =
+        root.uploaded.get().is_some_and(|folder| path.starts_with(folder) || path.starts_with(root.base()))
+            && file_identity(metadata).modified_ns < root.created_ns;
+    if is_uploaded { restorable_identity(metadata) } else { identity(&root.relinked, metadata) }
 }
 
 /// A file that gives only bytes of the version with one identity.
 pub struct OpenFile {
     path: PathBuf,
-    file: File,
+    /// `None` if it is opened anew for each read.
+    file: Option<File>,
+    relinked: Arc<Relinked>,
     identity: u64,
     pub len: u64,
 }
 
 impl OpenFile {
-    pub fn open(path: &Path, identity: u64) -> Result<Self> {
-        let mut file = Self { path: path.to_owned(), file: File::open(path).cant("read", path)?, identity, len: 0 };
-        file.len = file.check()?;
-        if file.len == 0 && !read_at(&file.file, 0, 1).cant("read", path)?.is_empty() {
+    pub fn open(root: &Root, path: &Path, identity: u64) -> Result<Self> {
+        let (file, mut source) = (
+            File::open(path).cant("read", path)?,
+            Self { path: path.to_owned(), file: None, relinked: root.relinked.clone(), identity, len: 0 },
+        );
+        source.len = source.check(&file)?;
+        if source.len == 0 && !read_at(&file, 0, 1).cant("read", path)?.is_empty() {
             return fail(format!(
                 "can't read `{}`: its content isn't fixed. Use `stdin()` or a command",
                 path.display()
             ));
         }
-        Ok(file)
+        let may_hold = HELD_FILES.fetch_update(Relaxed, Relaxed, |held| (held < HELD_FILES_MAX).then_some(held + 1));
+        source.file = may_hold.is_ok().then_some(file);
+        Ok(source)
     }
 
-    fn check(&self) -> Result<u64> {
-        let metadata = self.file.metadata().cant("read", &self.path)?;
-        if identity(&metadata) == self.identity { Ok(metadata.len()) } else { changed(self.path.display()) }
+    fn check(&self, file: &File) -> Result<u64> {
+        let metadata = file.metadata().cant("read", &self.path)?;
+        if identity(&self.relinked, &metadata) == self.identity || restorable_identity(&metadata) == self.identity {
+            Ok(metadata.len())
+        } else {
+            changed(self.path.display())
+        }
     }
 
     /// `offset` is in the body, which leaves the holes out.
@@ -91,10 +123,20 @@ impl OpenFile {
 
     pub fn read(&self, offset: u64, room: usize) -> Result<Vec<u8>> {
         let length = self.len.saturating_sub(offset).min(room.min(READ_BYTES_MAX) as u64) as usize;
-        let data = read_at(&self.file, offset, length).cant("read", &self.path)?;
+        let file = match &self.file {
+            Some(held) => held,
+            None => &File::open(&self.path).cant("read", &self.path)?,
+        };
+        let data = read_at(file, offset, length).cant("read", &self.path)?;
         // A writer changes the times before the bytes, so checking afterwards covers what was just read.
-        self.check()?;
+        self.check(file)?;
         if data.len() < length { changed(self.path.display()) } else { Ok(data) }
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        HELD_FILES.fetch_sub(self.file.is_some().into(), Relaxed);
     }
 }
 

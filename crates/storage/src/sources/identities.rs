@@ -1,13 +1,18 @@
 //! What each source was like when the run first read it.
 
+use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::journal::{Entry, Journal};
 use crate::table::Table;
+use bytes::Bytes;
+use offshoot_os::path_bytes;
 use std::collections::HashMap;
 use std::path::Path;
 
 pub struct Identities {
     files: Table,
+    /// The low half of the identity of each local file that has been read, by its path, whichever call read it.
+    versions: Table,
     /// A hash of each match, by its glob's own hash plus its place in the listing.
     matches: Table,
     /// How many matches of each glob are known.
@@ -16,7 +21,8 @@ pub struct Identities {
 
 impl Identities {
     pub fn new(state_folder: &Path) -> Self {
-        Self { files: Table::new(state_folder), matches: Table::new(state_folder), counts: HashMap::new() }
+        let [files, versions, matches] = std::array::from_fn(|_| Table::new(state_folder));
+        Self { files, versions, matches, counts: HashMap::new() }
     }
 
     pub fn recall(&mut self, entry: &Entry) {
@@ -30,6 +36,11 @@ impl Identities {
                     *count += 1;
                 }
             }
+            Entry::Read(paths) => {
+                for (path, version) in paths.iter() {
+                    version.inspect(|&version| self.versions.insert(key_of(&path_bytes(&path)), version.into()));
+                }
+            }
             _ => {}
         }
     }
@@ -39,6 +50,50 @@ impl Identities {
             return Ok(None);
         }
         Ok(self.matches.get(glob.wrapping_add(index))?.map(|identity| identity as u32))
+    }
+
+    /// Fails if the run has read another version of the file at this canonical path.
+    pub fn check_version(&mut self, path: &Path, version: u32) -> Result<()> {
+        let key = key_of(&path_bytes(path));
+        if self.versions.get(key)?.is_some_and(|known| known != u64::from(version)) {
+            return changed(path.display());
+        }
+        self.versions.insert(key, version.into());
+        Ok(())
+    }
+
+    /// Compares the hashes of a glob's matches from `first` on with those that are known, and notes the rest. Gives the
+    /// place among them of the first that differs.
+    pub fn check_listed(
+        &mut self,
+        journal: &Journal,
+        key: u64,
+        first: u64,
+        identities: Vec<u32>,
+    ) -> Result<Option<usize>> {
+        let mut is_new = false;
+        for (place, hash) in identities.iter().enumerate() {
+            match self.listed(key, first + place as u64)? {
+                Some(known) if known != *hash => return Ok(Some(place)),
+                known => is_new |= known.is_none(),
+            }
+        }
+        if is_new {
+            let entry = Entry::Listed { key, first, identities };
+            journal.append(&entry)?;
+            self.recall(&entry);
+        }
+        Ok(None)
+    }
+
+    /// Journals an entry, unless an equal one has been.
+    pub fn note_once(&mut self, journal: &Journal, entry: &Entry) -> Result<()> {
+        let key = key_of(&("entry", entry));
+        if !self.is_known(key)? {
+            journal.append(entry)?;
+            self.first_seen(journal, key, 0)?;
+        }
+        Ok(())
     }
 
     pub fn is_known(&self, key: u64) -> Result<bool> {
@@ -63,6 +118,46 @@ impl Identities {
         self.files.insert(key, identity);
         Ok(identity)
     }
+}
+
+/// The paths of a glob's matches, and then its end, as one call has met them since its last step. All calls with one glob
+/// must meet the same, whatever else they are asked for.
+pub struct Matches {
+    key: u64,
+    first: u64,
+    paths: Vec<Option<Bytes>>,
+}
+
+impl Matches {
+    pub fn new(glob_key: u64, first: u64) -> Self {
+        Self { key: key_of(&("paths", glob_key)), first, paths: Vec::new() }
+    }
+
+    pub fn push(&mut self, path: Option<&Bytes>) {
+        self.paths.push(path.cloned());
+    }
+
+    /// `compare` does what [`Identities::check_listed`] does.
+    pub fn check(
+        &mut self,
+        glob: &str,
+        compare: impl FnOnce(u64, u64, Vec<u32>) -> Result<Option<usize>>,
+    ) -> Result<()> {
+        let (paths, first) = (std::mem::take(&mut self.paths), self.first);
+        self.first += paths.len() as u64;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let differs = compare(self.key, first, paths.iter().map(|path| key_of(path) as u32).collect())?;
+        differs.map_or(Ok(()), |place| listing_changed(glob, paths.get(place).and_then(Option::as_deref)))
+    }
+}
+
+pub fn listing_changed<T>(glob: &str, path: Option<&[u8]>) -> Result<T> {
+    let place = path.map_or("its end".into(), |path| format!("`{}`", String::from_utf8_lossy(path)));
+    fail(format!(
+        "`{glob}` has changed since the run first read it: a file was changed, added or removed at {place}. Start a new run"
+    ))
 }
 
 pub fn changed<T>(source: impl std::fmt::Display) -> Result<T> {

@@ -6,13 +6,15 @@ mod identities;
 mod intake;
 pub mod missing;
 pub mod pattern;
+mod relinked;
 pub mod stdin;
 pub mod stored;
 mod tape;
 pub mod tree;
 
-pub use identities::{Identities, changed};
+pub use identities::{Identities, Matches, changed};
 pub use intake::Intake;
+pub use relinked::Relinked;
 
 /// The most that a source reads in one step.
 pub const READ_BYTES_MAX: usize = 1 << 20;

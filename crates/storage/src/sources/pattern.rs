@@ -6,9 +6,12 @@ use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::{Edition, Value};
 use offshoot_treatment::{Fault, Start};
+use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::path::PathBuf;
 
+/// The order of its fields is part of the journal's format.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pattern {
     edition: Edition,
     glob: Bytes,
@@ -16,6 +19,7 @@ pub struct Pattern {
     /// Its leading folders that have a wildcard's characters in their names.
     spelt_out: Vec<Vec<u8>>,
     /// The glob's fixed leading folders.
+    #[serde(skip)]
     pub base: PathBuf,
 }
 

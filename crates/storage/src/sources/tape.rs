@@ -66,6 +66,7 @@ impl Tape {
         earlier.sort();
         let part = earlier.pop().unwrap_or(Part::FIRST);
         let (mut last_tag, mut input_bytes) = (None, part.input_bytes);
+        Log::save_end_again(folder, &part.name())?;
         let log = Log::open(folder, &part.name(), u64::MAX, |frame| {
             (last_tag, input_bytes) = (frame.first().copied(), input_bytes + frame.len() as u64 - 1);
             Ok(())

@@ -1,12 +1,13 @@
 //! `read_files`: the files of a local folder.
 
-use super::file::{OpenFile, identity};
+use super::file::{OpenFile, identity_in};
 use super::files::{self, Listing, Match};
+use super::identities::{Matches, changed, listing_changed};
 use super::missing::is_absent;
 use super::pattern::{Pattern, is_optional};
 use crate::claims::Claims;
 use crate::encoding::key_of;
-use crate::error::{Context, Result, fail};
+use crate::error::{Context, Result};
 use crate::footprint::{self, Paths};
 use crate::journal::Entry;
 use crate::locators::{Locator, extra_argument, record_of_bytes};
@@ -16,15 +17,18 @@ use bytes::Bytes;
 use offshoot_filetree::{self as filetree, Glob, TreeReader, Walk};
 use offshoot_graph::file::digested_part;
 use offshoot_graph::{FileForm, FileKind, FileLayout};
-use offshoot_os::path_bytes;
-use offshoot_treatment::{Fault, Memory, Start, Treatment};
+use offshoot_os::{path_bytes, path_from_bytes};
+use offshoot_treatment::{Memory, Start, Treatment};
+use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 /// The glob of a call, and where it starts on disk.
 pub struct LocalGlob {
+    pattern: Pattern,
     glob: Glob,
+    given_base: PathBuf,
     /// Canonical, if it exists.
     base: PathBuf,
     /// The one path that it names, if it has no wildcard.
@@ -35,7 +39,7 @@ impl LocalGlob {
     pub fn new(root: &Root, start: &Start) -> Result<Self> {
         let (mut pattern, args) = (Pattern::local(root, start)?, start.args);
         let given = root.locate_for_reading(path_bytes(&pattern.base))?;
-        let base = fs::canonicalize(&given).unwrap_or(given);
+        let base = fs::canonicalize(&given).unwrap_or_else(|_| given.clone());
         // A walk passes over these anyway, but the run may then write beside them.
         for own in root.folder.own_paths() {
             if let Ok(below) = own.strip_prefix(&base) {
@@ -44,7 +48,7 @@ impl LocalGlob {
             }
         }
         let (glob, only) = (pattern.to_glob()?, pattern.is_literal().then(|| root.locate(args[0].as_bytes())));
-        Ok(Self { glob, base, only })
+        Ok(Self { pattern, glob, given_base: given, base, only })
     }
 
     /// Whether the path that it names, or else its base, is missing.
@@ -59,8 +63,36 @@ impl LocalGlob {
         self.glob.matches(offshoot_os::os_str_bytes(name)).then(|| self.base.join(name))
     }
 
+    /// Fails if a link among its fixed folders has been turned since the run first went through it.
+    fn note_base(&self, root: &Root) -> Result<()> {
+        if self.given_base == self.base {
+            return Ok(());
+        }
+        let (given, canonical, mut known) =
+            (path_bytes(&self.given_base), path_bytes(&self.base), root.identities.lock());
+        known.note_once(&root.journal, &Entry::GlobBase { given, canonical })?;
+        let is_unchanged = known.is_unchanged(&root.journal, key_of(&("base", given)), key_of(&canonical))?;
+        if is_unchanged { Ok(()) } else { changed(self.given_base.display()) }
+    }
+
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
         self.glob.walk(&self.base, after)
+    }
+}
+
+/// A glob as the journal has it, since a call that has finished never starts again.
+#[derive(Serialize, Deserialize)]
+pub struct NotedGlob {
+    /// Canonical.
+    base: Vec<u8>,
+    key: u64,
+    pattern: Pattern,
+}
+
+impl NotedGlob {
+    pub fn claim(&self, root: &Root) -> Result<()> {
+        root.claims.lock().read_glob(&path_from_bytes(&self.base), self.key, self.pattern.to_glob()?);
+        Ok(())
     }
 }
 
@@ -72,17 +104,23 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         let missing = source.only.as_ref().unwrap_or(&source.base);
         missing.symlink_metadata().and_then(|_| missing.metadata()).cant(&format!("read `{name}` in"), missing)?;
     }
+    source.note_base(root)?;
     match source.only_file() {
         // Unlike a glob, this takes no memory, and a program may read any number of files one by one.
         Some(file) => root.claims.lock().read(&file)?,
-        None => root.claims.lock().read_glob(&source.base, key, source.glob.clone()),
+        None => {
+            root.claims.lock().read_glob(&source.base, key, source.glob.clone());
+            let noted = NotedGlob { base: path_bytes(&source.base).into(), key, pattern: source.pattern.clone() };
+            root.identities.lock().note_once(&root.journal, &Entry::Glob(noted))?;
+        }
     }
     files::start(&start, |position| {
         let key_bytes_max = filetree::KEY_BYTES_MAX.min(start.value_bytes_max);
         let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
         let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
         let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
-        // Two calls with one glob share what is known of it only if they give the same files.
+        // The first form has other matches, and each has other headers.
+        let matches = Matches::new(key_of(&(key, form == FileForm::First)), first);
         let key = if form == FileForm::First { key } else { key_of(&(key, form)) };
         Ok(LocalListing {
             store,
@@ -94,6 +132,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
             body,
             first,
+            matches,
             unrecorded: Vec::new(),
             opened: Paths::default(),
         })
@@ -116,6 +155,7 @@ struct LocalListing {
     first: u64,
     /// A hash of each match since the last step, and then of the end.
     unrecorded: Vec<u32>,
+    matches: Matches,
     /// The files among them.
     opened: Paths<footprint::Read>,
 }
@@ -139,10 +179,12 @@ impl LocalListing {
                 // The glob's own claim doesn't reach where a link leads.
                 let claim = if header.kind == FileKind::Symlink { Claims::read } else { Claims::check_unwritten };
                 claim(&mut self.store.root()?.claims.lock(), &path)?;
-                let file = OpenFile::open(&path, identity(&metadata))?;
-                self.opened.push(&path, Some(identity(&metadata) as u32));
+                let identity = identity_in(self.store.root()?, &path, &metadata);
+                let file = OpenFile::open(self.store.root()?, &path, identity)?;
+                self.store.root()?.identities.lock().check_version(&path, identity as u32)?;
+                self.opened.push(&path, Some(identity as u32));
                 let len = file.len - header.layout.hole_bytes();
-                let (identity, holes) = (identity(&metadata), header.layout.holes.clone());
+                let holes = header.layout.holes.clone();
                 if self.is_located {
                     let path = Bytes::copy_from_slice(path_bytes(&path));
                     (identity, self.hold(Locator::File { path, identity, holes, range: 0..len }.to_record()))
@@ -163,20 +205,15 @@ impl LocalListing {
 impl Listing for LocalListing {
     fn next(&mut self) -> Result<Option<Match>> {
         let found = self.reader.as_mut().and_then(Iterator::next).transpose();
-        let found = found.map_err(|error| Fault::Failed(format!("can't read `{}`: {error}", self.name)))?;
+        let found = found.cant("read", self.name.as_ref())?;
         let file = found.map(|entry| self.open(entry)).transpose()?;
         let hash = key_of(&file.as_ref().map(|file| (&file.header.path, file.identity))) as u32;
         let index = self.first + self.unrecorded.len() as u64;
         if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
-            let place =
-                file.map_or("its end".into(), |file| format!("`{}`", String::from_utf8_lossy(&file.header.path)));
-            return fail(format!(
-                "`{}` has changed since the run first read it: a file was changed, added or removed at {place}. \
-                 Start a new run",
-                self.name
-            ));
+            return listing_changed(&self.name, file.as_ref().map(|file| &file.header.path[..]));
         }
         self.unrecorded.push(hash);
+        self.matches.push(file.as_ref().map(|file| &file.header.path));
         Ok(file)
     }
 
@@ -200,6 +237,7 @@ impl Listing for LocalListing {
         let (root, first, identities) = (self.store.root()?, self.first, std::mem::take(&mut self.unrecorded));
         self.first += identities.len() as u64;
         let (opened, mut known) = (std::mem::take(&mut self.opened), root.identities.lock());
+        self.matches.check(&self.name, |key, first, paths| known.check_listed(&root.journal, key, first, paths))?;
         if !identities.is_empty() && known.listed(self.key, self.first - 1)?.is_none() {
             root.footprint.note_read(opened)?;
             let entry = Entry::Listed { key: self.key, first, identities };

@@ -8,12 +8,13 @@ use crate::error::{Context, Result, found};
 use crate::journal::{Entry, Journal};
 use crate::syncs::{Syncs, folder_of};
 use offshoot_filetree::remove_tree;
-use offshoot_os::{file_identity, have_one_owner, is_own_file, path_bytes};
+use offshoot_os::{FileIdentity, file_identity, have_one_owner, is_own_file, path_bytes, path_from_bytes};
 use parking_lot::{Mutex, RwLock};
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{
     self,
     ErrorKind::{NotADirectory, NotFound, PermissionDenied},
+    Write,
 };
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,6 +23,8 @@ use std::sync::Arc;
 const OWN_FOLDER: &str = ".offshoot";
 /// Keeps an area out of a project's commits.
 const IGNORE_FILE: &str = ".gitignore";
+/// In the first area, the paths of the others, each ended by a zero. A restored state folder may not know them.
+const OTHERS_FILE: &str = "others";
 /// How the name of a replaced file starts.
 const KEPT: &str = "old-";
 /// With less room than this on their disk, replaced files may be why a run has stopped.
@@ -63,6 +66,35 @@ impl Areas {
         // Whatever needs one looks again.
         _ = areas.look_for_made();
         areas
+    }
+
+    /// Learns of the areas that were made after this state folder was copied: those that the first one lists, and
+    /// those that an earlier release may have made for an output in `folder`.
+    pub fn look_for_others(&self, folder: &Path) -> Result<()> {
+        let (mut known, name) = (self.known.lock(), hidden_name(self.run_id, 0));
+        let first = known.first().filter(|first| self.is_trusted(first).unwrap_or(false));
+        let list = first.and_then(|first| fs::read(first.join(OTHERS_FILE)).ok()).unwrap_or_default();
+        let listed = list.split(|byte| *byte == 0).map(path_from_bytes).filter(|area| area.ends_with(&name));
+        for area in listed.chain(self.places_for(folder)) {
+            if !known.contains(&area) && self.is_trusted(&area).cant("read", &area)? {
+                self.journal.append(&Entry::Area(path_bytes(&area)))?;
+                known.push(area);
+            }
+        }
+        Ok(())
+    }
+
+    /// Where an area may be made for an output in `folder`, if no other reaches it.
+    fn places_for(&self, folder: &Path) -> [PathBuf; 3] {
+        let nearest = || folder.ancestors().skip(1).find(|above| above.exists());
+        [&self.base, nearest().unwrap_or(folder), folder].map(|place| place.join(hidden_name(self.run_id, 0)))
+    }
+
+    /// The first area may be in a folder that can't be written, or on another machine.
+    fn list_other(&self, first: &Path, other: &Path) -> io::Result<()> {
+        folder_of(first).metadata().and_then(|_| self.make(first))?;
+        let mut list = File::options().append(true).create(true).open(first.join(OTHERS_FILE))?;
+        list.write_all(&[path_bytes(other), &[0]].concat())
     }
 
     /// An earlier root may have made one, and so may a root with a copy of the state folder.
@@ -109,8 +141,8 @@ impl Areas {
 
     /// Moves a new file or folder from among the outputs to an area, and gives its path. Having been made there, it has
     /// the group and the ACL that the output should have, and its move shows that it can be moved back. It stays if the
-    /// file system moves nothing between folders.
-    pub fn take_in(&self, beside: &Path, unsynced: &Mutex<Syncs>) -> Result<PathBuf> {
+    /// file system moves nothing between folders. `outputs` is the folder that it is meant for, which may be missing.
+    pub fn take_in(&self, beside: &Path, outputs: &Path, unsynced: &Mutex<Syncs>) -> Result<PathBuf> {
         let name = beside.file_name().unwrap_or_default();
         let move_to = |area: &Path| Some(area.join(name)).filter(|place| fs::rename(beside, place).is_ok());
         if let Some(place) = self.made.read().iter().find_map(|area| move_to(area)) {
@@ -119,13 +151,13 @@ impl Areas {
         let (mut known, folder) = (self.known.lock(), folder_of(beside));
         let device_of = |folder: &Path| folder.metadata().map(|it| file_identity(&it).device);
         let device = device_of(folder).cant("write in", folder)?;
-        let fresh = [&self.base, folder_of(folder), folder].map(|place| place.join(hidden_name(self.run_id, 0)));
-        for area in known.clone().into_iter().chain(fresh) {
+        for area in known.clone().into_iter().chain(self.places_for(outputs)) {
             if device_of(folder_of(&area)).ok() != Some(device) {
                 continue;
             }
             if !known.contains(&area) {
                 self.journal.append(&Entry::Area(path_bytes(&area)))?;
+                _ = known.first().map(|first| self.list_other(first, &area));
                 known.push(area.clone());
             }
             if self.make(&area).is_err() {
@@ -157,23 +189,50 @@ impl Areas {
         self.made.read().iter().map(|area| area.join(&name)).find(|place| place.symlink_metadata().is_ok())
     }
 
-    /// Gives the file at `path` a second name, which lasts until the run succeeds. Not every file can have one.
-    pub fn keep(&self, path: &Path) -> Option<PathBuf> {
-        // A commit that was never recorded may have kept an earlier file.
-        let link = |from: &Path, to: &Path| fs::hard_link(from, to);
-        self.keep_by(path, |from, to| link(from, to).or_else(|_| fs::remove_file(to).and_then(|()| link(from, to))))
+    /// What a file with several names is kept as besides, so that it is known under the others too.
+    fn shared_name(file: &Metadata) -> String {
+        format!("{KEPT}{:x}", file_identity(file).inode)
     }
 
-    /// Moves the file away if [`Self::keep`] couldn't keep it. Its replacement must follow at once.
+    /// Whether this, at `path`, is a file from before the run that has been kept.
+    pub fn is_kept(&self, path: &Path, file: &Metadata) -> bool {
+        // Some file systems show another change time for each name.
+        let outline = |file: &Metadata| FileIdentity { changed_ns: 0, ..file_identity(file) };
+        let is_at = |place: PathBuf| place.symlink_metadata().is_ok_and(|kept| outline(&kept) == outline(file));
+        let names = [Self::kept_name(path), Self::shared_name(file)];
+        self.made.read().iter().any(|area| names.iter().any(|name| is_at(area.join(name))))
+    }
+
+    /// Whether `path` still has the file that was to be replaced.
+    pub fn has_old_file(&self, path: &Path) -> bool {
+        path.symlink_metadata().is_ok_and(|file| self.is_kept(path, &file))
+    }
+
+    /// Gives `old`, at `path`, a second name, which lasts until the run succeeds. Not every file can have one.
+    pub fn keep(&self, path: &Path, old: &Metadata) -> Option<PathBuf> {
+        // A commit that was never recorded may have kept an earlier file.
+        let link = |to: &Path| fs::hard_link(path, to);
+        let link = |to: &Path| link(to).or_else(|_| fs::remove_file(to).and_then(|()| link(to)));
+        if offshoot_os::label(path).is_err() {
+            self.keep_as(&Self::shared_name(old), link);
+        }
+        self.keep_as(&Self::kept_name(path), link)
+    }
+
+    /// Moves the file away if [`Self::keep`] couldn't keep it. Its replacement must follow at once. A folder stays.
     pub fn keep_at_last(&self, path: &Path) {
-        if self.kept(path).is_none() {
-            self.keep_by(path, |from, to| fs::rename(from, to));
+        let is_folder = |path: &Path| path.symlink_metadata().is_ok_and(|it| it.is_dir());
+        if self.kept(path).is_none()
+            && !is_folder(path)
+            && let Some(kept) = self.keep_as(&Self::kept_name(path), |to| fs::rename(path, to))
+            && is_folder(&kept)
+        {
+            _ = fs::rename(kept, path);
         }
     }
 
-    fn keep_by(&self, path: &Path, name_anew: impl Fn(&Path, &Path) -> io::Result<()>) -> Option<PathBuf> {
-        let name = Self::kept_name(path);
-        self.made.read().iter().map(|area| area.join(&name)).find(|place| name_anew(path, place).is_ok())
+    fn keep_as(&self, name: &str, name_anew: impl Fn(&Path) -> io::Result<()>) -> Option<PathBuf> {
+        self.made.read().iter().map(|area| area.join(name)).find(|place| name_anew(place).is_ok())
     }
 
     /// Says where replaced files take up room that is short.
@@ -197,7 +256,13 @@ impl Areas {
             }
             found(remove_tree(area)).map(drop).cant("remove", area)
         };
-        Vec::from_iter(self.known.lock().iter().map(close)).into_iter().collect()
+        let known = self.known.lock();
+        let Some((first, others)) = known.split_first() else { return Ok(()) };
+        let closed = Vec::from_iter(others.iter().map(close));
+        if !others.is_empty() && !others.iter().any(|area| area.exists()) {
+            _ = fs::remove_file(first.join(OTHERS_FILE));
+        }
+        [close(first)].into_iter().chain(closed).collect()
     }
 }
 

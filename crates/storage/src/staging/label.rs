@@ -1,6 +1,7 @@
 //! Lets an output say which run made it. A state folder that was restored or copied doesn't know all that its run has
 //! acknowledged, so the evidence has to be on the outputs themselves.
 
+use super::Linkers;
 use crate::error::{Context, Result, found};
 use crate::root::Root;
 use bytes::Buf;
@@ -8,8 +9,11 @@ use offshoot_os::file_identity;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 const VERSION: u8 = 1;
+/// How far the clock that dates files may lag behind the one that dates a run.
+const FILE_CLOCK_LAG_NS: i64 = 20_000_000;
 /// What `append` labels a file with that may still grow. A complete one has its length.
 pub const GROWING: u64 = u64::MAX;
 
@@ -88,18 +92,29 @@ pub fn occupant(root: &Root, path: &Path, owner: u64) -> Result<Occupant> {
         Some(Ok(Some(Label { owner: other, acknowledged: GROWING }))) if other != owner && metadata.len() == 0 => false,
         Some(Ok(Some(label))) if label.owner != owner => return root.claims.lock().written_twice(path),
         Some(Ok(label)) => label.is_some(),
+        None if Linkers::of(root, path).is_ok_and(|linkers| !linkers.is_ours) => false,
         _ => is_probably_ours(root, path, &metadata),
     };
     Ok(if is_ours { Occupant::Ours(metadata) } else { Occupant::Foreign(metadata) })
 }
 
+/// Whether another run has put this at `path` since this one began.
+pub fn is_of_a_rival(root: &Root, path: &Path, metadata: &Metadata) -> bool {
+    if metadata.is_symlink() {
+        return is_young(root, metadata) && Linkers::of(root, path).is_ok_and(|linkers| linkers.has_rival(root));
+    }
+    file_identity(metadata).changed_ns >= root.created_ns && Label::is_of_another_run(root.run_id, path)
+}
+
 /// With no label to go by, a resumed run assumes that whatever is younger than the run is its own. Keeping an old file
-/// makes it look young too.
+/// can make it look young too.
 fn is_probably_ours(root: &Root, path: &Path, metadata: &Metadata) -> bool {
-    let identity = file_identity(metadata);
-    let is_kept = |kept: PathBuf| kept.symlink_metadata().is_ok_and(|kept| file_identity(&kept) == identity);
-    root.incarnation > 1
-        && !metadata.is_dir()
-        && identity.changed_ns >= root.created_ns
-        && !root.areas.kept(path).is_some_and(is_kept)
+    root.incarnation > 1 && !metadata.is_dir() && is_young(root, metadata) && !root.areas.is_kept(path, metadata)
+}
+
+/// A new owner or name moves the change time of an old file too, but not every file system knows when one was made.
+fn is_young(root: &Root, metadata: &Metadata) -> bool {
+    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
+    file_identity(metadata).changed_ns >= root.created_ns
+        && born.is_none_or(|born| born.as_nanos() as i64 >= root.created_ns - FILE_CLOCK_LAG_NS)
 }

@@ -96,6 +96,11 @@ impl Segments {
         Ok(())
     }
 
+    /// Each segment that has bytes from `offset` on, with where they start in it.
+    pub fn parts_from(&self, offset: u64) -> Result<impl Iterator<Item = (PathBuf, u64)>> {
+        Ok(split(offset..extent(&self.path)?.end).map(|(index, within)| (self.segment(index), within.start)))
+    }
+
     /// Of the first segment that is left.
     pub fn start(&self) -> Result<u64> {
         Ok(extent(&self.path)?.start)

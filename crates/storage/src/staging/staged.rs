@@ -39,6 +39,10 @@ impl LockedFile {
         }
     }
 
+    pub fn open_if_free(path: &Path) -> Option<Self> {
+        Self::try_open(path, false).ok()?.ok()?
+    }
+
     pub fn is_held(path: &Path) -> bool {
         matches!(Self::try_open(path, false), Ok(Err(Contended)))
     }

@@ -17,6 +17,8 @@ pub struct Engine {
     pub store: Arc<Store>,
     registry: Registry,
     pub value_bytes_max: usize,
+    /// What `append` is given as `replace`.
+    pub appends_replace: bool,
     pub events: Arc<Mutex<Vec<OutputEvent>>>,
 }
 
@@ -68,7 +70,7 @@ impl Engine {
     fn with(store: Arc<Store>, events: Arc<Mutex<Vec<OutputEvent>>>) -> Self {
         let mut registry = Registry::default();
         register(&mut registry, store.clone());
-        Self { store, registry, value_bytes_max: 32 << 20, events }
+        Self { store, registry, value_bytes_max: 32 << 20, appends_replace: true, events }
     }
 
     /// `place` stands for its place in the graph. Every argument but the first is a list.
@@ -76,6 +78,9 @@ impl Engine {
         let mut values: Vec<_> = args.iter().take(1).map(|arg| Value::string(*arg)).collect();
         if name == "read_files" {
             values.push(Value::List(args[1..].iter().map(|arg| Value::string(*arg)).collect()));
+        }
+        if name == "append" {
+            values.push(Value::Bool(self.appends_replace));
         }
         let start = Start {
             name,

@@ -163,7 +163,7 @@ fn one_output_that_cannot_be_published_holds_back_the_whole_commit() {
     let acks: Vec<_> =
         (0..400).map(|index| engine.stage("write", index, &format!("out/{index}"), &data(b"x")).unwrap()).collect();
     let acks: Vec<_> = acks.iter().map(|ack| &ack[..]).collect();
-    fs::create_dir(base.path().join("out/200")).unwrap();
+    fs::create_dir_all(base.path().join("out/200")).unwrap();
     assert_fails(engine.store.commit(b"", &acks), "it is a folder");
     assert!((0..400).all(|index| !base.path().join(format!("out/{index}")).is_file()));
     fs::remove_dir(base.path().join("out/200")).unwrap();
@@ -175,6 +175,7 @@ fn one_output_that_cannot_be_published_holds_back_the_whole_commit() {
 fn only_success_removes_what_is_staged_and_stored() {
     let base = tempdir().unwrap();
     let engine = Engine::create(base.path());
+    fs::create_dir(base.path().join("out")).unwrap();
     engine.stage("write", 1, "out/abandoned", &data(b"x")).unwrap();
     engine.stage("write_files", 2, "out", &file("abandoned too", b"x")).unwrap();
     engine.save("_store", 3, "key", &data(b"stored")).unwrap();
@@ -269,6 +270,7 @@ fn what_is_staged_among_the_outputs_is_carried_on_from() {
         engine.commit(&state).unwrap();
         drop((sink, engine));
         let staging = outputs(&base.path().join("state")).unwrap().remove(0).staging.unwrap();
+        fs::create_dir_all(base.path().join("out")).unwrap();
         fs::rename(&staging, base.path().join("out").join(staging.file_name().unwrap())).unwrap();
         fs::remove_dir_all(staging.parent().unwrap()).unwrap();
 
@@ -293,6 +295,6 @@ fn a_run_that_is_given_up_loses_its_staging_and_keeps_its_outputs() {
     drop(engine);
     assert_eq!(staged_files(base.path()).len(), 3);
     offshoot_storage::discard_staging(&base.path().join("state")).unwrap();
-    assert_eq!(fs::read_dir(base.path()).unwrap().count(), ["done", "out", "state"].len());
+    assert_eq!(fs::read_dir(base.path()).unwrap().count(), ["done", "state"].len());
     assert_eq!(fs::read(base.path().join("done")).unwrap(), b"new");
 }

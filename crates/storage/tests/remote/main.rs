@@ -1,5 +1,6 @@
 //! Object storage and the web, against real servers on loopback.
 
+mod completing;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod keys;

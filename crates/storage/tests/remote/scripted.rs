@@ -30,6 +30,11 @@ pub fn error(status: u16, code: &str) -> Option<Reply> {
     reply(status, format!("<Error><Code>{code}</Code><Message>Why.</Message><Token-0>the-token</Token-0></Error>"))
 }
 
+/// The head of an object with this line of metadata.
+pub fn stamped(line: &str) -> Option<Reply> {
+    Some(Reply { status: 200, headers: format!("{line}\r\n").leak(), ..Reply::default() })
+}
+
 fn cut(whole: Option<Reply>) -> Option<Reply> {
     whole.map(|reply| Reply { is_cut: true, ..reply })
 }
@@ -64,7 +69,7 @@ pub fn start_server(mut answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Sen
     url
 }
 
-fn with_script(answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static, test: impl FnOnce()) {
+pub fn with_script(answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static, test: impl FnOnce()) {
     let set_up = || {
         let endpoint = ("AWS_ENDPOINT_URL", start_server(answer));
         ((), vec![endpoint, ("AWS_ACCESS_KEY_ID", "key".into()), ("AWS_SECRET_ACCESS_KEY", "secret".into())])

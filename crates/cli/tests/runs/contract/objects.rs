@@ -91,8 +91,6 @@ fn uploads_that_the_store_has_lost_are_made_again() {
                 folder.release("end");
                 folder.resume(&state, "").succeeds();
             } else {
-                // A sink that is younger than this leaves the question to the root.
-                std::thread::sleep(std::time::Duration::from_secs(1));
                 assert!(uploads(prefix, true) > 0);
                 folder.release("end");
                 run.succeeds();

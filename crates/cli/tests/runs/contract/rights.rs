@@ -8,7 +8,7 @@ const SINKS: [&str; 3] = ["whole", "log", "tree/it"];
 const PROGRAM: &str = r#"treatment main() {
     let data = "new" | bytes()
     data | write("out/whole")
-    data | append("out/log")
+    data | append("out/log", replace: true)
     data | file("it") | write_files("out/tree")
 }"#;
 

@@ -1,0 +1,122 @@
+//! Disks that fail for a while, that aren't the state's, or that show stale attributes.
+
+use super::{GATE, die_at, shell, write_main};
+use crate::support::namespace::isolated;
+use crate::support::*;
+
+/// Mounts `disk`, whose new blocks come from `pool`. While that is full, writes fail on their way from the cache.
+const THIN_DISK: &str = "mkdir pool disk; mount -t tmpfs -o size=80m tmpfs pool; head -c 64M /dev/zero > pool/image
+    mkfs.ext4 -qF -b 4096 -E nodiscard pool/image; fallocate -l 64M pool/image; mount -o loop,noinit_itable pool/image disk";
+const FILL_POOL: &str = "sync -f disk; fstrim disk; cat /dev/zero > pool/filler || :";
+/// What is read afterwards comes from the disk.
+const REMOUNT: &str = "until umount disk; do sleep 0.1; done; mount -o loop pool/image disk";
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.ext4"]
+fn what_a_disk_failed_to_take_of_stdout_is_printed_again() {
+    isolated(|_, folder| {
+        write_main(folder, "main.flow", "random_bytes(500000) | stdout()");
+        shell(
+            folder,
+            &format!(
+                "{THIN_DISK}; touch disk/log; {FILL_POOL}
+            offshoot run main.flow --state state >> disk/log && exit 1
+            rm pool/filler; offshoot resume state >> disk/log; {REMOUNT}"
+            ),
+        );
+        assert_same(&folder.read("disk/log"), &noise(500_000, 0));
+    });
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.ext4"]
+fn what_a_disk_failed_to_take_of_a_waiting_sink_is_staged_again() {
+    isolated(|_, folder| {
+        shell(folder, THIN_DISK);
+        let body = format!(
+            r#"let gate = sh('''hold gate; {GATE}''')
+            concat(sh("hold start", repeatable: true), random_bytes(20MiB)) | write("disk/out", after: [gate])"#
+        );
+        let mut run = folder.start_body(&body, "");
+        run.status_where("it stages", |status| status["outputs"][0]["staging"].is_string());
+        shell(folder, FILL_POOL);
+        folder.release("start");
+        run.until("all was staged", |events| events.received("disk/out") == 20 * MIB);
+        // Whoever hears of a failed write first is the only one to.
+        shell(
+            folder,
+            "sync -f disk && exit 1; rm pool/filler; sync disk/.offshoot-*/.out* || :; until sync -f disk; do :; done",
+        );
+        folder.release("gate");
+        let state = run.ends("failed").state;
+        shell(folder, &format!("touch go; offshoot resume {state}; {REMOUNT}"));
+        assert_same(&folder.read("disk/out"), &noise(20 * MIB, 0));
+    });
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.ext4"]
+fn what_a_disk_failed_to_take_of_the_journal_is_not_built_upon() {
+    isolated(|_, folder| {
+        shell(
+            folder,
+            &format!("{THIN_DISK}; mkdir in; for n in $(seq 1000); do touch in/$n-$RANDOM-$RANDOM-$RANDOM; done"),
+        );
+        let body = format!(
+            r#"let start = sh("hold start; printf in", repeatable: true).stdout | text()
+            sh('''{GATE}''', after: [read_files("{{start}}/*") | write_files("copy")])"#
+        );
+        let mut run = folder.start_in("disk/state", &format!("treatment main() {{\n{body}\n}}"), "");
+        run.until_held("start", 1);
+        shell(folder, FILL_POOL);
+        folder.release("start");
+        let failed = run.exits();
+        assert!(failed.stderr.contains("can't sync"), "{}", failed.stderr);
+        shell(folder, "rm pool/filler; until sync -f disk; do :; done");
+        folder.resume("disk/state", "").ends("failed").assert_says("status 1");
+        shell(folder, &format!("{REMOUNT}; touch go; offshoot resume disk/state"));
+    });
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.ext4"]
+fn a_restored_folder_finds_what_was_acknowledged_on_another_disk() {
+    isolated(|_, folder| {
+        shell(folder, THIN_DISK);
+        let body = format!(
+            r#"if sh('''{GATE}''').status == 0 {{
+            sh('''cat "$LC_TEST_FOLDER/go"; hold live''', live: true) | write("disk/recording")
+        }} else {{ 0 }}"#
+        );
+        let state = folder.start_body(&body, "").ends("failed").state;
+        shell(folder, &format!("cp -a {state} backup; echo first > go"));
+        let mut run = folder.resume(&state, "");
+        run.until("it is acknowledged", |events| events.acknowledged("disk/recording") == 6);
+        run.crash();
+        folder.write("go", "other\n");
+        folder.release("live");
+        folder.resume("backup", "").ends("diverged");
+        assert_eq!(shell(folder, "cat disk/.offshoot-*/.recording*"), "first");
+    });
+}
+
+#[test]
+#[ignore = "needs root, bindfs and strace"]
+fn an_old_file_that_a_dead_root_has_kept_is_known_though_its_attributes_are_stale() {
+    isolated(|_, folder| {
+        write_main(
+            folder,
+            "main.flow",
+            r#"sh("echo new > a; echo new > b", keep: ["*"]).files | write_files("disk/out")"#,
+        );
+        shell(
+            folder,
+            "mkdir -p disk real/out; echo old | tee real/out/{a,b}; bindfs --xattr-none -o attr_timeout=600,entry_timeout=600 real disk",
+        );
+        die_at(folder, "link", 2);
+        assert_eq!(shell(folder, "ls real/.offshoot-*/old-* | wc -l; cat real/out/*"), "1\nold\nold");
+        // The old file's name shows the change time from being kept once, and its other name that from being kept again.
+        shell(folder, "umount disk; bindfs --xattr-none -o attr_timeout=600,entry_timeout=600 real disk");
+        assert_eq!(shell(folder, "offshoot resume state; umount disk; cat real/out/*"), "new\nnew");
+    });
+}

@@ -1,0 +1,71 @@
+//! What an earlier root wrote, and isn't known to have synced.
+//!
+//! After a failed write, the system's cache goes on showing bytes that the disk lacks, and a later sync finds nothing to
+//! do. So a new root writes such bytes again and syncs them. Not every system then does the right thing, so whatever
+//! checks them next reads them from the disk.
+
+use crate::error::{Context, Result};
+use crate::journal::OpenSink;
+use crate::prefix::BLOCK_BYTES;
+use crate::root::Root;
+use crate::sinks::{Kind, MANIFEST};
+use crate::staging::{Label, LockedFile, Segments};
+use crate::syncs::{Syncs, folder_of};
+use offshoot_os::{forget_cached, path_from_bytes, read_at, watch_disk_of, write_at};
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Saves one file from this offset on.
+pub fn save_again(path: &Path, from: u64) -> io::Result<()> {
+    if let Some(file) = write_again(path, from)? {
+        file.sync_data()?;
+        forget_cached(path);
+    }
+    Ok(())
+}
+
+/// Gives the file, if it had anything there. One that can't be opened is left for whoever needs it to report.
+fn write_again(path: &Path, from: u64) -> io::Result<Option<File>> {
+    let Ok(file) = File::options().read(true).write(true).open(path) else { return Ok(None) };
+    let len = file.metadata()?.len();
+    for offset in (from..len).step_by(BLOCK_BYTES) {
+        write_at(&file, offset, &read_at(&file, offset, BLOCK_BYTES)?)?;
+    }
+    Ok((from < len).then_some(file))
+}
+
+/// Saves what sinks have staged beyond their acknowledged states.
+pub fn save_staged_again<'a>(root: &Root, sinks: impl Iterator<Item = &'a OpenSink> + Clone) -> Result<()> {
+    let mut syncs = Syncs::default();
+    for sink in sinks.clone() {
+        visit_staged(root, sink, |path, from| {
+            watch_disk_of(folder_of(path));
+            write_again(path, from).cant("write", path)?.inspect(|_| syncs.content(path));
+            Ok(())
+        })?;
+    }
+    syncs.run()?;
+    sinks.into_iter().try_for_each(|sink| visit_staged(root, sink, |path, _| Ok(forget_cached(path))))
+}
+
+/// Gives `visit` each of a sink's files, with how much of it is acknowledged. Those that another root holds are its own.
+fn visit_staged(root: &Root, sink: &OpenSink, mut visit: impl FnMut(&Path, u64) -> Result<()>) -> Result<()> {
+    let (state, staging) = (&sink.acknowledged, path_from_bytes(&sink.staging));
+    let (locked, bodies) = match state.kind {
+        Kind::File => (staging, None),
+        Kind::Tree => (staging.join(MANIFEST), staging.read_dir().ok()),
+        Kind::Uploads => return Ok(()),
+        _ if root.folder.is_mirrored() => return Ok(()),
+        Kind::Append | Kind::Stdout | Kind::Stored => {
+            let from = if state.kind == Kind::Stored { state.log.len } else { state.received.len };
+            return Segments::new(root, state.id).parts_from(from)?.try_for_each(|(path, from)| visit(&path, from));
+        }
+    };
+    let Some(_lock) = LockedFile::open_if_free(&locked) else { return Ok(()) };
+    let is_body = |path: &PathBuf| path.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()).is_some();
+    let bodies = bodies.into_iter().flatten().flatten().map(|entry| entry.path()).filter(is_body);
+    bodies.chain([locked]).try_for_each(|path| {
+        visit(&path, Label::of_staged(root.run_id, &path).ok().flatten().map_or(0, |label| label.acknowledged))
+    })
+}

@@ -1,0 +1,119 @@
+//! Completing uploads at a store that loses them, repeats their parts, or takes its time.
+
+use crate::harness::*;
+use crate::scripted::{Reply, error, reply, stamped, upload_begins, with_script};
+use offshoot_storage::outputs;
+use tempfile::tempdir;
+
+const COMPLETED: &str = "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>";
+
+fn parts(listed: &[(u32, &str)]) -> Option<Reply> {
+    let part =
+        |(number, etag): &(u32, &str)| format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>");
+    reply(200, format!("<ListPartsResult>{}</ListPartsResult>", listed.iter().map(part).collect::<String>()))
+}
+
+fn save(content: &[u8]) {
+    assert_eq!(Engine::create(tempdir().unwrap().path()).save("write", 1, "s3://test/a", &data(content)), Ok(()));
+}
+
+#[test]
+fn a_part_that_is_listed_twice_does_not_hide_the_rest() {
+    let answer = |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("?uploads") => upload_begins(),
+        "POST" => reply(200, COMPLETED),
+        "GET" => parts(&[(1, "1"), (1, "1"), (2, "1")]),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || save(&vec![0; 9 << 20]));
+}
+
+#[test]
+fn a_part_whose_earlier_try_landed_last_is_completed_with_that_ones_etag() {
+    let answer = |request: &str, body: Vec<u8>| match request.split(' ').next()? {
+        "POST" if request.contains("?uploads") => upload_begins(),
+        "POST" if String::from_utf8(body).ok()?.contains("late") => reply(200, COMPLETED),
+        "POST" => error(400, "InvalidPart"),
+        "GET" => parts(&[(1, "late")]),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || save(b"a"));
+}
+
+#[test]
+fn a_completion_that_is_still_at_work_when_it_is_sent_again_is_waited_for() {
+    let (mut stamp, mut completions, mut looks) = (String::new(), 0, 0);
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("?uploads") => {
+            stamp = request.lines().find(|line| line.starts_with("x-amz-meta-offshoot-upload"))?.into();
+            upload_begins()
+        }
+        "POST" => {
+            completions += 1;
+            if completions == 1 { error(504, "GatewayTimeout") } else { error(404, "NoSuchUpload") }
+        }
+        "GET" => parts(&[(1, "1")]),
+        "HEAD" => {
+            looks += completions.min(1);
+            if looks > 2 { stamped(&stamp) } else { reply(404, "") }
+        }
+        _ => reply(200, ""),
+    };
+    with_script(answer, || save(b"a"));
+}
+
+#[test]
+fn a_commit_whose_upload_is_lost_before_its_completion_is_revoked() {
+    // The first completion is refused, and the store then drops that upload.
+    let (mut begun, mut is_refused) = (0, false);
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("?uploads") => {
+            begun += 1;
+            upload_begins()
+        }
+        "POST" if !std::mem::replace(&mut is_refused, true) => error(403, "AccessDenied"),
+        "POST" | "GET" if is_refused && begun == 1 => error(404, "NoSuchUpload"),
+        "POST" => reply(200, COMPLETED),
+        "GET" => parts(&[(1, "1")]),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        let (base, stage) = (tempdir().unwrap(), |engine: &Engine| {
+            [(1, "s3://test/a"), (2, "local")]
+                .map(|(place, path)| engine.stage("write", place, path, &data(b"a")).unwrap())
+        });
+        let (engine, state) = (Engine::create(base.path()), base.path().join("state"));
+        engine.store.append(b"before", false).unwrap();
+        let acks = stage(&engine);
+        assert_fails(engine.store.commit(b"lost", &[&acks[0], &acks[1]]), "AccessDenied");
+        drop(engine);
+        assert!(outputs(&state).unwrap().iter().all(|output| output.acknowledged_bytes == 0 && !output.complete));
+        assert!(!base.path().join("local").exists());
+
+        let (engine, recovered) = Engine::resume(base.path());
+        assert_eq!(recovered.records, [b"before"]);
+        let acks = stage(&engine);
+        engine.store.commit(b"again", &[&acks[0], &acks[1]]).unwrap();
+        drop(engine);
+        assert_eq!(Engine::resume(base.path()).1.records, [&b"before"[..], b"again"]);
+        assert_eq!(outputs(&state).unwrap().iter().filter(|output| output.complete).count(), 2);
+    });
+}
+
+#[test]
+fn a_sink_finds_a_lost_upload_itself_however_soon_it_ends() {
+    let answer = |request: &str, _| match request.split(' ').next()? {
+        "POST" => upload_begins(),
+        "GET" => error(404, "NoSuchUpload"),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        assert_fails(
+            Engine::create(tempdir().unwrap().path()).stage("write", 1, "s3://test/a", &data(b"a")),
+            "StaleState",
+        );
+    });
+}
