@@ -46,7 +46,12 @@ pub fn save_staged_again<'a>(root: &Root, sinks: impl Iterator<Item = &'a OpenSi
         })?;
     }
     syncs.run()?;
-    sinks.into_iter().try_for_each(|sink| visit_staged(root, sink, |path, _| Ok(forget_cached(path))))
+    sinks.into_iter().try_for_each(|sink| {
+        visit_staged(root, sink, |path, _| {
+            forget_cached(path);
+            Ok(())
+        })
+    })
 }
 
 /// Gives `visit` each of a sink's files, with how much of it is acknowledged. Those that another root holds are its own.
