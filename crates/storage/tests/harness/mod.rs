@@ -17,8 +17,6 @@ pub struct Engine {
     pub store: Arc<Store>,
     registry: Registry,
     pub value_bytes_max: usize,
-    /// What `append` is given as `replace`.
-    pub appends_replace: bool,
     pub events: Arc<Mutex<Vec<OutputEvent>>>,
 }
 
@@ -70,17 +68,17 @@ impl Engine {
     fn with(store: Arc<Store>, events: Arc<Mutex<Vec<OutputEvent>>>) -> Self {
         let mut registry = Registry::default();
         register(&mut registry, store.clone());
-        Self { store, registry, value_bytes_max: 32 << 20, appends_replace: true, events }
+        Self { store, registry, value_bytes_max: 32 << 20, events }
     }
 
-    /// `place` stands for its place in the graph. Every argument but the first is a list.
+    /// `place` stands for its place in the graph. Every argument but the first is a list. `append` may replace.
     pub fn start(&self, name: &str, place: u64, args: &[&str], state: Option<&[u8]>) -> Result<Running, Fault> {
         let mut values: Vec<_> = args.iter().take(1).map(|arg| Value::string(*arg)).collect();
         if name == "read_files" {
             values.push(Value::List(args[1..].iter().map(|arg| Value::string(*arg)).collect()));
         }
         if name == "append" {
-            values.push(Value::Bool(self.appends_replace));
+            values.push(Value::Bool(true));
         }
         let start = Start {
             name,

@@ -85,7 +85,8 @@ fn an_acknowledged_object_that_was_taken_away_is_not_made_again() {
         run.until_held("main", 1);
         let (state, _) = run.crash();
         offshoot_s3::wait(async {
-            Ok::<_, offshoot_s3::Error>(offshoot_s3::Object::parse("s3://test/taken/first")?.remove().await)
+            offshoot_s3::Object::parse("s3://test/taken/first")?.remove().await;
+            Ok::<_, offshoot_s3::Error>(())
         })
         .unwrap();
         folder.release("main");
