@@ -84,8 +84,8 @@ const SINKS: &[(&str, Kind, &str)] = &[
     (
         "write_files(files: Stream<File>, dir: String) -> Block<Int>",
         Kind::Tree,
-        "Saves files under `dir`, which may start with `s3://`. Each appears whole. Gives the size of the plain files, \
-         leaving out the further names of a hard link on a disk.",
+        "Saves files under `dir`, which may start with `s3://`. Each appears whole. Gives the number of bytes in their \
+         bodies. Holes don't count, and nor do the links that it makes.",
     ),
     (
         "append(data: Stream<Byte>, path: String, replace: Bool = false) -> Block<Int>",

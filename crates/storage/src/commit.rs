@@ -47,6 +47,9 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]]) -> Result<()> {
     footprint::check_if_suspicious(root)?;
     root.claims.lock().take_late_clash()?;
     root.journal.append(&Entry::Commit { record, acks: acks.clone() })?;
+    if acks.iter().any(|state| state.kind == Kind::Uploads) {
+        root.journal.append(&Entry::Completing)?;
+    }
     root.journal.sync()?;
     publish(root, sinks.into_iter().zip(acks).collect())
 }

@@ -74,9 +74,9 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
         }
     })?;
     let base = path_from_bytes(&header.base);
-    // Until the store has completed its uploads, the last commit may be revoked.
-    let is_in_doubt =
-        summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Uploads && !sink.is_published());
+    // Until the store has completed its uploads, the last commit may be revoked. An earlier release may have reported it.
+    let is_in_doubt = summary.is_completing
+        && summary.sinks.values().any(|sink| sink.acknowledged.kind == Kind::Uploads && !sink.is_published());
     for sink in summary.sinks.values() {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
         let state =

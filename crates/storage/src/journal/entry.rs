@@ -69,6 +69,8 @@ pub enum Entry<'a> {
         file: u64,
         changed_ns: i64,
     },
+    /// The last commit has uploads, and nothing of it is reported before the journal durably says that it is published.
+    Completing,
 }
 
 impl Entry<'_> {
@@ -108,6 +110,8 @@ pub struct Header {
 pub struct Summary {
     pub header: Option<Header>,
     pub incarnation: u32,
+    /// Whether [`Entry::Completing`] follows the last commit that has a record.
+    pub is_completing: bool,
     pub printed: u64,
     pub printed_file: Option<PrintedFile>,
     pub sinks: BTreeMap<u64, OpenSink>,
@@ -131,7 +135,11 @@ impl Summary {
         match entry {
             Entry::Begin(header) => (self.header, self.incarnation) = (Some(header.clone()), 1),
             Entry::Incarnation(incarnation) => self.incarnation = *incarnation,
-            Entry::Commit { acks, .. } => acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone()),
+            Entry::Commit { record, acks } => {
+                self.is_completing &= record.is_empty();
+                acks.iter().for_each(|ack| self.sink(ack).acknowledged = ack.clone());
+            }
+            Entry::Completing => self.is_completing = true,
             Entry::Opened { state, staging } => {
                 let sink = OpenSink { staging: staging.clone(), acknowledged: state.clone(), published: state.clone() };
                 self.sinks.insert(state.id, sink);

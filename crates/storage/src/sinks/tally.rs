@@ -1,4 +1,4 @@
-//! The result of a `write_files`: the size of its plain files, each counted under its first name only. Whether a link
+//! The result of a `write_files`: the bodies of its plain files, each counted under its first name only. Whether a link
 //! has a body depends on who else reads the stream, so the bytes that pass can't be the measure.
 
 use offshoot_graph::{FileHeader, FileKind, Piece};
@@ -17,7 +17,6 @@ impl Tally {
             Piece::FileStart(header) => {
                 let FileHeader { kind, layout, .. } = FileHeader::decode(header);
                 self.is_counting = kind == FileKind::File && layout.same_as.is_none();
-                self.bytes += if self.is_counting { layout.hole_bytes() } else { 0 };
             }
             Piece::Data(data) if self.is_counting => self.bytes += data.len() as u64,
             Piece::Data(_) | Piece::FileEnd => {}

@@ -14,7 +14,7 @@ fn assert_old_file_survives(folder: &Folder, ended: &Ended, name: &str) {
 
 #[test]
 fn a_late_clash_names_the_old_file_also_on_resume() {
-    let firsts = [r#"write("out/f")"#, r#"append("out/f")"#, r#"file("f") | write_files("out")"#];
+    let firsts = [r#"write("out/f")"#, r#"append("out/f", replace: true)"#, r#"file("f") | write_files("out")"#];
     let seconds = [
         r#""again" | bytes() | write("out/f")"#,
         r#"read("out/f") | write("copy")"#,
@@ -85,8 +85,10 @@ fn resume_refuses_a_source_that_was_edited_and_names_one_that_has_gone() {
 fn append_leaves_the_old_file_until_bytes_are_acknowledged() {
     let folder = Folder::new();
     folder.write("log", "precious");
-    let mut run =
-        folder.start_body(r#"sh('''echo new; hold go; test -e "$LC_TEST_FOLDER/fixed"''') | append("log")"#, "");
+    let mut run = folder.start_body(
+        r#"sh('''echo new; hold go; test -e "$LC_TEST_FOLDER/fixed"''') | append("log", replace: true)"#,
+        "",
+    );
     run.until("bytes arrived", |events| events.received("log") > 0);
     folder.release("go");
     let state = run.ends("failed").state;
@@ -174,7 +176,8 @@ fn two_files(sink: &str) -> String {
     )
 }
 
-const SINKS: [&str; 3] = [r#"write("out/FILE")"#, r#"append("out/FILE")"#, r#"file("FILE") | write_files("out")"#];
+const SINKS: [&str; 3] =
+    [r#"write("out/FILE")"#, r#"append("out/FILE", replace: true)"#, r#"file("FILE") | write_files("out")"#];
 
 #[test]
 fn a_run_that_is_overtaken_fails_and_leaves_the_other_whole() {

@@ -35,7 +35,7 @@ fn a_file_appears_whole_and_is_staged_until_then() {
 fn append_starts_empty_and_grows_as_bytes_are_acknowledged() {
     let folder = Folder::new();
     folder.write("log", "from before");
-    let mut run = folder.start_body(r#"stdin() | xor(0) on engine() | append("log")"#, "");
+    let mut run = folder.start_body(r#"stdin() | xor(0) on engine() | append("log", replace: true)"#, "");
     run.feed(b"one\n");
     run.until("a line was acknowledged", |events| events.acknowledged("log") == 4);
     assert_eq!(folder.text("log"), "one\n");

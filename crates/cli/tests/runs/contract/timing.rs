@@ -175,7 +175,7 @@ fn a_sink_with_after_shows_nothing_until_its_blocks_arrive() {
         let tests = sh('''hold tests''')
         let parts = range(3) | each(n => exec(["echo", "{n}"]) on engine())
         parts | write("whole", after: [tests])
-        parts | append("growing", after: [tests]) on engine()
+        parts | append("growing", replace: true, after: [tests]) on engine()
         range(3) | each(n => "{n}" | bytes() | file("{n}")) | write_files("tree", after: [tests.status])
         parts | write("free")"#;
     folder.write("growing", "old");

@@ -18,7 +18,7 @@ const PROGRAM: &str = r#"treatment main() {
     let go = stdin() | count()
     if go > 0 {
         read("in/large") | xor(0) on engine() | write("out/whole")
-        read("in/large") | append("out/log")
+        read("in/large") | append("out/log", replace: true)
         read("in/large") | stdout()
         read("in/a") | exec(["cat"]) | write("out/new/made")
         read_files("in/**") | write_files("out/tree")

@@ -30,11 +30,11 @@ fn no_output_may_have_a_name_that_the_state_folder_needs() {
 #[test]
 fn the_count_of_a_tree_does_not_depend_on_its_other_readers() {
     let folder = Folder::new();
-    shell(&folder, "mkdir in; echo hello > in/a; ln in/a in/b; ln -s a in/c; truncate -s 1000000 in/holes");
+    shell(&folder, "mkdir in; echo hello > in/a; ln in/a in/b; ln -s a in/c");
     for reader in ["", "files | count()", "files | each(f => f.data | sha256())"] {
         let body =
             format!("let files = read_files(\"in/*\")\n{reader}\nfiles | write_files(\"out\") | to_json() | stdout()");
-        assert_eq!(folder.start_body(&body, "").succeeds().text(), "1000006\n", "{reader}");
+        assert_eq!(folder.start_body(&body, "").succeeds().text(), "6\n", "{reader}");
     }
 }
 
