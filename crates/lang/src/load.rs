@@ -9,12 +9,18 @@ use std::path::{Component, Path, PathBuf};
 struct Loader<'a> {
     load: &'a dyn Fn(&str) -> io::Result<Vec<u8>>,
     diagnostics: &'a mut Diagnostics,
-    /// With each file's number.
-    seen: Vec<(PathBuf, usize)>,
+    seen: Vec<Seen>,
     /// The chain of `use`s that leads to the file being read.
     open: Vec<PathBuf>,
     bytes: usize,
     files: Vec<ast::File>,
+}
+
+struct Seen {
+    identity: PathBuf,
+    /// As it was asked for.
+    path: PathBuf,
+    number: usize,
 }
 
 /// Every file once, with the one at `path` last. `None` if one is missing, since names would then be too.
@@ -32,8 +38,16 @@ impl Loader<'_> {
     /// Gives the file's number.
     fn file(&mut self, path: &Path, used_at: Option<Span>) -> Option<usize> {
         let (name, identity) = (path.to_string_lossy(), without_dots(path));
-        if let Some((_, number)) = self.seen.iter().find(|(seen, _)| *seen == identity && !self.open.contains(seen)) {
-            return Some(*number);
+        if let Some(seen) = self.seen.iter().find(|seen| seen.identity == identity && !self.open.contains(&identity)) {
+            let (first, load) = (seen.path.to_string_lossy(), self.load);
+            let differ = || matches!((load(&first), load(&name)), (Ok(one), Ok(other)) if one != other);
+            if let Some(span) = used_at.filter(|_| seen.path != path && self.diagnostics.wants_lints() && differ()) {
+                let error = Diagnostic::at(span, format!("`{name}` and `{first}` differ, since a `..` follows a link"));
+                self.diagnostics
+                    .report(error.help("a program's files are known by their paths without `..`: rename one"));
+                return None;
+            }
+            return Some(seen.number);
         }
         let text = self.read(&name, &identity).map_err(|problem| {
             let error = used_at.map_or_else(|| Diagnostic::unplaced(&problem), |span| Diagnostic::at(span, &problem));
@@ -41,7 +55,7 @@ impl Loader<'_> {
         });
         let mut file = parse_file(&name, &text.ok()?, self.diagnostics);
         let number = file.number;
-        self.seen.push((identity.clone(), number));
+        self.seen.push(Seen { identity: identity.clone(), path: path.into(), number });
         self.open.push(identity);
         for used in &file.uses {
             file.used.push(self.file(&path.parent().unwrap_or(path).join(&*used.text), Some(used.span))?);

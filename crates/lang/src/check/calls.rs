@@ -62,7 +62,7 @@ impl Checker<'_> {
         let mut arguments = given(call, piped.input);
         let is_sink = !redefined && self.registry.get(name).is_some_and(|it| matches!(it.role, Role::Sink { .. }));
         let is_after = |argument: &Given| is_sink && argument.name.is_some_and(|name| &*name.text == "after");
-        let after = arguments.iter().position(is_after).map(|place| self.after(arguments.remove(place)));
+        let after = arguments.iter().position(is_after).map(|place| self.after(arguments.remove(place), true));
         self.check_arguments(&mut arguments);
         if !redefined && let Some(result) = self.call_on_parcel(name, &arguments) {
             return Some(result);
@@ -178,6 +178,9 @@ impl Checker<'_> {
             }
             Callee::Builtin => {
                 self.check_location(call, &args)?;
+                if let ("to_json" | "parse_json", [item]) = (name, &types[..]) {
+                    self.lint_json(item, call.span);
+                }
                 let mut lambdas = close_lambdas(lambdas, &mut args);
                 lambdas.extend(file_places(&streams).filter(|_| self.takes(call, callee) == Takes::FilesToKeep));
                 let op = Op::Builtin { name: name.into(), lambdas };

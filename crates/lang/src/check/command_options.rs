@@ -65,7 +65,7 @@ impl Checker<'_> {
             OptionKind::Variables => return self.variables(given, &mut options.secrets),
             OptionKind::Services => return self.services(given),
             OptionKind::Blocks => {
-                options.blocks.extend(self.after(given)?);
+                options.blocks.extend(self.after(given, options.values.contains_key(&CommandOption::Once))?);
                 return Some(GIVEN);
             }
             OptionKind::Statuses => {
@@ -168,8 +168,9 @@ impl Checker<'_> {
         self.require_printable(ty, span).map(|()| Expr::Interpolate(vec![value]))
     }
 
-    /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it.
-    pub fn after(&mut self, after: Given) -> Option<Vec<Symbol>> {
+    /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it. `is_gate` says
+    /// that what waits can't be undone.
+    pub fn after(&mut self, after: Given, is_gate: bool) -> Option<Vec<Symbol>> {
         let items = match after.source {
             Source::Written(ast::Expr { kind: ExprKind::List(items), .. }) => items,
             Source::Written(one) => std::slice::from_ref(one),
@@ -177,6 +178,9 @@ impl Checker<'_> {
         };
         let blocks = items.iter().map(|item| {
             let operand = self.expr(item)?;
+            if is_gate {
+                self.lint_gate(&operand, item.span);
+            }
             let (values, _) = operand.clone().split();
             if values.is_empty() {
                 let help = "wait for a command's `.status`, a sink's result, or a stream's `| count()`";

@@ -110,6 +110,7 @@ impl Checker<'_> {
     pub fn choose(&mut self, condition: Expr, [then, otherwise]: [Branch; 2]) -> Option<Operand> {
         match (then.result, otherwise.result) {
             (Operand::Value(ty, a), Operand::Value(_, b)) if then.draft.is_pure() && otherwise.draft.is_pure() => {
+                let (a, b) = (self.with_checks(&then.draft, a), self.with_checks(&otherwise.draft, b));
                 let (a, b) = (self.inline(then.draft, a, then.span)?, self.inline(otherwise.draft, b, otherwise.span)?);
                 Some(Operand::Value(ty, Expr::If(condition.into(), a.into(), b.into())))
             }

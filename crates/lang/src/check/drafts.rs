@@ -7,8 +7,8 @@ use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Draft, Owner, Symbol};
 use crate::limits::{EXPRESSION_PARTS_MAX, NESTING_MAX};
-use offshoot_graph::{Expr, Node, Op, Place, Shape, Value};
-use std::collections::{BTreeMap, HashMap};
+use offshoot_graph::{BinaryOp, Expr, Node, Op, Place, Shape, Value};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// A node with no outputs yet.
 pub fn node(label: &str, op: Op, args: Vec<Expr>, inputs: Vec<Symbol>) -> Node {
@@ -149,6 +149,33 @@ impl Checker<'_> {
         node(label, Op::Scope { body, place }, ports.arg_exprs(), ports.inputs)
     }
 
+    /// Has `result` also work out each definition of a pure draft that could fail, as a graph would. A lambda doesn't.
+    pub fn with_checks(&self, draft: &Draft, result: Expr) -> Expr {
+        if self.context.pure.is_some() || self.edition < crate::Edition::Fourth {
+            return result;
+        }
+        let blocks = draft.nodes.iter().map(|node| (node.outputs[0], &node.args[0]));
+        let definitions: BTreeMap<_, _> =
+            draft.values.iter().map(|(symbol, value)| (*symbol, value)).chain(blocks).collect();
+        let (mut reached, mut parts) = (HashSet::new(), Vec::new());
+        note_always_reached(&result, &mut reached);
+        for (symbol, definition) in definitions.into_iter().rev() {
+            if definition.can_fail() && reached.insert(symbol) {
+                parts.push(Expr::Var(symbol));
+            }
+            if reached.contains(&symbol) {
+                note_always_reached(definition, &mut reached);
+            }
+        }
+        if parts.is_empty() {
+            return result;
+        }
+        parts.reverse();
+        let last = parts.len() as u32;
+        parts.push(result);
+        Expr::Field(Expr::Record(parts).into(), last)
+    }
+
     /// Writes the definitions of a pure draft out in `expr`, so that none is evaluated unless it is reached.
     pub fn inline(&mut self, draft: Draft, mut expr: Expr, span: Span) -> Option<Expr> {
         let blocks = draft.nodes.into_iter().map(|mut node| (node.outputs[0], node.args.remove(0)));
@@ -166,6 +193,17 @@ impl Checker<'_> {
         self.spend(parts, span)?;
         substitute(&mut expr, &definitions);
         Some(expr)
+    }
+}
+
+/// Adds the variables that every evaluation of it reads.
+fn note_always_reached(expr: &Expr, reached: &mut HashSet<Symbol>) {
+    match expr {
+        Expr::Var(symbol) => _ = reached.insert(*symbol),
+        Expr::If(first, ..) | Expr::Binary(BinaryOp::And | BinaryOp::Or, first, _) => {
+            note_always_reached(first, reached)
+        }
+        _ => expr.children().into_iter().for_each(|child| note_always_reached(child, reached)),
     }
 }
 

@@ -3,13 +3,14 @@
 use super::arguments::{Given, Piped};
 use super::drafts::node;
 use super::linking::{files_back, own_item};
+use super::lints::runs_once;
 use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context, all};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Owner, Ports, Symbol, is_sink, numbered, walk};
 use crate::syntax::ast;
-use offshoot_graph::{CommandOption, Expr, Function, Node, Op, Place, Value};
+use offshoot_graph::{Expr, Function, Node, Op, Place, Value};
 use offshoot_treatment::Hidden;
 
 /// Each one nests the pairs that a matrix is made of one level deeper.
@@ -92,8 +93,6 @@ impl Checker<'_> {
     /// How many items an `each` with `stop_early` runs is down to timing, so none may leave anything behind.
     pub fn reject_searches_with_effects(&mut self) {
         for (body, span) in std::mem::take(&mut self.searches) {
-            let runs_once =
-                |op: &Op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live));
             if self.builder.reaches(body, |op| runs_once(op) || is_sink(op, self.registry)) {
                 let error = Diagnostic::at(
                     span,

@@ -54,6 +54,9 @@ impl Checker<'_> {
         {
             self.named_blocks.extend(self.builder.blocks_in(value));
         }
+        if !is_used {
+            self.lint_statement(expr, &operand);
+        }
         // The parts that a call gives have been computed by it. Any part of a bundle that is written out may go unread.
         let may_go_unread =
             matches!(expr.kind, ExprKind::Bundle(_)) || (matches!(operand, Operand::Value(..)) && !is_used);

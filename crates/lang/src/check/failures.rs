@@ -8,7 +8,7 @@ use super::types::Ty;
 use super::{Checker, Context, all};
 use crate::Edition;
 use crate::diagnostics::Diagnostic;
-use crate::emit::{Owner, is_sink};
+use crate::emit::{Owner, is_sink, walk};
 use crate::syntax::ast;
 use offshoot_graph::{BinaryOp, Expr, Failure, Function, Graph, GraphId, Node, Op, Parameter, Place, Value};
 use offshoot_treatment::Hidden;
@@ -46,6 +46,7 @@ impl Checker<'_> {
         if matches!(like.ty(), Ty::Bundle(parts) if parts.iter().any(|(_, ty)| ty.holds_files())) {
             return self.fail(Diagnostic::at(body.span, "a `try` can give a stream of files, but not one `File`"));
         }
+        self.tries.extend(walk::bodies(&scope.op).into_iter().map(|graph| (graph, body.span)));
         let result = self.outputs(&mut scope.outputs, like);
         let stream = self.emit(scope, &Ty::stream(Ty::from(&Failure::ty())));
         let [result, stream] = [result, stream].map(|inside| inside.map_leaves(&mut |leaf| self.recover(leaf)));
@@ -85,7 +86,7 @@ impl Checker<'_> {
     pub fn failure(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
         let [message, after] = self.assign_fixed(call, piped.input, ["message", "after"], 1, 0)?;
         let (message, after) =
-            (self.setting(message, &Ty::String), after.map_or(Some(Vec::new()), |it| self.after(it)));
+            (self.setting(message, &Ty::String), after.map_or(Some(Vec::new()), |it| self.after(it, false)));
         self.fail_calls += 1;
         let op = Hidden::Fail.op();
         let fail = Node { blocks: after?, ..node("fail", op, vec![message??], Vec::new()) };
@@ -123,6 +124,7 @@ impl Checker<'_> {
                 "it runs again on `resume`, and saved output is never replaced; a command can print or upload instead";
             return self.fail(Diagnostic::at(syntax.name.span, "`finally` can't write outputs").help(help));
         }
+        self.lint_finally(body, syntax.name.span);
         let nodes = vec![node("finally", Op::Scope { body, place: Place::Here }, args, Vec::new())];
         let id = self.builder.reserve(Owner::Other);
         self.builder.graphs[id as usize].0 = Graph { nodes, ..Graph::default() };

@@ -17,6 +17,7 @@ mod inference;
 mod inlining;
 mod lambdas;
 mod linking;
+mod lints;
 mod locations;
 mod names;
 mod operand;
@@ -79,6 +80,8 @@ struct Checker<'a> {
     named_blocks: Vec<crate::emit::Symbol>,
     /// The body and the place of each `each` with `stop_early`.
     searches: Vec<(GraphId, Span)>,
+    /// The place of each `try`, by its body.
+    tries: std::collections::HashMap<GraphId, Span>,
     /// The variables that pools are known by.
     pools: std::collections::HashSet<crate::emit::Symbol>,
     /// The treatments that are being written out in a lambda, outermost first.
@@ -110,6 +113,7 @@ pub fn check(
         fail_calls: 0,
         named_blocks: Vec::new(),
         searches: Vec::new(),
+        tries: Default::default(),
         pools: Default::default(),
         written_out: Vec::new(),
         work: 0,
@@ -120,6 +124,9 @@ pub fn check(
     checker.reject_searches_with_effects();
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;
+    if checker.diagnostics.is_empty() {
+        checker.lint_tries();
+    }
     if !checker.diagnostics.is_empty() {
         return None;
     }

@@ -5,7 +5,9 @@
 
 use super::local_paths::LocalPaths;
 use super::walk;
-use offshoot_graph::{CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId};
+use offshoot_graph::{
+    Command, CommandOption, Edition, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId,
+};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
@@ -31,15 +33,28 @@ const FORWARDERS: [Hidden; 9] = [
 struct Need {
     form: FileForm,
     is_laid_out: bool,
+    times: Times,
+}
+
+/// What becomes of the files' times. They differ between attempts, though no digest shows it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Times {
+    Unseen,
+    Saved,
+    Packed,
 }
 
 impl Need {
     fn of(form: FileForm) -> Self {
-        Self { form, is_laid_out: false }
+        Self { form, is_laid_out: false, times: Times::Unseen }
     }
 
     fn and(self, other: Self) -> Self {
-        Self { form: self.form.max(other.form), is_laid_out: self.is_laid_out || other.is_laid_out }
+        Self {
+            form: self.form.max(other.form),
+            is_laid_out: self.is_laid_out || other.is_laid_out,
+            times: self.times.max(other.times),
+        }
     }
 }
 
@@ -47,25 +62,34 @@ impl Need {
 type Needs = Vec<Vec<Need>>;
 
 /// `entries` are the graphs that a run starts, each with its number of arguments.
-pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], of_run: FileForm) {
-    if of_run == FileForm::First {
+pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], edition: Edition) {
+    if edition.file_form() == FileForm::First {
         let nodes = graphs.iter_mut().flat_map(|graph| &mut graph.nodes);
         return nodes.for_each(|node| tell(node, FileForm::First, &[&MAKERS[..], &CHANGED].concat()));
     }
     let (needs, mut noted) = (settle(graphs, entries, &[]), BTreeSet::new());
     for (graph, needs) in graphs.iter_mut().zip(needs) {
         for Node { op, outputs, .. } in &mut graph.nodes {
-            for output in (0..outputs.len()).filter(|&output| needs[outputs[output] as usize].is_laid_out) {
+            for (output, need) in outputs.iter().map(|&wire| needs[wire as usize]).enumerate() {
                 match op {
-                    Op::Each { body, .. } => _ = noted.insert((*body, output)),
-                    // Its times differ between attempts, so its readers must start again with it, or get a mixture.
-                    Op::Command(command) => _ = command.options.remove(&CommandOption::Repeatable),
+                    Op::Each { body, .. } if need.is_laid_out => _ = noted.insert((*body, output)),
+                    // Its readers must start again with it, or get a mixture.
+                    Op::Command(command)
+                        if need.is_laid_out || edition >= Edition::Fourth && shows_times(command, need.times) =>
+                    {
+                        command.options.remove(&CommandOption::Repeatable);
+                    }
                     _ => {}
                 }
             }
         }
     }
     noted.into_iter().for_each(|(body, output)| note_item(&mut graphs[body as usize], output));
+}
+
+/// Files from `emit` are there to be saved early. They come in the order of their times, which a later attempt keeps.
+fn shows_times(command: &Command, times: Times) -> bool {
+    times == Times::Packed || times == Times::Saved && !command.has(CommandOption::Emit)
 }
 
 /// Lets a run's files carry less, where its arguments show that they are saved on a disk and not in an object store,
@@ -128,16 +152,26 @@ fn note_item(body: &mut Graph, output: usize) {
 
 /// What a step without a body needs of its files, apart from what its own readers need.
 fn own_need(node: &Node, is_local: impl Fn(&Expr) -> bool) -> Option<Need> {
-    Some(Need::of(match &node.op {
+    let times = match &node.op {
+        _ if is_one_of(node, &["tar"])
+            && node.args.first().is_some_and(|it| *it != Expr::Const(Value::Bool(false))) =>
+        {
+            Times::Packed
+        }
+        _ if is_one_of(node, &["write_files"]) => Times::Saved,
+        _ => Times::Unseen,
+    };
+    let form = match &node.op {
         Op::Command(command) if command.has(CommandOption::Files) || command.has(CommandOption::Shared) => {
-            return Some(Need { form: FileForm::Tree, is_laid_out: true });
+            return Some(Need { is_laid_out: true, ..Need::of(FileForm::Tree) });
         }
         _ if is_one_of(node, &KEEP_TOGETHER) || is_one_of(node, &FORWARDERS.map(Hidden::name)) => FileForm::Tree,
         _ if is_one_of(node, &["write_files"]) && is_local(&node.args[0]) => FileForm::Tree,
         _ if is_one_of(node, &[Hidden::Content.name()]) => FileForm::Readable,
         Op::Builtin { .. } => FileForm::Separable,
         _ => return None,
-    }))
+    };
+    Some(Need { times, ..Need::of(form) })
 }
 
 /// Passes needs upstream in one graph, and into and out of its bodies. Says whether any grew.

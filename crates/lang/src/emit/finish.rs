@@ -37,7 +37,7 @@ pub fn finish(
     if edition > Edition::Second {
         file_sizes::provide(&mut graphs, registry);
     }
-    file_forms::choose(&mut graphs, &entries, edition.file_form());
+    file_forms::choose(&mut graphs, &entries, edition);
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;
     Ok(graphs.into_iter().map(|(graph, _)| graph).collect())

@@ -13,6 +13,7 @@ mod local_paths;
 mod locators;
 mod plain_bodies;
 mod survey;
+mod unheeded;
 mod verify;
 pub mod walk;
 
@@ -21,6 +22,7 @@ pub use finish::finish;
 pub use guards::is_sink;
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape};
 use std::collections::{BTreeSet, HashMap, HashSet};
+pub use unheeded::unheeded_tries;
 
 /// A variable or a wire. In a draft's expressions, `Expr::Var` holds one: a variable, or the wire of a block.
 pub type Symbol = u32;

@@ -15,6 +15,7 @@ pub struct Survey<'a> {
     pub registry: &'a Registry,
     /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
     pub catches_all: bool,
+    catches_tar: bool,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.
@@ -38,7 +39,8 @@ impl<'a> Survey<'a> {
         });
         let (producers, read) = (producers.collect(), read.collect());
         let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
-        let mut survey = Self { originals, registry, catches_all, producers, read, reports };
+        let catches_tar = edition >= Edition::Fourth;
+        let mut survey = Self { originals, registry, catches_all, catches_tar, producers, read, reports };
         if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
             survey.find_reporters();
         }
@@ -78,6 +80,7 @@ impl<'a> Survey<'a> {
         let sorts = matches!(op, Op::Builtin { name, .. } if name.ends_with("_by"));
         match self.registry.fails(op) {
             _ if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail) => Fails::OnInput,
+            _ if !self.catches_tar && matches!(op, Op::Builtin { name, .. } if name == "tar") => Fails::Never,
             fails if !self.catches_all && (fails == Fails::OnArguments || sorts) => Fails::Never,
             fails => fails,
         }

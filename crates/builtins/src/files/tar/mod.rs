@@ -29,7 +29,7 @@ pub const TAR: Entry = Entry {
           `file`, waits on the engine's disk until it is complete. A hard link from `untar` that comes before its file\n\
           goes at the end, and the run fails if that file never comes.",
     cost: Cost::Blocking,
-    fails: Fails::Never,
+    fails: Fails::OnInput,
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {

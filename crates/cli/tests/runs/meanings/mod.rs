@@ -1,3 +1,4 @@
+mod checks;
 mod globs;
 
 use crate::support::Folder;

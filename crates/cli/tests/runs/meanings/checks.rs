@@ -1,0 +1,139 @@
+//! A check that a program makes either counts, or the program is refused.
+
+use super::{made_by, shell};
+use crate::support::*;
+
+/// What `offshoot check` says of a program, which is nothing if it is accepted.
+fn refusal(text: &str) -> String {
+    let folder = Folder::new();
+    folder.write("main.flow", text);
+    let output = folder.offshoot("check main.flow");
+    if output.status.success() { String::new() } else { String::from_utf8(output.stderr).unwrap() }
+}
+
+#[track_caller]
+fn assert_refuses(before: &str, refused: &[&str], words: &str, accepted: &[&str]) {
+    let of = |rest: &str| refusal(&format!("treatment main(flag: Bool, text: String) {{\n{before}\n{rest}\n}}"));
+    refused.iter().for_each(|rest| assert!(of(rest).contains(words), "{rest}: {}", of(rest)));
+    accepted.iter().for_each(|rest| assert_eq!(of(rest), "", "{rest}"));
+}
+
+#[test]
+fn a_statement_in_the_chosen_branch_of_an_if_over_values_is_computed() {
+    for choice in [
+        r#"if yes { unwrap(ports["a"]); "x" } else { "y" }"#,
+        r#"if !yes { "y" } else { let n = unwrap(ports["a"]); if yes { "x" } else { "{n}" } }"#,
+        r#"yes && { unwrap(ports["a"]); true }"#,
+    ] {
+        let start = |value: &str, words| {
+            let body = format!("let value = {value}\n\"{{value}}\" | bytes() | stdout()");
+            let text = format!("treatment main(yes: Bool, ports: Map<String, Int> = [:]) {{\n{body}\n}}");
+            Folder::new().start(&text, words).exits()
+        };
+        assert_eq!(start(choice, "yes=true").assert_says("`unwrap`").status, "failed");
+        assert_eq!([start(choice, "yes=false").status, start(choice, "yes=true ports=a=1").status], ["succeeded"; 2]);
+        assert_eq!(start(&format!("try {{ {choice} }}.ok"), "yes=true").text(), "false");
+    }
+}
+
+#[test]
+fn a_comparison_whose_value_is_dropped_is_refused() {
+    let refused = [
+        "digest == text",
+        "(digest != text)",
+        "if flag { len(text) > 0 }",
+        "flag && digest == text",
+        "!flag",
+        "digest | contains(text)",
+    ];
+    let accepted = [r#"digest == text || fail("no")"#, r#"unwrap(["a": true][text])"#, "let same = digest == text"];
+    assert_refuses(r#"let digest = read("a") | sha256()"#, &refused, "never used", &accepted);
+}
+
+#[test]
+fn a_bool_is_no_gate_for_what_cannot_be_undone() {
+    let refused = [
+        r#"text | bytes() | write("a", after: [tests.ok])"#,
+        r#"text | bytes() | append("a", after: tests)"#,
+        r#"exec(["deploy"], after: [tests.ok], once: true)"#,
+    ];
+    let accepted = [r#"exec(["clean"], after: [tests.ok])"#, r#"exec(["tell"], once: true, after: [tests.failures])"#];
+    assert_refuses(r#"let tests = try { exec(["test"]) }"#, &refused, "`if tests.ok", &accepted);
+}
+
+#[test]
+fn what_a_try_gives_is_not_saved_while_nothing_asks_how_it_went() {
+    let refused = [
+        r#"dump | gzip() | write("a")"#,
+        r#"let unused = dump.ok; if flag { dump.files | write_files("a") }"#,
+        r#"range(2) | each(n => try { exec(["dump"]) on engine() }) | exec(["cat"]) | write("a")"#,
+    ];
+    let accepted = [
+        r#"if dump.ok { dump | write("a") }"#,
+        r#"dump | write("a"); dump.ok || fail("no")"#,
+        r#"dump | write("a"); dump.failures | to_json() | stdout()"#,
+        r#"let all = range(2) | each(n => try { exec(["dump"]) }); all | write("a"); all.ok | to_json() | stdout()"#,
+        r#"dump | exec(["cat"])"#,
+    ];
+    assert_refuses(r#"let dump = try { exec(["dump"], keep: ["a"]) }"#, &refused, "`ok`", &accepted);
+}
+
+#[test]
+fn an_option_of_an_option_has_no_json() {
+    let refused = ["limits[text] | to_json()", r#"read("a") | parse_json<{ a: List<Option<Option<Int>>> }>()"#];
+    let accepted = ["limits | to_json()", "(unwrap(limits[text])) | to_json()"];
+    assert_refuses(r#"let limits = ["a": some(1)]"#, &refused, "one `null`", &accepted);
+}
+
+#[test]
+fn finally_holds_nothing_that_must_run_only_once() {
+    for option in ["once", "live"] {
+        let text = format!("treatment main() {{}}\ntreatment finally() {{ exec([\"refund\"], {option}: true) }}");
+        assert!(refusal(&text).contains("`finally` can't hold"));
+    }
+}
+
+#[test]
+fn two_files_behind_one_name_are_not_taken_for_one() {
+    let folder = made_by(
+        r#"mkdir -p project vendor/ci; ln -s ../vendor/ci project/ci
+           for d in project vendor; do echo "treatment target() -> String { \"$d\" }" > $d/common.flow; done
+           echo 'use "../common.flow"' > vendor/ci/steps.flow
+           printf 'use "common.flow"\nuse "ci/steps.flow"\ntreatment main() {}' > project/main.flow"#,
+    );
+    assert!(String::from_utf8(folder.offshoot("check project/main.flow").stderr).unwrap().contains("follows a link"));
+    shell(&folder, "cp project/common.flow vendor");
+    folder.ask("check project/main.flow");
+}
+
+#[test]
+fn try_catches_a_hard_link_that_tar_cannot_pack() {
+    let folder = made_by("echo x > a; ln a b; tar cf in.tar a b");
+    let body = r#"let packed = try { read("in.tar") | untar() | filter(f => f.path != "a") | tar() | count() }
+        packed.failures[0].message | bytes() | stdout()"#;
+    assert!(folder.start_body(body, "").succeeds().text().contains("`b` can't be packed"));
+}
+
+/// The engine is lost while `m` travels. Its second attempt is dated later, as any would be.
+#[test]
+fn times_that_are_saved_or_packed_come_from_one_attempt() {
+    for (rest, unpack) in
+        [(r#"write_files("out")"#, "true"), (r#"tar(times: true) | write("t")"#, "mkdir out; tar xf t -C out")]
+    {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let made = sh('''
+                tally made; n=$(wc -l < "$W/made.tally"); head -c 100M /dev/zero | tr '\0' x > m; touch -d @${{n}}000 a z
+            ''', keep: ["?"], env: {{ W: "{}" }}, repeatable: true) on engine()
+            made.files | each(f => f.data) | stdout()
+            made.files | {rest}"#,
+            folder.root().display()
+        );
+        let mut run = folder.start_body(&body, "--memory 64MiB --lease 2s");
+        let engine = run.engine_at(1);
+        run.read_to(MIB);
+        run.lose(&engine);
+        run.succeeds();
+        assert_eq!(shell(&folder, &format!("{unpack}; stat -c %Y out/a out/z")), "2000\n2000\n");
+    }
+}

@@ -1,0 +1,96 @@
+//! Refuses what has a meaning, but would let a failed check or lost data pass in silence. A stored run is spared.
+
+use super::Checker;
+use super::operand::Operand;
+use super::types::Ty;
+use crate::diagnostics::{Diagnostic, Span};
+use crate::emit::unheeded_tries;
+use crate::syntax::ast::{self, ExprKind, Operator};
+use offshoot_graph::{BinaryOp, CommandOption, Expr, Function, Op};
+
+/// Whether it is never repeated, and so has an effect outside the run.
+pub fn runs_once(op: &Op) -> bool {
+    matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live))
+}
+
+/// Whether it only asks something. `passed && deploy()` does more.
+fn is_question(expr: &ast::Expr) -> bool {
+    use BinaryOp::{And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual, Or};
+    match &expr.kind {
+        ExprKind::Parenthesized(last) | ExprKind::Binary(Operator::Plain(And | Or), _, last) => is_question(last),
+        ExprKind::Binary(Operator::Plain(Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual), ..)
+        | ExprKind::Not(_) => true,
+        _ => false,
+    }
+}
+
+impl Checker<'_> {
+    fn lint(&mut self, is_mistake: bool, span: Span, title: &str, help: &str) {
+        if is_mistake && self.diagnostics.wants_lints() {
+            self.report(Diagnostic::at(span, title).help(help));
+        }
+    }
+
+    /// For an expression whose result is dropped.
+    pub fn lint_statement(&mut self, statement: &ast::Expr, result: &Operand) {
+        let is_passed_on =
+            matches!(statement.kind, ExprKind::Parenthesized(_) | ExprKind::Pipe(..) | ExprKind::Block(_));
+        let is_test =
+            matches!(result, Operand::Value(Ty::Bool, Expr::Call(function, _)) if *function != Function::Unwrap);
+        self.lint(
+            !is_passed_on && (is_test || is_question(statement)),
+            statement.span,
+            "this statement's value is never used, so `false` would fail nothing",
+            "to check it, add `|| fail(\"why\")`",
+        );
+    }
+
+    /// For something in the `after` of a sink or a `once` command.
+    pub fn lint_gate(&mut self, gate: &Operand, span: Span) {
+        let mut has_bool = false;
+        gate.clone().map_leaves(&mut |leaf| {
+            has_bool |= matches!(leaf, Operand::Value(Ty::Bool, _));
+            leaf
+        });
+        self.lint(
+            has_bool,
+            span,
+            "`after` waits for a `Bool` or a `try` whatever it holds, so this would go ahead on `false` too",
+            "to act only on a pass, write `if tests.ok { ... }`; to act either way, wait for `tests.failures`",
+        );
+    }
+
+    /// For the type of `to_json`'s or `parse_json`'s items.
+    pub fn lint_json(&mut self, item: &Ty, span: Span) {
+        self.lint(
+            item.contains(|part| matches!(part, Ty::Option(inner) if matches!(**inner, Ty::Option(_)))),
+            span,
+            "JSON has one `null`, so it can't tell `none` from `some(none)`",
+            "put the inner option in a record, or make one option of the two with `?? none`",
+        );
+    }
+
+    pub fn lint_finally(&mut self, body: offshoot_graph::GraphId, span: Span) {
+        self.lint(
+            self.builder.reaches(body, runs_once),
+            span,
+            "`finally` can't hold a `once` or `live` command",
+            "it runs again at the end of each `resume`, so make the command safe to repeat",
+        );
+    }
+
+    /// Once every graph is closed.
+    pub fn lint_tries(&mut self) {
+        if self.tries.is_empty() || !self.diagnostics.wants_lints() {
+            return;
+        }
+        for body in unheeded_tries(&self.builder, self.registry) {
+            self.lint(
+                true,
+                self.tries[&body],
+                "what this `try` gives is saved even if it fails half-way, and nothing reads its `ok` or `failures`",
+                "save it under `if result.ok { ... }`, report the failure, or remove the `try`",
+            );
+        }
+    }
+}
