@@ -74,6 +74,7 @@ pub fn main_with(extra: impl Fn(&mut Registry)) -> ExitCode {
     // The loader's tables, which are megabytes, aren't read again.
     offshoot_os::release_code_pages();
     offshoot_os::unblock_signals();
+    offshoot_builtins::typed::abort_on_own_panics();
     offshoot_run::secrets::conceal_credentials();
     offshoot_os::supervise::leave_an_init_behind();
     let result = match parse_command() {

@@ -11,6 +11,7 @@ mod listing;
 mod own;
 mod reader;
 mod remove;
+mod unpacked;
 mod walk;
 mod wildcard;
 mod writer;

@@ -249,13 +249,19 @@ impl Walk {
             return None;
         }
         let is_linked_folder = || kind.is_symlink() && on_disk().is_dir();
+        // One that can't be followed is entered, which reports it by its own name.
+        let may_be_entered = || {
+            on_disk()
+                .metadata()
+                .map_or_else(|error| self.edition() >= Edition::Fourth && !leads_nowhere(&error), |it| it.is_dir())
+        };
         let is_match =
             || self.glob.advance_as(position, name, is_linked_folder).is_some_and(|it| self.glob.takes_file(&it));
         // A link and a path under it can't both be given, so it is a match itself only if it has none.
         let is_given_itself = || self.edition() >= Edition::Fourth && is_match() && !self.has_match_in(folder, name);
         if kind.is_symlink()
             && self.glob.advance_through_link(position, name).is_some()
-            && is_linked_folder()
+            && may_be_entered()
             && !is_given_itself()
         {
             let entered = [name, b"/"].concat();
@@ -273,6 +279,11 @@ impl Walk {
         let key = if self.glob.takes_tree(&position) && is_empty() { name } else { &entered };
         in_range(key).then(|| key.into())
     }
+}
+
+fn leads_nowhere(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+    matches!(error.kind(), NotFound | NotADirectory | InvalidFilename) || offshoot_os::is_link_loop(error)
 }
 
 fn describe(path: Vec<u8>, on_disk: PathBuf) -> io::Result<Found> {

@@ -2,6 +2,7 @@
 
 use crate::clashes::{Fingerprint, ItemClashes, Spellings};
 use crate::confine::{check_link_target, real_place};
+use crate::unpacked::Unpacked;
 use crate::{Folders, about, check_relative, refusal, shown, write_sparse};
 use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_os::{file_identity, path_from_bytes, set_file_mode, set_modified, symlink};
@@ -15,6 +16,7 @@ pub struct TreeWriter {
     folders: Folders,
     spellings: Spellings,
     clashes: ItemClashes,
+    unpacked: Unpacked,
     current: Option<Current>,
 }
 
@@ -33,8 +35,8 @@ impl TreeWriter {
     /// `dir` must exist. A file or link takes the place of an earlier file or link, unless two items of one `each` give
     /// them and they differ.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        let (dir, (spellings, clashes)) = (dir.into(), Default::default());
-        Self { folders: Folders::new(dir.clone(), |mode, _, _| mode), dir, spellings, clashes, current: None }
+        let (dir, (spellings, clashes, unpacked)) = (dir.into(), Default::default());
+        Self { folders: Folders::new(dir.clone(), |mode, _, _| mode), dir, spellings, clashes, unpacked, current: None }
     }
 
     pub fn piece(&mut self, piece: &Piece) -> io::Result<()> {
@@ -94,10 +96,12 @@ impl TreeWriter {
             }
             (FileKind::File, None, first) => {
                 let first = first.map_or(&[][..], |first| first);
-                let place = real_place(&self.dir, first).map_err(|_| refusal(lost_first_name(first)))?;
+                let place = real_place(&self.dir, first).ok().filter(|_| self.unpacked.may_name(header, first));
+                let place = place.ok_or_else(|| refusal(lost_first_name(first)))?;
                 self.create(header, on_disk, |link| hard_link(&place, link))?;
             }
         }
+        self.unpacked.note(header);
         self.clashes.end(&header.path, on_disk)
     }
 
@@ -122,7 +126,7 @@ impl TreeWriter {
 /// Why a hard link that has no body can't be made.
 pub fn lost_first_name(first: &[u8]) -> String {
     format!(
-        "it is a hard link to {}, which isn't among the files before it. Keep that one too, and first",
+        "it is a hard link to {}, which isn't among the files before it, or has been replaced. Keep that one too, and first",
         shown(first)
     )
 }

@@ -69,6 +69,20 @@ impl<'a> Maker<'a> {
         if bytes <= self.value_bytes_max { Ok(()) } else { Err(too_large(self.value_bytes_max)) }
     }
 
+    /// Nothing is freed before the evaluation ends, so values that each fit could together pass the engine's memory.
+    #[inline]
+    fn check_total(self) -> Outcome<()> {
+        const VALUES_MAX: usize = 10;
+        const BYTES_ALWAYS_ALLOWED: usize = 32 << 20;
+        let bytes_max = self.value_bytes_max.saturating_mul(VALUES_MAX).max(BYTES_ALWAYS_ALLOWED);
+        if self.arena.allocated_bytes().saturating_sub(self.arena.chunk_capacity()) <= bytes_max {
+            return Ok(());
+        }
+        Err(Box::new(EvalError::TooLarge(format!(
+            "the values of one expression would pass {bytes_max} bytes together"
+        ))))
+    }
+
     #[inline]
     fn buffer(self, length: usize) -> Outcome<Buffer<'a>> {
         self.check(length)?;

@@ -1,6 +1,6 @@
 //! Reads JSON straight into a value of the wanted type, for `parse_json` and for the arguments of `main`.
 
-use crate::{Arena, Type, View};
+use crate::{Arena, Edition, Type, View};
 use bumpalo::collections::Vec as ArenaVec;
 use serde::de::{
     Deserialize, DeserializeSeed, Deserializer, Error as DeError, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor,
@@ -31,13 +31,53 @@ pub fn read<'a>(
     arena: &'a Arena,
     bytes_max: usize,
     typed: Option<&dyn Typed>,
+    edition: Edition,
 ) -> Result<View<'a>, Error> {
-    let (footprint, mut json) = (Cell::new(0), serde_json::Deserializer::from_slice(text));
-    let parsed = Wanted { ty, arena, footprint: &footprint, bytes_max, typed }.deserialize(&mut json);
-    if footprint.get() > bytes_max {
-        return Err(Error::TooLarge);
+    let has_rounded = Cell::new(false);
+    let parse = |text: &'a [u8], checks_digits| {
+        let (footprint, mut json) = (&Cell::new(0), serde_json::Deserializer::from_slice(text));
+        let wanted = Wanted { ty, arena, footprint, bytes_max, typed, has_rounded: &has_rounded, checks_digits };
+        let parsed = wanted.deserialize(&mut json);
+        if footprint.get() > bytes_max {
+            return Err(Error::TooLarge);
+        }
+        parsed.and_then(|value| json.end().map(|()| value)).map_err(Error::Bad)
+    };
+    let (mut text, mut parsed) = (text, parse(text, false));
+    if edition < Edition::Fourth {
+        return parsed;
     }
-    parsed.and_then(|value| json.end().map(|()| value)).map_err(Error::Bad)
+    if let Err(Error::Bad(_)) = parsed
+        && let Some(mended) = without_lone_surrogates(text, arena)
+    {
+        (text, parsed) = (mended, parse(mended, false));
+    }
+    if parsed.is_ok() && has_rounded.get() {
+        parse(text, true)?;
+    }
+    parsed
+}
+
+/// JSON allows half of a UTF-16 pair, as a logger leaves when it cuts a text. Each becomes U+FFFD. `None` if it has none.
+fn without_lone_surrogates<'a>(text: &[u8], arena: &'a Arena) -> Option<&'a [u8]> {
+    const REPLACEMENT: &[u8] = br"\ufffd";
+    let unit_at = |at: usize| {
+        let digits = text.get(at..at + REPLACEMENT.len())?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let (mut mended, mut from) = (None, 0);
+    while let Some(at) = text.get(from..).and_then(|rest| memchr::memchr(b'\\', rest)).map(|found| from + found) {
+        from = match (unit_at(at), unit_at(at + REPLACEMENT.len())) {
+            (Some(0xD800..0xDC00), Some(0xDC00..0xE000)) => at + 2 * REPLACEMENT.len(),
+            (Some(0xD800..0xE000), _) => {
+                mended.get_or_insert_with(|| arena.alloc_slice_copy(text))[at..][..REPLACEMENT.len()]
+                    .copy_from_slice(REPLACEMENT);
+                at + REPLACEMENT.len()
+            }
+            _ => at + 2,
+        };
+    }
+    mended.map(|mended| &*mended)
 }
 
 /// The error's message without its place.
@@ -59,6 +99,10 @@ struct Wanted<'t, 'a> {
     footprint: &'t Cell<usize>,
     bytes_max: usize,
     typed: Option<&'t dyn Typed>,
+    /// Whether an `Int` has been made from a double.
+    has_rounded: &'t Cell<bool>,
+    /// If so, a second reading looks at the digits of each `Int`, and its result means nothing.
+    checks_digits: bool,
 }
 
 impl<'t, 'a> Wanted<'t, 'a> {
@@ -112,6 +156,13 @@ impl<'a> DeserializeSeed<'a> for Wanted<'_, 'a> {
 
     fn deserialize<D: Deserializer<'a>>(self, json: D) -> Result<View<'a>, D::Error> {
         match self.ty {
+            Type::Int if self.checks_digits => match <&serde_json::value::RawValue>::deserialize(json)?.get() {
+                // What a person has typed in quotes, such as `"1.5GB"`, is read from its digits anyway.
+                text if self.typed.is_some() && text.starts_with('"') || !has_fraction(text.trim_matches('"')) => {
+                    Ok(View::Int(0))
+                }
+                text => Err(D::Error::invalid_value(Unexpected::Other(&format!("number `{text:.200}`")), &self)),
+            },
             Type::Int | Type::Duration if self.typed.is_some() => json.deserialize_any(self),
             Type::Bool => bool::deserialize(json).map(View::Bool),
             Type::Int => json.deserialize_i64(self),
@@ -163,6 +214,7 @@ impl<'a> Visitor<'a> for Wanted<'_, 'a> {
         if *self.ty == Type::Duration {
             return Duration::try_from_secs_f64(number).map(View::Duration).map_err(E::custom);
         }
+        self.has_rounded.set(true);
         exact_whole(number).map(View::Int).ok_or_else(|| E::invalid_value(Unexpected::Float(number), &self))
     }
 
@@ -275,4 +327,13 @@ impl<'a> Visitor<'a> for Pair<'_, 'a> {
 /// The whole number that this is, if any. From 2^53 on, digits may already have been lost.
 pub fn exact_whole(number: f64) -> Option<i64> {
     (number.fract() == 0.0 && number.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64).then_some(number as i64)
+}
+
+/// Whether a decimal number has a fraction, however small. A double may have rounded it away.
+pub fn has_fraction(number: &str) -> bool {
+    let (digits, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, decimals) = digits.split_once(['.', ',']).unwrap_or((digits, ""));
+    let mut from_last = decimals.bytes().rev().chain(whole.bytes().rev());
+    let Some(zeros) = from_last.position(|digit| matches!(digit, b'1'..=b'9')) else { return false };
+    !exponent.parse::<i64>().is_ok_and(|exponent| exponent >= decimals.len() as i64 - zeros as i64)
 }

@@ -45,7 +45,9 @@ impl StreamDigest {
                         let items = postcard::to_stdvec(&notes.items).expect("it is plain data");
                         givers.push([short_hash(&path), short_hash(&items)]);
                     }
-                    let origin = *origins.entry(notes.origin).or_insert(next);
+                    // Archives hold their own times, so those of two can be compared.
+                    let origin = if notes.is_unpacked() { crate::FileNotes::ANY_ARCHIVE } else { notes.origin };
+                    let origin = *origins.entry(origin).or_insert(next);
                     times.push((origin, notes.time.unwrap_or(FileTime::MAX), times.len() as u32));
                 }
             }

@@ -27,7 +27,7 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
     (
         "read_secret_url(url: Secret) -> Stream<Byte>",
         remote::web::read_secret,
-        Fails::Never,
+        Fails::IfMissing(Hidden::MissingSecretUrl),
         "Like `read`, for an `https://` URL with a password or a signature in it, which the run then stores nowhere. It \
          runs on the root. On `resume` the URL may differ, as long as its content doesn't.",
     ),
@@ -72,6 +72,12 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
         sources::missing::files,
         Fails::Never,
         "The same for `read_files`.",
+    ),
+    (
+        "_missing_secret_url<T>(url: Secret) -> Stream<T>",
+        sources::missing::secret_url,
+        Fails::Never,
+        "The same for `read_secret_url`.",
     ),
 ];
 

@@ -37,6 +37,7 @@ hidden! {
     Item "_item"
     MissingRead "_missing_read"
     MissingReadFiles "_missing_read_files"
+    MissingSecretUrl "_missing_secret_url"
     Narrow "_narrow"
     Order "_order"
     Ranges "_ranges"
@@ -61,7 +62,10 @@ impl Hidden {
 
     /// Whether it only tries what the step that waits for it is about to do, and so goes by that step's name.
     pub fn is_trial(self) -> bool {
-        matches!(self, Self::Evaluate | Self::Starts | Self::MissingRead | Self::MissingReadFiles)
+        matches!(
+            self,
+            Self::Evaluate | Self::Starts | Self::MissingRead | Self::MissingReadFiles | Self::MissingSecretUrl
+        )
     }
 
     pub fn named(name: &str) -> Option<Self> {

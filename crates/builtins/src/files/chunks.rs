@@ -1,7 +1,7 @@
 //! Cuts bytes into numbered files. Their bodies are slices of the input, never copies.
 
 use crate::Entry;
-use crate::support::{Stage, Started, at_least, drive, room};
+use crate::support::{Stage, Started, at_least, detached, drive, room};
 use bytes::Bytes;
 use memchr::memmem;
 use offshoot_graph::{FileHeader, Piece};
@@ -123,7 +123,17 @@ where
     Search: Clone + Default + Serialize + DeserializeOwned + Send + 'static,
     FindEnd: Fn(&mut Search, u64, &[u8]) -> Option<usize> + Send + 'static,
 {
-    drive(start, Chunks { find_end, is_sound: Box::new(is_sound), search: Search::default(), number: 0, filled: 0 })
+    drive(
+        start,
+        Chunks {
+            find_end,
+            is_sound: Box::new(is_sound),
+            search: Search::default(),
+            number: 0,
+            filled: 0,
+            chunk_bytes: 0,
+        },
+    )
 }
 
 type IsSound<Search> = dyn Fn(&Search, u64) -> bool + Send;
@@ -135,6 +145,8 @@ struct Chunks<Search, FindEnd> {
     number: u64,
     /// Zero when no file is open.
     filled: u64,
+    /// The whole length of the piece that it is cutting.
+    chunk_bytes: usize,
 }
 
 impl<Search, FindEnd> Stage for Chunks<Search, FindEnd>
@@ -147,22 +159,24 @@ where
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         /// About what a file's header and pieces take in memory. Tiny chunks are mostly that.
         const FILE_BYTES: usize = 256;
+        self.chunk_bytes = self.chunk_bytes.max(data.len());
         for _ in 0..room(out).div_ceil(FILE_BYTES) {
             if self.filled == 0 {
                 out.piece(FileHeader::plain(format!("{:08}", self.number)).to_piece());
             }
             let Some(length) = (self.find_end)(&mut self.search, self.filled, data) else {
                 self.filled += data.len() as u64;
-                out.data(std::mem::take(data));
+                out.data(detached(std::mem::take(data), self.chunk_bytes));
                 break;
             };
-            out.data(data.split_to(length));
+            out.data(detached(data.split_to(length), self.chunk_bytes));
             out.piece(Piece::FileEnd);
             self.restore((Search::default(), self.number + 1, 0));
             if data.is_empty() {
                 break;
             }
         }
+        self.chunk_bytes *= usize::from(!data.is_empty());
         Ok(())
     }
 

@@ -24,9 +24,6 @@ pub(crate) const ALL: &[crate::Entry] = &[
     untar::UNTAR,
 ];
 
-/// The [`offshoot_graph::FileNotes::origin`] of every file from `untar`.
-pub(crate) const UNPACKED_ORIGIN: u64 = 1;
-
 /// A tar archive is made of blocks of this size.
 const BLOCK_BYTES: usize = 512;
 

@@ -45,15 +45,17 @@ impl Sorter {
         }
         self.spill()?;
         self.buffer = Buffer::default();
-        self.merge_from(0).map(Sorted::Merging)
+        self.merge_down_to(self.memory_bytes_max / 2)?;
+        Merge::new(self.runs.drain(..).map(|(_, run)| run)).map(Sorted::Merging)
     }
 
     /// For a step that pushes about `added` bytes, or with none, finishes.
     pub fn memory(&self, added: usize) -> Memory {
-        let (sheddable, merging) =
-            (self.buffer.memory_bytes(), self.runs.iter().map(|(_, run)| run.block_bytes_max).sum());
+        let blocks = || self.runs.iter().map(|(_, run)| run.block_bytes_max);
+        let (sheddable, largest) = (self.buffer.memory_bytes(), blocks().max().unwrap_or(0));
+        let merging = blocks().sum::<usize>().min((self.memory_bytes_max / 2).max(2 * largest));
         if added == 0 {
-            return Memory { sheddable, growth: merging, ..Memory::default() };
+            return Memory { sheddable, growth: merging, working: largest, ..Memory::default() };
         }
         let grown = (2 * (self.buffer.bytes() + added)).min(self.memory_bytes_max);
         Memory { sheddable, working: grown.saturating_sub(sheddable) + merging, ..Memory::default() }
@@ -90,18 +92,41 @@ impl Sorter {
             && let level = self.runs[first].0
             && self.runs.last().is_some_and(|(last_level, _)| *last_level == level)
         {
-            let (mut merge, mut run) = (self.merge_from(first)?, self.new_run()?);
-            while let Some(entry) = merge.peek() {
-                run.write(entry)?;
-                merge.advance()?;
-            }
-            self.runs.push((level + 1, run.finish()?));
+            let older = Vec::from_iter(self.runs.drain(..first));
+            self.merge_down_to(0)?;
+            self.runs[0].0 = level + 1;
+            self.runs.splice(..0, older);
         }
         Ok(())
     }
 
-    fn merge_from(&mut self, first: usize) -> io::Result<Merge> {
-        Merge::new(self.runs.drain(first..).map(|(_, run)| run))
+    /// Merges neighbours until one run is left, or reading them all takes at most `bytes`. A block holds a whole entry, so
+    /// large entries allow only narrow merges, in more passes.
+    fn merge_down_to(&mut self, bytes: usize) -> io::Result<()> {
+        while self.runs.len() > 1 && self.runs.iter().map(|(_, run)| run.block_bytes_max).sum::<usize>() > bytes {
+            let mut left = std::mem::take(&mut self.runs).into_iter().peekable();
+            while let Some((level, first)) = left.next() {
+                let (mut taken, mut group) = (first.block_bytes_max, vec![first]);
+                while let Some((_, run)) =
+                    left.next_if(|(_, run)| group.len() < 2 || taken + run.block_bytes_max <= self.memory_bytes_max / 2)
+                {
+                    taken += run.block_bytes_max;
+                    group.push(run);
+                }
+                let merged = if group.len() == 1 { group.remove(0) } else { self.merged(group)? };
+                self.runs.push((level, merged));
+            }
+        }
+        Ok(())
+    }
+
+    fn merged(&self, runs: Vec<Run>) -> io::Result<Run> {
+        let (mut merge, mut run) = (Merge::new(runs.into_iter())?, self.new_run()?);
+        while let Some(entry) = merge.peek() {
+            run.write(entry)?;
+            merge.advance()?;
+        }
+        run.finish()
     }
 }
 

@@ -1,6 +1,5 @@
 //! Lets a hard link from `untar` share the kept body of the file that it names, so that the two can be parted.
 
-use crate::files::UNPACKED_ORIGIN;
 use offshoot_graph::{FileHeader, FileKind};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,29 +10,30 @@ const ENTRY_BYTES: usize = 48;
 /// Files are known by their places in the stock.
 #[derive(Default)]
 pub struct LinkedBodies {
-    /// By a hash of the input's number and the path.
+    /// By a hash of the input's number, the archive and the path.
     places: BTreeMap<[u8; 16], u64>,
     named_by_links: BTreeSet<u64>,
 }
 
-fn key(input: usize, path: &[u8]) -> [u8; 16] {
-    let hash = blake3::Hasher::new().update(&input.to_le_bytes()).update(path).finalize();
+fn key(input: usize, archive: u64, path: &[u8]) -> [u8; 16] {
+    let hash =
+        blake3::Hasher::new().update(&input.to_le_bytes()).update(&archive.to_le_bytes()).update(path).finalize();
     *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 impl LinkedBodies {
     /// Notes a file that is to be kept at `place`. For a link without a body, it gives the place of the file it names.
     pub fn meet(&mut self, input: usize, file: &FileHeader, place: u64) -> Option<u64> {
-        if file.notes.origin != UNPACKED_ORIGIN {
+        if !file.notes.is_unpacked() {
             return None;
         }
-        let own = key(input, &file.path);
+        let own = key(input, file.notes.origin, &file.path);
         self.places.remove(&own);
         if file.kind == FileKind::File && !file.lacks_content() && self.places.len() < FILES_MAX {
             self.places.insert(own, place);
         }
         let first = file.layout.same_as.as_ref().filter(|_| file.lacks_content())?;
-        let first = *self.places.get(&key(input, first))?;
+        let first = *self.places.get(&key(input, file.notes.origin, first))?;
         self.named_by_links.insert(first);
         Some(first)
     }

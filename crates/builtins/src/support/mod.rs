@@ -53,6 +53,12 @@ pub fn emit(mut batch: Vec<u8>, out: &mut Output) {
     out.data(batch);
 }
 
+/// A part of a chunk of `chunk_bytes`. A small one is copied, or it would keep all of that alive while it waits.
+pub fn detached(part: bytes::Bytes, chunk_bytes: usize) -> bytes::Bytes {
+    const SHARED_PARTS_MAX: usize = 4;
+    if part.len() < chunk_bytes / SHARED_PARTS_MAX { bytes::Bytes::copy_from_slice(&part) } else { part }
+}
+
 /// Emits up to `count` zeros, which take no memory, and says how many.
 pub fn zeros(count: u64, out: &mut Output) -> u64 {
     static ZEROS: [u8; 256 << 10] = [0; _];

@@ -1,15 +1,20 @@
 //! Treatments that are written over Rust types, one item at a time.
 
 mod data;
+mod panics;
+mod saved;
 
-use crate::support::{Encoding, Limit, Stage, Started, drive, emit, room, state};
+use crate::support::{Encoding, Limit, Stage, Started, drive, emit, room};
 use bytes::{Buf, Bytes};
 pub use data::{Data, Parameters, field_name, field_place};
-use offshoot_graph::Arena;
+use offshoot_graph::{Arena, Edition};
 #[doc(hidden)]
 pub use offshoot_graph::{Value, View};
 pub use offshoot_treatment::Fault;
 use offshoot_treatment::{Builtin, Cost, Fails, Output, Role, Start, Takes};
+pub use panics::abort_on_own_panics;
+use panics::guarded;
+use saved::Saved;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
@@ -25,7 +30,7 @@ pub trait Transform: Sized + Send + 'static {
     type Parameters: Parameters;
     type Input: Data;
     type Output: Data;
-    /// It is saved only while it serialises to 64 KiB or less.
+    /// It is saved only while it serialises to 64 KiB or less, and is read back as it was.
     type State: Default + Clone + Serialize + DeserializeOwned + Send;
 
     /// Runs at every start, on whichever engine holds the call.
@@ -82,8 +87,10 @@ pub fn transform<T: Transform>(name: &str) -> Builtin {
 fn start<T: Transform>(start: &Start<'_>) -> Started {
     let (encoding, limit) = (Encoding::of(start.output), Limit::of(start));
     let running = Running {
-        transform: T::new(T::Parameters::from_arguments(start.args)?)?,
-        state: T::State::default(),
+        transform: guarded(|| T::new(T::Parameters::from_arguments(start.args)?))?,
+        state: guarded(|| Ok(T::State::default()))?,
+        edition: start.edition,
+        is_sound: true,
         input: Encoding::of(&start.inputs[0]),
         emitter: Emitter { batch: Vec::new(), item_start: 0, encoding, limit, items: PhantomData },
     };
@@ -93,12 +100,14 @@ fn start<T: Transform>(start: &Start<'_>) -> Started {
 struct Running<T: Transform> {
     transform: T,
     state: T::State,
+    edition: Edition,
+    is_sound: bool,
     input: Encoding,
     emitter: Emitter<T::Output>,
 }
 
 impl<T: Transform> Stage for Running<T> {
-    type State = T::State;
+    type State = Saved;
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
@@ -107,7 +116,7 @@ impl<T: Transform> Stage for Running<T> {
         while result.is_ok() && !rest.is_empty() && self.emitter.batch.len() < enough {
             self.emitter.item_start = self.emitter.batch.len();
             let item = T::Input::from_view(self.input.take(&mut rest, &arena));
-            result = item.and_then(|item| self.transform.item(&mut self.state, item, &mut self.emitter));
+            result = item.and_then(|item| guarded(|| self.transform.item(&mut self.state, item, &mut self.emitter)));
             arena.reset();
         }
         data.advance(data.len() - rest.len());
@@ -117,17 +126,23 @@ impl<T: Transform> Stage for Running<T> {
 
     fn finish(&mut self, out: &mut Output) -> Result<(), Fault> {
         self.emitter.item_start = 0;
-        let result = self.transform.end(&mut self.state, &mut self.emitter);
+        let result = guarded(|| self.transform.end(&mut self.state, &mut self.emitter));
         emit(std::mem::take(&mut self.emitter.batch), out);
         result
     }
 
-    fn save(&self) -> Option<T::State> {
-        // Serialising stops at the buffer's end, so a large state costs no more to turn down than a small one.
-        postcard::to_slice(&self.state, &mut vec![0; state::HELD_BYTES_MAX]).is_ok().then(|| self.state.clone())
+    fn save(&self) -> Option<Saved> {
+        guarded(|| Ok(Saved::of(&self.state, self.edition))).ok()?
     }
 
-    fn restore(&mut self, state: T::State) {
-        self.state = state;
+    fn restore(&mut self, saved: Saved) {
+        match guarded(|| Ok(saved.read(self.edition))) {
+            Ok(Some(state)) => self.state = state,
+            _ => self.is_sound = false,
+        }
+    }
+
+    fn is_sound(&self, _: &Start<'_>) -> bool {
+        self.is_sound
     }
 }

@@ -242,7 +242,7 @@ fn csv_is_read_as_spreadsheets_save_it() {
         r#"{"name":"Zoë, \"Z\";\nJr","sold":true,"unit price":1.5} {"name":" b","sold":false,"unit price":null} "#;
     for saved in [
         "\u{FEFF}\"name\",sold,other, unit price\r\n\"Zoë, \"\"Z\"\";\nJr\",TRUE,x,1.5\r\n,,,\r\n b,False\r\n",
-        "\nunit price;\"a,b,c,d\";sold;name\r1,5;;true;\"Zoë, \"\"Z\"\";\nJr\"\r\r;; false ; b;;",
+        "\nunit price;\"a,b,c,d\";sold;name\r1,5;;true;\"Zoë, \"\"Z\"\";\nJr\"\r\r;; false ; b\r",
         "sep=|\r\nname|sold|unit price\r\n\"Zoë, \"\"Z\"\";\nJr\"|true|15e-1\n b|false|\n",
         "name\tsold\tunit price\n\"Zoë, \"\"Z\"\";\nJr\"\ttrue\t1.5\n\" b\"\tfalse\t\"\"",
     ] {
@@ -269,7 +269,7 @@ fn an_optional_column_that_is_written_in_another_way_is_not_taken_for_absent() {
 
 #[test]
 fn a_thousands_mark_in_csv_is_not_taken_for_a_decimal_one() {
-    let column = |cells: &str, ty| amounts(format!("é;x\n{}", cells.replace(' ', "\n")).as_bytes(), ty);
+    let column = |cells: &str, ty| amounts(format!("é;x\n{}\n", cells.replace(' ', "\n")).as_bytes(), ty);
     let values = |cells, ty| parsed(column(cells, ty)).replace(r#"{"é":"#, "").replace('}', "");
     assert_eq!(values("3.0 1e+05 -2,00 1234.000", Type::Int), "3 100000 -2 1234 ");
     assert_eq!(values("1,234 1,5", Type::Float), "1.234 1.5 ");

@@ -237,6 +237,8 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
     let numbers = Stream::of_bytes([b"n\n", &json.bytes()[..json.bytes().len().min(5000)]].concat());
     let packed = |name| builtin(name, [&json], BYTES).arg(int(1)).run();
     let share = |variable| binary(Const(int(7)), Remainder, Var(variable));
+    let mut parted = FileHeader::plain("b");
+    (parted.layout.same_as, parted.notes.origin) = (Some("a".into()), offshoot_graph::FileNotes::ANY_ARCHIVE);
     vec![
         builtin("gunzip", [&damaged(&packed("gzip"), random)], BYTES),
         builtin("unzstd", [&damaged(&packed("zstd"), random)], BYTES),
@@ -244,6 +246,7 @@ fn calls_that_may_fail(random: &mut Rng) -> Vec<Call> {
         builtin("parse_csv", [&damaged(&numbers, random)], Shape::Stream(record_type([("n", Type::Int)])))
             .arg(text("")),
         builtin("parse_json", [&damaged(&json, random)], INTS),
+        builtin("tar", [&Stream::of_files(&[file("c", FileKind::File, 0o644, "c"), (parted, Vec::new())])], BYTES),
         builtin("_content", [&Stream::of_files(&[(FileHeader::link("a", "b"), Vec::new())])], BYTES),
         builtin("under", [&some_files(random)], FILES).arg(text("a".repeat(4095))),
         builtin("inside", [&some_files(random)], FILES).arg(text("..")),

@@ -106,3 +106,45 @@ fn a_raw_identifier_names_its_field_without_the_prefix() {
 fn zero_has_no_sign() {
     assert!(matches!((-0.0).into_value(), Ok(Value::Float(zero)) if zero.is_sign_positive()));
 }
+
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+struct Tidy {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    never: Option<u8>,
+    zero: u8,
+    count: u8,
+    anything: Option<serde_json::Value>,
+}
+
+/// Numbers its bytes, and panics at a `!`.
+struct Number;
+
+impl Transform for Number {
+    type Parameters = ();
+    type Input = u8;
+    type Output = u8;
+    type State = Tidy;
+
+    fn new((): ()) -> Result<Self, Fault> {
+        Ok(Self)
+    }
+
+    fn item(&self, state: &mut Tidy, byte: u8, out: &mut Emitter<u8>) -> Result<(), Fault> {
+        assert!(byte != b'!', "a bad byte");
+        (state.count, state.anything) = (state.count.wrapping_add(1), Some(byte.into()));
+        out.emit(state.count)
+    }
+}
+
+#[test]
+fn a_state_that_postcard_would_misread_is_restored_as_it_was() {
+    let (call, mut random) = (typed::<Number>(Stream::of_bytes([0; 5000]), BYTES), Rng::with_seed(1));
+    let runs = Vec::from_iter((0..20).map(|_| call.run_roughly(&mut random).unwrap()));
+    assert!(runs.iter().all(|(output, _)| output.bytes().into_iter().eq((1..=5000).map(|count| count as u8))));
+    assert!(runs.iter().any(|(_, trace)| trace.restores > 0));
+}
+
+#[test]
+fn a_panic_in_a_users_treatment_fails_its_step() {
+    typed::<Number>(Stream::of_bytes("ab!"), BYTES).fails_with("it panicked: a bad byte");
+}

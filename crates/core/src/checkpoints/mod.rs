@@ -107,8 +107,9 @@ pub(crate) struct Ending {
     pub pieces: Option<Vec<Piece>>,
 }
 
-/// Checkpoints are copied to every ancestor, so a larger state waits for a better moment, unless it is a sink's.
-pub(crate) const STATE_BYTES_MAX: usize = 16 << 10;
+/// Checkpoints are copied to every ancestor, so a larger state waits for a better moment, unless it is a sink's. It has
+/// room for the 64 KiB that a treatment may hold, and for what describes those.
+pub(crate) const STATE_BYTES_MAX: usize = 65 << 10;
 /// The newest checkpoints are all kept: at the default spacing they cover more than what is ever in flight.
 const DENSE_CHECKPOINTS: usize = 32;
 const CHECKPOINTS_MAX: usize = 80;

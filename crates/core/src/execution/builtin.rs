@@ -104,7 +104,12 @@ impl Execution {
             plan: node.plan.clone(),
             step: node.index,
             name: if known { self.node_name(id) } else { node.step().node.label.clone() },
-            path: if known { checkpoints::without_keys(&self.node_path(id)) } else { Vec::new() },
+            // An archive is known by the place of its `untar`.
+            path: if known || matches!(&node.step().node.op, Op::Builtin { name, .. } if name == "untar") {
+                checkpoints::without_keys(&self.node_path(id))
+            } else {
+                Vec::new()
+            },
             args,
             state: node.checkpoints.last().map(|checkpoint| checkpoint.state.clone()),
             generation,

@@ -4,26 +4,51 @@ use super::pattern::Pattern;
 use super::{Arena, Buffer, EvalError, Maker, Outcome, Slot, View, call, collections, format, operators};
 use crate::{BinaryOp, Expr, Function, Value};
 use memchr::memmem::Finder;
+use std::cell::Cell;
+use std::sync::Arc;
 
 /// An expression whose first variables are known, and whose others are given to each call.
 pub struct Lambda {
     body: Node,
+    repeat_count: usize,
     value_bytes_max: usize,
 }
 
 impl Lambda {
     pub fn new(expr: &Expr, known: &[Value], value_bytes_max: usize) -> Self {
-        Self { body: Node::new(expr, known), value_bytes_max }
+        let repeats = repeated_calls(expr);
+        Self { body: Node::new(expr, known, &repeats), repeat_count: repeats.len(), value_bytes_max }
     }
 
     #[inline(always)]
     pub fn call<'a>(&'a self, parameters: &[View<'a>], arena: &'a Arena) -> Result<View<'a>, EvalError> {
-        let frame = Frame { parameters, maker: Maker { arena, value_bytes_max: self.value_bytes_max } };
+        let repeats = if self.repeat_count == 0 { &[][..] } else { arena.alloc_slice_fill_default(self.repeat_count) };
+        let frame = Frame { parameters, repeats, maker: Maker { arena, value_bytes_max: self.value_bytes_max } };
         self.body.view(&frame).map_err(|error| *error)
     }
 }
 
+/// A lambda's `let`s are written out wherever they are used, but each must take its time and memory only once.
+fn repeated_calls(expr: &Expr) -> Vec<&Expr> {
+    /// Each call is compared with those before it.
+    const CALLS_MAX: usize = 256;
+    let (mut calls, mut pending) = (Vec::<(&Expr, bool)>::new(), vec![expr]);
+    while let Some(expr) = pending.pop() {
+        if let Expr::Call(..) = expr {
+            if let Some((_, is_repeated)) = calls.iter_mut().find(|(known, _)| *known == expr) {
+                *is_repeated = true;
+                continue;
+            }
+            calls.extend((calls.len() < CALLS_MAX).then_some((expr, false)));
+        }
+        pending.extend(expr.children());
+    }
+    calls.into_iter().filter_map(|(call, is_repeated)| is_repeated.then_some(call)).collect()
+}
+
 struct Frame<'f, 'a> {
+    /// The result of each repeated call, once it has been needed.
+    repeats: &'f [Cell<Option<View<'a>>>],
     parameters: &'f [View<'a>],
     maker: Maker<'a>,
 }
@@ -45,12 +70,14 @@ enum Node {
     If(Box<[Node; 3]>),
     Call(Function, Vec<Node>),
     Contains(Box<Node>, Box<Finder<'static>>),
-    Pattern(Function, Vec<Node>, Box<Pattern>),
+    Pattern(Function, Vec<Node>, Arc<Pattern>),
+    /// With its place in [`Frame::repeats`].
+    Repeated(usize, Box<Node>),
 }
 
 impl Node {
-    fn new(expr: &Expr, known: &[Value]) -> Self {
-        let one = |expr: &Expr| Self::new(expr, known);
+    fn new(expr: &Expr, known: &[Value], repeats: &[&Expr]) -> Self {
+        let one = |expr: &Expr| Self::new(expr, known, repeats);
         let all = |exprs: &[Expr]| exprs.iter().map(one).collect::<Vec<_>>();
         match expr {
             Expr::Const(value) => Self::Const(value.clone()),
@@ -71,7 +98,12 @@ impl Node {
             Expr::Negate(operand) => Self::Negate(one(operand).into()),
             Expr::Binary(op, left, right) => Self::Binary(*op, [one(left), one(right)].into()),
             Expr::If(condition, then, otherwise) => Self::If([one(condition), one(then), one(otherwise)].into()),
-            Expr::Call(function, args) => Self::call(*function, all(args)),
+            Expr::Call(function, args) => {
+                match (Self::call(*function, all(args)), repeats.iter().position(|it| *it == expr)) {
+                    (call, Some(place)) => Self::Repeated(place, call.into()),
+                    (call, None) => call,
+                }
+            }
         }
     }
 
@@ -83,8 +115,8 @@ impl Node {
                 Self::Contains(args.swap_remove(0).into(), finder.into())
             }
             // A bad pattern is left to fail when it runs, since its branch may never be taken.
-            Function::Matches | Function::Captures | Function::ReplaceMatches => match Pattern::compile(second) {
-                Ok(pattern) => Self::Pattern(function, args, pattern.into()),
+            Function::Matches | Function::Captures | Function::ReplaceMatches => match Pattern::shared(second) {
+                Ok(pattern) => Self::Pattern(function, args, pattern),
                 Err(_) => Self::Call(function, args),
             },
             _ => Self::Call(function, args),
@@ -137,6 +169,11 @@ impl Node {
             Self::Call(function, args) => {
                 slot.write(with_arguments(args, frame, |args| call::call(*function, args, maker))?)
             }
+            Self::Repeated(place, call) => {
+                let result = frame.repeats[*place].get().map_or_else(|| call.view(frame), Ok)?;
+                frame.repeats[*place].set(Some(result));
+                slot.write(result)
+            }
             Self::Contains(whole, finder) => slot.write(View::Bool(match whole.run(frame, first)? {
                 View::String(text) => finder.find(text).is_some(),
                 list => collections::position(*list, View::String(finder.needle())).is_some(),
@@ -166,6 +203,7 @@ fn with_arguments<'a>(
     for ((view, slot), arg) in views.iter_mut().zip(&mut slots).zip(args) {
         *view = arg.run(frame, slot)?;
     }
+    frame.maker.check_total()?;
     call(views)
 }
 

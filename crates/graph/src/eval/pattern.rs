@@ -7,10 +7,14 @@ use super::call::Arguments;
 use super::{Buffer, Maker, Outcome, View, failed, format};
 use crate::Function;
 use regex::bytes::{Captures, Regex};
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 /// Added to a byte from 0x80 on, it gives the byte's stand-in.
 const STAND_IN_BASE: u32 = 0x10_FF00;
+
+/// By their text. One may take 10 MiB, and each item of an `each` has lambdas of its own.
+static IN_USE: Mutex<BTreeMap<Vec<u8>, Weak<Pattern>>> = Mutex::new(BTreeMap::new());
 
 pub(super) struct Pattern {
     regex: Regex,
@@ -19,6 +23,18 @@ pub(super) struct Pattern {
 }
 
 impl Pattern {
+    /// The one that every lambda of this process uses for this text.
+    pub fn shared(pattern: &[u8]) -> Outcome<Arc<Self>> {
+        let mut in_use = IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = in_use.get(pattern).and_then(Weak::upgrade) {
+            return Ok(known);
+        }
+        let compiled = Arc::new(Self::compile(pattern)?);
+        in_use.retain(|_, known| known.strong_count() > 0);
+        in_use.insert(pattern.into(), Arc::downgrade(&compiled));
+        Ok(compiled)
+    }
+
     pub fn compile(pattern: &[u8]) -> Outcome<Self> {
         let refuse =
             |reason| failed(format!("{} isn't a regular expression: {reason}", format::excerpt(View::String(pattern))));

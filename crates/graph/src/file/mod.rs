@@ -95,6 +95,30 @@ pub struct EachItem {
     pub number: u64,
 }
 
+impl FileNotes {
+    /// The origin of all that `untar` gives in a run before [`crate::Edition::Fourth`].
+    pub const ANY_ARCHIVE: u64 = 1;
+    /// The first bits of the origin that one call of `untar` has to itself.
+    const ARCHIVE_MARK: u64 = 0x746172;
+    const CALL_BITS: u32 = 40;
+
+    /// The origin for the `untar` at this place in the running graph.
+    pub fn origin_of_archive(place: &[u64]) -> u64 {
+        let hash = blake3::hash(&Vec::from_iter(place.iter().flat_map(|part| part.to_le_bytes())));
+        let call = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        Self::ARCHIVE_MARK << Self::CALL_BITS | call >> (u64::BITS - Self::CALL_BITS)
+    }
+
+    /// Its origin, if that tells which archive it is from. A hard link with no body may name only a file of its own.
+    pub fn archive(&self) -> Option<u64> {
+        Some(self.origin).filter(|origin| origin >> Self::CALL_BITS == Self::ARCHIVE_MARK)
+    }
+
+    pub fn is_unpacked(&self) -> bool {
+        self.origin == Self::ANY_ARCHIVE || self.archive().is_some()
+    }
+}
+
 impl FileKind {
     pub fn name(self) -> &'static str {
         match self {

@@ -15,7 +15,8 @@ pub struct Survey<'a> {
     pub registry: &'a Registry,
     /// Whether failures of expressions, arguments and sorting steps are caught. That takes more steps and wires.
     pub catches_all: bool,
-    catches_tar: bool,
+    /// Whether those of `tar` and `read_secret_url` are too, and `ok` waits for what is made of a source.
+    is_thorough: bool,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.
@@ -39,8 +40,8 @@ impl<'a> Survey<'a> {
         });
         let (producers, read) = (producers.collect(), read.collect());
         let (catches_all, reports) = (edition >= Edition::Third, vec![false; originals.len()]);
-        let catches_tar = edition >= Edition::Fourth;
-        let mut survey = Self { originals, registry, catches_all, catches_tar, producers, read, reports };
+        let is_thorough = edition >= Edition::Fourth;
+        let mut survey = Self { originals, registry, catches_all, is_thorough, producers, read, reports };
         if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
             survey.find_reporters();
         }
@@ -80,7 +81,11 @@ impl<'a> Survey<'a> {
         let sorts = matches!(op, Op::Builtin { name, .. } if name.ends_with("_by"));
         match self.registry.fails(op) {
             _ if matches!(op, Op::Command(_)) || Hidden::of(op) == Some(Hidden::Fail) => Fails::OnInput,
-            _ if !self.catches_tar && matches!(op, Op::Builtin { name, .. } if name == "tar") => Fails::Never,
+            _ if !self.is_thorough
+                && matches!(op, Op::Builtin { name, .. } if name == "tar" || name == "read_secret_url") =>
+            {
+                Fails::Never
+            }
             fails if !self.catches_all && (fails == Fails::OnArguments || sorts) => Fails::Never,
             fails => fails,
         }
@@ -104,7 +109,7 @@ impl<'a> Survey<'a> {
         self.catches_all && is_try && !node.inputs.is_empty()
     }
 
-    /// The outputs at which the failure of what the node's graph is given could stop unheard: a block that a built-in
+    /// The outputs at which the failure of a source, or of what the node's graph is given, could stop unheard: a block that a built-in
     /// makes of it, or a stream that is made of it and runs to its end since nobody reads it.
     pub fn dead_ends(&self, id: GraphId, node: &Node) -> impl Iterator<Item = WireId> {
         let is_unread = !node.outputs.iter().any(|wire| self.read[id as usize].contains(wire));
@@ -112,7 +117,10 @@ impl<'a> Survey<'a> {
             Shape::Block(_) => matches!(node.op, Op::Builtin { .. }),
             Shape::Stream(_) => is_unread && self.is_made_unheard(id, wire, &mut { STEPS_FOLLOWED_MAX }),
         };
-        node.outputs.iter().copied().filter(ends_here).filter(move |&wire| self.carries_input(id, wire))
+        let carries = move |&wire: &WireId| {
+            self.catches_all && self.carries(id, wire, self.is_thorough, &mut { STEPS_FOLLOWED_MAX })
+        };
+        node.outputs.iter().copied().filter(ends_here).filter(carries)
     }
 
     /// Whether a step that isn't heard makes this stream. One that is only passed along, or a command's, is left unread.
@@ -129,20 +137,41 @@ impl<'a> Survey<'a> {
 
     /// Whether the failure of one of the graph's inputs could get to this wire with no step on the way that is heard.
     pub fn carries_input(&self, id: GraphId, wire: WireId) -> bool {
-        self.catches_all && self.carries(id, wire, &mut { STEPS_FOLLOWED_MAX })
+        self.catches_all && self.carries(id, wire, false, &mut { STEPS_FOLLOWED_MAX })
     }
 
-    fn carries(&self, id: GraphId, wire: WireId, steps_left: &mut u32) -> bool {
+    fn carries(&self, id: GraphId, wire: WireId, or_source: bool, steps_left: &mut u32) -> bool {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         let bodies = walk::bodies(&node.op);
         let passes = match &node.op {
+            op if or_source && matches!(self.fails(op), Fails::IfMissing(_)) => return true,
+            // A treatment or a `let` may hold the source itself.
+            Op::Scope { .. } | Op::If { .. } if or_source && self.gives_source(&bodies, port) => return true,
             op if self.is_heard(op) || is_sink(op, self.registry) => false,
             Op::Scope { .. } | Op::If { .. } => bodies.into_iter().any(|body| {
-                self.graph(body).outputs.get(port).is_some_and(|&inner| self.carries(body, inner, steps_left))
+                self.graph(body)
+                    .outputs
+                    .get(port)
+                    .is_some_and(|&inner| self.carries(body, inner, or_source, steps_left))
             }),
             _ => true,
         };
-        passes && node.inputs.iter().any(|&input| self.carries(id, input, steps_left))
+        passes && node.inputs.iter().any(|&input| self.carries(id, input, or_source, steps_left))
+    }
+
+    /// Whether these bodies have such an output, and a source at any depth.
+    fn gives_source(&self, bodies: &[GraphId], port: usize) -> bool {
+        let mut pending = Vec::from_iter(bodies.iter().copied().filter(|&body| port < self.graph(body).outputs.len()));
+        let mut seen = HashSet::new();
+        while let Some(id) = pending.pop() {
+            for node in &self.graph(id).nodes {
+                if matches!(self.fails(&node.op), Fails::IfMissing(_)) {
+                    return true;
+                }
+                pending.extend(walk::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));
+            }
+        }
+        false
     }
 
     /// Whether a failure could end this wire inside a file.

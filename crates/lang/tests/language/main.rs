@@ -11,6 +11,7 @@
 //!
 //! [`check`] lists what can stand in place of `compile`. `UPDATE_EXPECT=1 cargo test` rewrites what is expected.
 
+mod editions;
 mod examples;
 mod hostile;
 mod listing;

@@ -21,9 +21,10 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
             let head = offshoot_s3::wait(Object::exactly_at(&url)?.head_or_reason())?;
             (head.is_none(), format!("can't read `{url}`: there is no such object or bucket"))
         }
-        Location::Web(url) if !is_glob => {
-            (wait(web::is_absent(url))?, format!("can't read `{}`: the server has no such page", web::name_of(url)))
-        }
+        Location::Web(url) if !is_glob => (
+            web::is_absent(url, &web::name_of(url))?,
+            format!("can't read `{}`: the server has no such page", web::name_of(url)),
+        ),
         Location::Web(_) | Location::Path(_) => return Ok(None),
     };
     let key = key_of(&(start.path, start.args[0].as_bytes()));

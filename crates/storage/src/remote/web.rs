@@ -82,12 +82,14 @@ pub fn read(store: &Arc<Store>, url: &str, start: Start) -> Result<Box<dyn Treat
 
 /// The root knows it by the secret's place, so that a signature can be renewed.
 pub fn read_secret(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let (place, secrets) = (start.args[0].to_text(), store.root()?.secrets.get());
-    let text = secrets.and_then(|secrets| str::from_utf8(secrets.get(place.as_bytes())?).ok());
-    match text.and_then(|text| Url::parse(text).ok()).filter(|url| matches!(url.scheme(), "https" | "http")) {
-        Some(url) => download(store, url, place.clone(), format!("the secret {place}"), start),
-        None => fail(format!("the secret `{place}` must be a URL that starts with `https://`")),
-    }
+    let place = start.args[0].to_text();
+    download(store, secret_url(store, &place)?, place.clone(), format!("the secret {place}"), start)
+}
+
+pub fn secret_url(store: &Store, place: &str) -> Result<Url> {
+    let text = store.root()?.secrets.get().and_then(|secrets| str::from_utf8(secrets.get(place.as_bytes())?).ok());
+    let url = text.and_then(|text| Url::parse(text).ok()).filter(|url| matches!(url.scheme(), "https" | "http"));
+    url.map_or_else(|| fail(format!("the secret `{place}` must be a URL that starts with `https://`")), Ok)
 }
 
 impl Store {
@@ -114,9 +116,14 @@ pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     if first.is_some_and(|first| first != value) { changed(url) } else { Ok(first.is_some()) }
 }
 
-/// Whether the server says that there is nothing there. Any other trouble is left for the read to meet.
-pub async fn is_absent(url: &str) -> Result<bool> {
-    Ok(look(url).await?.is_some_and(|answer| matches!(answer.status(), StatusCode::NOT_FOUND | StatusCode::GONE)))
+/// Whether the server says that there is nothing there. A refusal or an outage fails the run, before any `ok` is true.
+pub fn is_absent(url: &str, name: &str) -> Result<bool> {
+    match wait(look(url))?.map(|answer| answer.status()) {
+        Some(StatusCode::NOT_FOUND | StatusCode::GONE) => Ok(true),
+        Some(status) if status.is_success() => Ok(false),
+        Some(status) => fail(format!("can't read `{name}`: the server answered {status}")),
+        None => fail(format!("can't read `{name}`: the server can't be reached, or is out of service")),
+    }
 }
 
 /// The head of an answer. Not every server takes `HEAD`, and a signed URL doesn't.

@@ -114,8 +114,13 @@ impl Layout {
             return Ok(());
         }
         let first = header.layout.same_as.as_ref().filter(|_| header.lacks_content());
-        if let Some(first) = first.filter(|first| !self.is_written(root, first)) {
+        if let Some(first) = first
+            && !(self.is_written(root, first) && self.is_of_same_archive(root, header, first)?)
+        {
             return fail(format!("can't write `{}`: {}", path.display(), lost_first_name(first)));
+        }
+        if let Some(archive) = header.notes.archive() {
+            root.identities.lock().first_seen(&root.journal, self.unpacked_key(archive, &header.path), 0)?;
         }
         root.check_outside_record(&path)?;
         root.claims.lock().write(&path, self.owner(index))
@@ -151,6 +156,17 @@ impl Layout {
             let _ = folder.metadata().and_then(|now| set_file_mode(folder, file_mode(&now) | OWNER));
         }
         Ok(())
+    }
+
+    /// It is journalled for each file from an archive, so that a resumed run knows it too.
+    fn unpacked_key(&self, archive: u64, path: &[u8]) -> u64 {
+        key_of(&("unpacked", archive, offshoot_os::path_bytes(&self.place(path))))
+    }
+
+    fn is_of_same_archive(&self, root: &Root, link: &FileHeader, first: &[u8]) -> Result<bool> {
+        link.notes
+            .archive()
+            .map_or(Ok(true), |archive| root.identities.lock().is_known(self.unpacked_key(archive, first)))
     }
 
     /// Whether this run writes a file at this path of the tree, or has.

@@ -4,6 +4,7 @@ use super::pattern::{is_optional, no_match};
 use super::tree::LocalGlob;
 use crate::encoding::key_of;
 use crate::error::Result;
+use crate::remote::web;
 use crate::root::Root;
 use crate::store::Store;
 use offshoot_graph::{Failure, FileForm, Location};
@@ -50,6 +51,15 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         };
         Ok(finding(matches.try_for_each(|found| open(found?))))
     })
+}
+
+pub fn secret_url(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
+    let (root, place) = (store.root()?, start.args[0].to_text());
+    let is_absent = web::is_absent(web::secret_url(store, &place)?.as_str(), &place)?;
+    let was_absent =
+        root.identities.lock().first_seen(&root.journal, key_of(&(start.path, &place)), is_absent.into())?;
+    let message = format!("can't read `{place}`: the server has no such page");
+    Ok(Box::new(Report((was_absent != 0).then(|| Failure::new(start.name, &message, None)))))
 }
 
 fn finding(opened: io::Result<()>) -> Finding {

@@ -1,6 +1,5 @@
 //! Hard links from `untar` have no body, so an archive can be unpacked only if each comes after the file that it names.
 
-use crate::files::UNPACKED_ORIGIN;
 use crate::files::paths::refuse;
 use crate::support::{Limit, state};
 use bytes::Bytes;
@@ -21,6 +20,9 @@ pub struct BareLinks {
     /// The encoded headers of links that came before their files, by path.
     early: BTreeMap<Bytes, Bytes>,
     early_bytes: usize,
+    /// The archive that each of `packed` is from, where that is known. It is saved apart.
+    #[serde(skip)]
+    pub archives: BTreeMap<u64, u64>,
 }
 
 fn key(path: &[u8]) -> u64 {
@@ -35,7 +37,8 @@ impl BareLinks {
     /// Whether the file can be packed now. If not, it is kept for the end.
     pub fn admit(&mut self, file: &FileHeader, limit: Limit) -> Result<bool, Fault> {
         self.early_bytes -= self.early.remove(&file.path).as_ref().map_or(0, weight);
-        if file.notes.origin != UNPACKED_ORIGIN || file.kind == FileKind::Folder {
+        if !file.notes.is_unpacked() || file.kind == FileKind::Folder {
+            self.forget(&file.path);
             return Ok(true);
         }
         if self.missing(file).is_some() {
@@ -47,8 +50,20 @@ impl BareLinks {
                 .map(|()| false);
         }
         self.has_forgotten |= self.packed.len() * NAME_BYTES >= limit.0;
-        self.packed.extend((!self.has_forgotten).then(|| key(&file.path)));
+        self.forget(&file.path);
+        if !self.has_forgotten {
+            let key = key(&file.path);
+            self.packed.insert(key);
+            self.archives.extend(file.notes.archive().map(|archive| (key, archive)));
+        }
         Ok(true)
+    }
+
+    /// Another file takes this path, and a link would be unpacked as that.
+    fn forget(&mut self, path: &[u8]) {
+        if !self.archives.is_empty() && self.archives.remove(&key(path)).is_some() {
+            self.packed.remove(&key(path));
+        }
     }
 
     /// The links that were kept for the end. It fails if the file of one never came.
@@ -63,11 +78,12 @@ impl BareLinks {
     }
 
     fn missing<'a>(&self, file: &'a FileHeader) -> Option<&'a Bytes> {
-        file.layout.same_as.as_ref().filter(|first| file.lacks_content() && !self.packed.contains(&key(first)))
+        let is_packed = |key| self.packed.contains(&key) && self.archives.get(&key).copied() == file.notes.archive();
+        file.layout.same_as.as_ref().filter(|first| file.lacks_content() && !is_packed(key(first)))
     }
 
     pub fn bytes(&self) -> usize {
-        self.packed.len() * NAME_BYTES + self.early_bytes
+        (self.packed.len() + 2 * self.archives.len()) * NAME_BYTES + self.early_bytes
     }
 
     pub fn fits_in_a_state(&self) -> bool {

@@ -29,7 +29,14 @@ pub fn head(file: &FileHeader, same_as: Option<&[u8]>, size: u64, time: Option<F
         }
     }
     let mut header = header(kind, &name, target, file.mode, size);
-    time.inspect(|time| header.set_mtime(time.div_euclid(NANOS_A_SECOND).max(0) as u64));
+    match time.map(|time| time.div_euclid(NANOS_A_SECOND)) {
+        Some(seconds @ 0..) => header.set_mtime(seconds as u64),
+        // As GNU tar writes a time before 1970: in base 256, as its two's complement.
+        Some(seconds) => {
+            header.as_old_mut().mtime = *i128::from(seconds).to_be_bytes().last_chunk().expect("it has 16 bytes")
+        }
+        None => {}
+    }
     let more = if kind == EntryType::GNUSparse { map_holes(&mut header, &file.layout.holes, size) } else { Vec::new() };
     [&blocks[..], sealed(header).as_bytes(), &more].concat()
 }

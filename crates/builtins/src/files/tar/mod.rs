@@ -6,18 +6,21 @@ mod blocks;
 use super::paths::{PATH_BYTES_MAX, refuse};
 use super::{BLOCK_BYTES, padding};
 use crate::Entry;
-use crate::support::state::Added;
+use crate::support::state::{Added, HELD_BYTES_MAX};
 use crate::support::{Limit, Pile, Stage, drive, room};
 use bare_links::BareLinks;
 use bytes::Bytes;
-use offshoot_graph::{FileHeader, FileKind, Value};
+use offshoot_graph::{Edition, FileHeader, FileKind, FileTime, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 
-/// So that the state stays small. A link to an earlier file than these becomes a copy.
-const LINKED_FILES_MAX: usize = 400;
+/// A link to a later file than these becomes a copy. It is fixed, since the output must not depend on memory.
+const LINKED_FILES_MAX: usize = 128 << 10;
+const LINKED_FILE_BYTES: usize = 64;
+/// A run before [`Edition::Fourth`] remembers only the latest few.
+const LATEST_FILES_MAX: usize = 400;
 /// What tools give a folder that an archive doesn't list.
 const USUAL_FOLDER_MODE: u32 = 0o755;
 
@@ -35,15 +38,18 @@ pub const TAR: Entry = Entry {
     start: |start| {
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
         let (limit, state) = (Limit::of(start), State::default());
-        drive(start, Tar { keeps_times, scratch, limit, state, held: None, outgoing: VecDeque::new() })
+        let (edition, more) = (start.edition, More::default());
+        drive(start, Tar { edition, keeps_times, scratch, limit, state, more, held: None, outgoing: VecDeque::new() })
     },
 };
 
 struct Tar {
+    edition: Edition,
     keeps_times: bool,
     scratch: PathBuf,
     limit: Limit,
     state: State,
+    more: More,
     held: Option<Held>,
     /// What has yet to be emitted of the last entry.
     outgoing: VecDeque<Pile>,
@@ -58,6 +64,15 @@ struct State {
     /// The latest files that have other names: a hash of each one's path, and one of its content and mode.
     linked: VecDeque<(Hash, Hash)>,
     bare_links: BareLinks,
+}
+
+/// What a run before [`Edition::Fourth`] didn't save.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct More {
+    /// For each folder in the last entry's path, whether it has had an entry.
+    has_entry: Vec<bool>,
+    /// Takes the place of [`State::linked`].
+    linked: BTreeMap<Hash, Hash>,
 }
 
 type Hash = [u8; 16];
@@ -81,14 +96,22 @@ impl Tar {
         self.outgoing.extend([head.into(), body]);
     }
 
-    /// The blocks of an entry, after those of the folders that it is the first of a run to be in.
+    /// The blocks of an entry, after those of the folders that it is the first of a run to know the mode of.
     fn head(&mut self, file: &FileHeader, same_as: Option<&[u8]>, size: u64) -> Vec<u8> {
         let mut head = Vec::new();
-        for ((depth, end), mode) in memchr::memchr_iter(b'/', &file.path).enumerate().zip(&file.layout.folder_modes) {
+        let (ends, is_latest) = (|| memchr::memchr_iter(b'/', &file.path), self.edition >= Edition::Fourth);
+        let shared = ends().take_while(|&end| self.state.last.starts_with(&file.path[..=end])).count();
+        let written = |time: Option<FileTime>| {
+            time.filter(|_| self.keeps_times).map(|time| if is_latest { time } else { time.max(0) })
+        };
+        let has_entry = &mut self.more.has_entry;
+        has_entry.truncate(shared);
+        has_entry.resize(ends().count(), false);
+        for ((depth, end), mode) in ends().enumerate().zip(&file.layout.folder_modes) {
             if let Some(mode) = mode.filter(|&mode| self.keeps_times || mode != USUAL_FOLDER_MODE)
-                && !self.state.last.starts_with(&file.path[..=end])
+                && if is_latest { !std::mem::replace(&mut has_entry[depth], true) } else { depth >= shared }
             {
-                let time = file.notes.folder_times.get(depth).copied().flatten().filter(|_| self.keeps_times);
+                let time = written(file.notes.folder_times.get(depth).copied().flatten());
                 head.extend(blocks::head(
                     &FileHeader::new(file.path.slice(..end), FileKind::Folder, mode),
                     None,
@@ -97,8 +120,9 @@ impl Tar {
                 ));
             }
         }
+        has_entry.extend((file.kind == FileKind::Folder).then_some(true));
         self.state.last = [&file.path[..], if file.kind == FileKind::Folder { b"/" } else { b"" }].concat().into();
-        head.extend(blocks::head(file, same_as, size, file.notes.time.filter(|_| self.keeps_times)));
+        head.extend(blocks::head(file, same_as, size, written(file.notes.time)));
         head
     }
 
@@ -110,12 +134,20 @@ impl Tar {
             file.layout.target = body.take_all()?.into();
         }
         let content = content.map(|hasher| short(hasher.finalize()));
-        let is_packed =
-            |first: &Bytes| content.is_some_and(|it| self.state.linked.contains(&(short(blake3::hash(first)), it)));
+        let is_packed = |first: &Bytes| {
+            let first = short(blake3::hash(first));
+            content
+                .is_some_and(|it| self.more.linked.get(&first) == Some(&it) || self.state.linked.contains(&(first, it)))
+        };
         let same_as = file.layout.same_as.clone().filter(is_packed);
         if let (Some(content), None) = (content, &same_as) {
-            self.state.linked.push_back((short(blake3::hash(&file.path)), content));
-            self.state.linked.drain(..self.state.linked.len().saturating_sub(LINKED_FILES_MAX));
+            let path = short(blake3::hash(&file.path));
+            if self.edition < Edition::Fourth {
+                self.state.linked.push_back((path, content));
+                self.state.linked.drain(..self.state.linked.len().saturating_sub(LATEST_FILES_MAX));
+            } else if file.layout.same_as.is_none() && self.more.linked.len() < LINKED_FILES_MAX {
+                self.more.linked.insert(path, content);
+            }
         }
         let body = if same_as.is_some() { Pile::default() } else { body };
         let head = self.head(&file, same_as.as_deref(), body.len() as u64);
@@ -125,7 +157,7 @@ impl Tar {
 }
 
 impl Stage for Tar {
-    type State = Added<State>;
+    type State = (Added<State>, Added<(More, BTreeMap<u64, u64>)>);
 
     const TAKES_BODIES: bool = true;
 
@@ -133,9 +165,10 @@ impl Stage for Tar {
         if !self.state.bare_links.admit(&file, self.limit)? {
             return Ok(());
         }
-        if !self.state.linked.is_empty() {
+        if !self.state.linked.is_empty() || !self.more.linked.is_empty() {
             let replaced = short(blake3::hash(&file.path));
             self.state.linked.retain(|(path, _)| *path != replaced);
+            self.more.linked.remove(&replaced);
         }
         let is_linked = file.notes.has_other_names || file.layout.same_as.is_some();
         let has_body = file.has_target_as_body() || file.kind == FileKind::File && !file.lacks_content();
@@ -203,7 +236,7 @@ impl Stage for Tar {
 
     fn memory(&self, input_bytes: usize) -> Memory {
         let held = self.held.iter().map(|held| held.body.memory(input_bytes));
-        let links = Memory::held(self.state.bare_links.bytes());
+        let links = Memory::held(self.state.bare_links.bytes() + self.more.linked.len() * LINKED_FILE_BYTES);
         held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(links, |all, one| all + one)
     }
 
@@ -213,10 +246,14 @@ impl Stage for Tar {
     }
 
     fn save(&self) -> Option<Self::State> {
-        (self.held.is_none() && self.state.bare_links.fits_in_a_state()).then(|| Added(self.state.clone()))
+        let is_small =
+            self.state.bare_links.fits_in_a_state() && self.more.linked.len() * LINKED_FILE_BYTES <= HELD_BYTES_MAX;
+        let more = || (self.more.clone(), self.state.bare_links.archives.clone());
+        (self.held.is_none() && is_small).then(|| (Added(self.state.clone()), Added(more())))
     }
 
-    fn restore(&mut self, Added(state): Self::State) {
-        self.state = state;
+    fn restore(&mut self, (Added(state), Added((more, archives))): Self::State) {
+        (self.state, self.more) = (state, more);
+        self.state.bare_links.archives = archives;
     }
 }

@@ -2,6 +2,11 @@
 
 use offshoot_graph::{FileHeader, FileTime};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A further folder is taken for empty at once. It is fixed, since the output must not depend on memory.
+const WAITING_BYTES_MAX: usize = 2 << 20;
+const FOLDER_BYTES: usize = 96;
 
 /// Outermost first, each with its path, mode and time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -21,6 +26,10 @@ impl OpenFolders {
         self.0.push((path, mode, time));
     }
 
+    pub fn last_time(&self) -> Option<FileTime> {
+        self.0.last()?.2
+    }
+
     /// Gives a header what is known of the folders above it, and a folder's its own time.
     pub fn describe(&self, header: &mut FileHeader) {
         for (folder, mode, time) in &self.0 {
@@ -34,5 +43,70 @@ impl OpenFolders {
                 header.notes.folder_times.push(*time);
             }
         }
+    }
+}
+
+/// Folders that have been listed, but not gone into. bsdtar lists all of a folder's entries before it goes into any, so
+/// one is known to be empty only once its parent is left.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct WaitingFolders {
+    /// By parent, outermost first, and then by path.
+    levels: Vec<(Vec<u8>, Siblings)>,
+    bytes: usize,
+    /// Whether the latest folder came in GNU's own form. Its writers go into a folder at once, so the order can be kept.
+    pub is_depth_first: bool,
+}
+
+type Siblings = BTreeMap<Vec<u8>, Waiting>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Waiting {
+    pub mode: u32,
+    pub time: Option<FileTime>,
+    is_given: bool,
+}
+
+impl WaitingFolders {
+    /// Says whether it is to be given as empty now.
+    pub fn add(&mut self, path: &[u8], mode: u32, time: Option<FileTime>) -> bool {
+        if self.bytes >= WAITING_BYTES_MAX {
+            return true;
+        }
+        let parent = &path[..memchr::memrchr(b'/', path).map_or(0, |slash| slash + 1)];
+        if self.levels.last().is_none_or(|(last, _)| last != parent) {
+            self.levels.push((parent.into(), BTreeMap::new()));
+        }
+        let (_, folders) = self.levels.last_mut().expect("it has just been added");
+        if folders.insert(path.into(), Waiting { mode, time, is_given: self.is_depth_first }).is_none() {
+            self.bytes += path.len() + FOLDER_BYTES;
+        }
+        self.is_depth_first
+    }
+
+    /// Takes those that have turned out to be empty, now that an entry has this path. An empty path is the archive's end.
+    pub fn take_empty(&mut self, path: &[u8]) -> Vec<(Vec<u8>, Waiting)> {
+        let mut empty = Vec::new();
+        while let Some((_, folders)) = self.levels.pop_if(|(parent, _)| path.is_empty() || !path.starts_with(parent)) {
+            empty.extend(folders);
+        }
+        empty.extend(self.levels.last_mut().and_then(|(_, folders)| folders.remove_entry(path)));
+        self.bytes = self.bytes.saturating_sub(empty.iter().map(|(path, _)| path.len() + FOLDER_BYTES).sum());
+        empty.retain(|(_, folder)| !folder.is_given);
+        empty
+    }
+
+    /// Opens those that `path` is in.
+    pub fn enter(&mut self, path: &[u8], open: &mut OpenFolders) {
+        for (parent, folders) in &mut self.levels {
+            let end = memchr::memchr_iter(b'/', path).find(|&slash| slash >= parent.len());
+            if let Some((folder, waiting)) = end.and_then(|end| folders.remove_entry(&path[..end])) {
+                self.bytes = self.bytes.saturating_sub(folder.len() + FOLDER_BYTES);
+                open.open(folder, waiting.mode, waiting.time);
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 }

@@ -7,16 +7,16 @@ mod folders;
 mod sparse;
 
 use super::paths::{self, refuse};
-use super::{BLOCK_BYTES, UNPACKED_ORIGIN, padding};
+use super::{BLOCK_BYTES, padding};
 use crate::Entry;
 use crate::support::state::Added;
-use crate::support::{Limit, Stage, drive, state, zeros};
+use crate::support::{Limit, Stage, detached, drive, state, zeros};
 use attributes::{Details, Names};
 use bytes::Bytes;
-use folders::{OpenFolders, is_inside};
+use folders::{OpenFolders, WaitingFolders, is_inside};
 use offshoot_graph::file::MODE_BITS;
-use offshoot_graph::{FileForm, FileHeader, FileKind, FileTime, Piece};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
+use offshoot_graph::{Edition, FileForm, FileHeader, FileKind, FileNotes, FileTime, Piece};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
 use std::collections::{BTreeSet, VecDeque};
@@ -29,22 +29,29 @@ pub const UNTAR: Entry = Entry {
     signature: "untar(data: Stream<Byte>) -> Stream<File>",
     doc: "The files, links and empty folders of a tar archive, in its order and with their modes, times and holes. A `/` that\n\
           starts a path is dropped. A hard link has no `data`, and needs the file that it names. The run fails if the archive\n\
-          is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe.",
+          is damaged or cut short, if a path has a `..` or lies under a link, or if an entry is a device or a pipe. Unless the\n\
+          archive is in GNU's own form, an empty folder comes after the rest of the folder that it is in.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
     reads: Reads::All,
     start: |start| {
         let is_first_form = FileForm::of_arguments(start.args) == FileForm::First;
-        drive(start, Untar { limit: Limit::of(start), is_first_form, at: Place::default(), more: More::default() })
+        let (edition, (at, more, waiting)) = (start.edition, Default::default());
+        let origin =
+            if edition >= Edition::Fourth { FileNotes::origin_of_archive(start.path) } else { FileNotes::ANY_ARCHIVE };
+        drive(start, Untar { limit: Limit::of(start), edition, is_first_form, origin, at, more, waiting })
     },
 };
 
 struct Untar {
     limit: Limit,
+    edition: Edition,
     is_first_form: bool,
+    origin: u64,
     at: Place,
     more: More,
+    waiting: WaitingFolders,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -126,7 +133,7 @@ fn inside_path(name: &[u8]) -> Result<Vec<u8>, Fault> {
 }
 
 impl Untar {
-    fn advance(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+    fn advance(&mut self, data: &mut Bytes, chunk_bytes: usize, out: &mut Output) -> Result<(), Fault> {
         let mut take = |length_max: u64| data.split_to(length_max.min(data.len() as u64) as usize);
         self.at.padding_left -= take(self.at.padding_left as u64).len();
         let wanted = match self.at.part {
@@ -135,7 +142,7 @@ impl Untar {
             Part::Body { left, size } => {
                 let body = take(left);
                 let left = left - body.len() as u64;
-                out.data(body);
+                out.data(detached(body, chunk_bytes));
                 self.continue_body(left, size, out);
                 return Ok(());
             }
@@ -143,7 +150,7 @@ impl Untar {
                 if let Some(run) = self.more.runs.front_mut() {
                     let body = take(run.stored);
                     run.stored -= body.len() as u64;
-                    out.data(body);
+                    out.data(detached(body, chunk_bytes));
                 }
                 self.continue_sparse_body(out);
                 return Ok(());
@@ -263,7 +270,7 @@ impl Untar {
             self.at.padding_left = if kind == b'D' { (size as usize).saturating_add(padding(size)) } else { 0 };
             if !path.is_empty() {
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
-                self.at.folder = Some((path, file.mode));
+                (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), header.as_gnu().is_some());
             }
             return Ok(());
         }
@@ -337,29 +344,48 @@ impl Untar {
 
     fn start_entry(&self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
-        (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), UNPACKED_ORIGIN);
+        (header.notes.body_bytes, header.notes.origin) = (Some(body_bytes), self.origin);
         let target = if self.is_first_form { header.to_first_form() } else { Bytes::new() };
         out.piece(header.to_piece());
         out.data(target);
     }
 
-    /// Gives the last entry if it was a folder that the next isn't in.
+    /// Gives the folders that the next entry shows to be empty.
     fn move_to(&mut self, next_path: &[u8], out: &mut Output) {
         if let Some((path, mode)) = self.at.folder.take().filter(|(folder, _)| !is_inside(next_path, folder)) {
-            self.start_entry(FileHeader::new(path, FileKind::Folder, mode), 0, out);
-            out.piece(Piece::FileEnd);
+            let time = self.more.folders.last_time();
+            if self.edition < Edition::Fourth || self.waiting.add(&path, mode, time) {
+                self.give_folder(path, mode, time, out);
+            }
+        }
+        for (path, folder) in self.waiting.take_empty(next_path) {
+            self.give_folder(path, folder.mode, folder.time, out);
         }
         self.more.folders.move_to(next_path);
+        self.waiting.enter(next_path, &mut self.more.folders);
+    }
+
+    fn give_folder(&self, path: Vec<u8>, mode: u32, time: Option<FileTime>, out: &mut Output) {
+        let mut header = FileHeader::new(path, FileKind::Folder, mode);
+        header.notes.time = time;
+        self.start_entry(header, 0, out);
+        out.piece(Piece::FileEnd);
+    }
+
+    fn held_bytes(&self) -> usize {
+        let runs = self.more.details.map.len() + self.more.sparse.map.len() + self.more.runs.len();
+        self.at.held.len() + self.at.links_bytes + runs * size_of::<Run>() + self.waiting.bytes()
     }
 }
 
 impl Stage for Untar {
-    type State = (Place, Added<More>);
+    type State = (Place, Added<More>, Added<WaitingFolders>);
     const MAY_HOLD_MUCH: bool = true;
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
+        let chunk_bytes = data.len();
         while !data.is_empty() && !self.has_backlog() {
-            self.advance(data, out)?;
+            self.advance(data, chunk_bytes, out)?;
         }
         Ok(())
     }
@@ -385,15 +411,17 @@ impl Stage for Untar {
         Err(compressed(held).unwrap_or_else(|| Fault::Failed("the tar archive is cut short".into())))
     }
 
-    fn save(&self) -> Option<Self::State> {
-        let map_bytes =
-            (self.more.details.map.len() + self.more.sparse.map.len() + self.more.runs.len()) * size_of::<Run>();
-        let is_small = self.at.held.len() + self.at.links_bytes + map_bytes <= state::HELD_BYTES_MAX;
-        is_small.then(|| (self.at.clone(), Added(self.more.clone())))
+    fn memory(&self, input_bytes: usize) -> Memory {
+        Memory { held: self.held_bytes(), working: input_bytes, ..Memory::default() }
     }
 
-    fn restore(&mut self, (at, Added(more)): Self::State) {
-        (self.at, self.more) = (at, more);
+    fn save(&self) -> Option<Self::State> {
+        let is_small = self.held_bytes() <= state::HELD_BYTES_MAX;
+        is_small.then(|| (self.at.clone(), Added(self.more.clone()), Added(self.waiting.clone())))
+    }
+
+    fn restore(&mut self, (at, Added(more), Added(waiting)): Self::State) {
+        (self.at, self.more, self.waiting) = (at, more, waiting);
     }
 
     fn is_sound(&self, _: &Start<'_>) -> bool {

@@ -30,22 +30,31 @@ impl Columns {
         matches!(self, Self::Named(fields) if fields.len() == places.len())
     }
 
+    /// How many of the fields these cells name.
+    pub fn count_named(&self, cells: &[&[u8]]) -> usize {
+        let Self::Named(fields) = self else { return 0 };
+        let names = Vec::from_iter(cells.iter().map(|cell| plain_name(cell)));
+        fields.iter().filter(|(name, _)| names.contains(&plain_name(name.as_bytes()))).count()
+    }
+
     /// Adds its item to `out`, or learns the `header` from it.
     pub fn take_row(
         &self,
         cells: &[&[u8]],
         header: &mut Option<(Vec<Option<usize>>, usize)>,
         numbers: &mut Numbers,
+        is_strict: bool,
         out: &mut Vec<u8>,
     ) -> Result<(), String> {
-        let Some(last_filled) = cells.iter().rposition(|cell| !cell.is_empty()) else { return Ok(()) };
+        let last_filled = cells.iter().rposition(|cell| !cell.is_empty()).unwrap_or(0);
         let Self::Named(fields) = self else {
             item::put_list_prefix(cells.len(), out);
             cells.iter().for_each(|cell| item::put_string(cell, out));
             return Ok(());
         };
         let Some((places, count)) = header else {
-            let places = fields.iter().map(|(name, ty)| column(cells, name, ty, fields)).collect::<Result<_, _>>()?;
+            let places =
+                fields.iter().map(|(name, ty)| column(cells, name, ty, fields, is_strict)).collect::<Result<_, _>>()?;
             *header = Some((places, cells.len()));
             return Ok(());
         };
@@ -59,7 +68,7 @@ impl Columns {
         item::put_record_prefix(fields.len(), out);
         let put = fields.iter().zip(places).try_for_each(|((name, ty), place)| {
             let cell = place.and_then(|place| cells.get(place).copied()).unwrap_or_default();
-            put_cell(cell, ty, numbers, out)
+            put_cell(cell, ty, numbers, is_strict, out)
                 .map_err(|wanted| format!("`{name}` is `{:.200}`, which isn't {wanted}", String::from_utf8_lossy(cell)))
         });
         put.inspect_err(|_| out.truncate(start))
@@ -67,13 +76,19 @@ impl Columns {
 }
 
 /// An optional column may be absent, but not just written in another way: all its values would be lost without a word.
-fn column(names: &[&[u8]], name: &str, ty: &Type, fields: &[(String, Type)]) -> Result<Option<usize>, String> {
+fn column(
+    names: &[&[u8]],
+    name: &str,
+    ty: &Type,
+    fields: &[(String, Type)],
+    is_strict: bool,
+) -> Result<Option<usize>, String> {
     let wanted = plain_name(name.as_bytes());
     let mut places = (0..names.len()).filter(|&place| plain_name(names[place]) == wanted);
     let may_be_meant = |other: &&[u8]| match str::from_utf8(other) {
         Ok(_) => {
             let other = plain_name(other);
-            other.to_lowercase() == wanted.to_lowercase()
+            (other.to_lowercase() == wanted.to_lowercase() || is_strict && have_same_letters(&other, &wanted))
                 && fields.iter().all(|(it, _)| plain_name(it.as_bytes()) != other)
         }
         Err(_) => !name.is_ascii(),
@@ -89,22 +104,35 @@ fn column(names: &[&[u8]], name: &str, ty: &Type, fields: &[(String, Type)]) -> 
     }
 }
 
+fn have_same_letters(one: &str, other: &str) -> bool {
+    let letters = |name: &str| String::from_iter(name.to_lowercase().chars().filter(|it| it.is_alphanumeric()));
+    !letters(one).is_empty() && letters(one) == letters(other)
+}
+
 /// Without spaces around it, and with each accent in one form.
 fn plain_name(name: &[u8]) -> String {
     ComposingNormalizerBorrowed::new_nfc().normalize(&String::from_utf8_lossy(name.trim_ascii())).into_owned()
 }
 
 /// Fails with what the cell should have been.
-fn put_cell(cell: &[u8], ty: &Type, numbers: &mut Numbers, out: &mut Vec<u8>) -> Result<(), &'static str> {
+fn put_cell(
+    cell: &[u8],
+    ty: &Type,
+    numbers: &mut Numbers,
+    is_strict: bool,
+    out: &mut Vec<u8>,
+) -> Result<(), &'static str> {
     let word = || str::from_utf8(cell.trim_ascii()).unwrap_or_default();
     let value = match ty {
         Type::Option(inner) => {
             let is_given = !if **inner == Type::String { cell } else { cell.trim_ascii() }.is_empty();
             item::put_list_prefix(is_given.into(), out);
-            return if is_given { put_cell(cell, inner, numbers, out) } else { Ok(()) };
+            return if is_given { put_cell(cell, inner, numbers, is_strict, out) } else { Ok(()) };
         }
-        Type::Int => View::Int(numbers.whole(word())?),
-        Type::Byte => View::Int(numbers.whole(word()).ok().filter(|it| (0..256).contains(it)).ok_or("from 0 to 255")?),
+        Type::Int => View::Int(numbers.whole(word(), is_strict)?),
+        Type::Byte => {
+            View::Int(numbers.whole(word(), is_strict).ok().filter(|it| (0..256).contains(it)).ok_or("from 0 to 255")?)
+        }
         Type::Float => View::Float(numbers.float(word())?),
         Type::Duration => {
             View::Duration(Duration::try_from_secs_f64(numbers.float(word())?).map_err(|_| "a number of seconds")?)

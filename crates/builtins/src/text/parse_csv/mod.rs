@@ -2,13 +2,16 @@
 
 mod cells;
 mod numbers;
+mod quotes;
 
 use crate::Entry;
+use crate::support::state::Added;
 use crate::support::{Limit, Stage, batch_for, drive, emit, emit_and_fail, item_type, state};
 use bytes::{Buf, Bytes};
 use cells::Columns;
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
 use numbers::Numbers;
+use offshoot_graph::Edition;
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 
@@ -19,12 +22,15 @@ pub const PARSE_CSV: Entry = Entry {
           `Bool` or `Duration` in seconds, or an `Option` of one, which is `none` if its cell is empty or its column absent.\n\
           `parse_csv<List<String>>()` gives every row as it is.\n\
           \n\
-          The separator is the one byte that is given, or that a first line such as `sep=;` names, or else whichever of `,`,\n\
-          `;` and tab the first row has most of outside quotes. Quoted cells may hold separators, line ends and `\"\"`. Any kind\n\
-          of line end and a byte order mark are accepted, rows whose cells are all empty are left out, and a short row ends in\n\
-          empty cells. Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
+          The separator is the one byte that is given, or that a first line such as `sep=;` names, or else the one of `,`, `;`\n\
+          and tab that the first row has outside quotes. If it has several, the run fails unless one finds the most of `T`'s\n\
+          fields. Quoted cells may hold separators, line ends and `\"\"`, and end at their closing quote. Any kind of line end\n\
+          and a byte order mark are accepted, and blank lines and rows of bare separators are left out. A short row ends in\n\
+          empty cells, unless it is the last and has no line end. Either every row may end in a spare separator, or none.\n\
+          \n\
+          Text is kept as it is. Names, numbers and `Bool`s may have spaces around them, and `TRUE` may be in any\n\
           case. With `;` between cells, `1,5` is a `Float`. `3.0` and `1e+05` are `Int`s. Anything else fails the run, and the\n\
-          message gives the row. So do a name that differs from a field's only in case or encoding, and a number such as `1.000`\n\
+          message gives the row. So do a name that differs from a field's only in case, spacing, punctuation or encoding, and a number such as `1.000`\n\
           that may have a thousands mark, if it is an `Int` or other numbers have the other mark. With `;` between cells, a\n\
           `Float` such as `1.234` is read only after one such as `1.5` has shown that `.` marks decimals.",
     cost: Cost::Heavy,
@@ -41,7 +47,17 @@ pub const PARSE_CSV: Entry = Entry {
             (Columns::of(item_type(start.output))?, Progress { separator, ..Progress::default() });
         drive(
             start,
-            Parser { columns, limit: Limit::of(start), progress, raw: Vec::new(), row: None, is_quoted: false },
+            Parser {
+                columns,
+                limit: Limit::of(start),
+                progress,
+                raw: Vec::new(),
+                row: None,
+                is_quoted: false,
+                is_strict: start.edition >= Edition::Fourth,
+                has_spare_cell: None,
+                has_ended: false,
+            },
         )
     },
 };
@@ -67,6 +83,11 @@ struct Parser {
     row: Option<Row>,
     /// Whether the first line so far ends inside quotes.
     is_quoted: bool,
+    /// An older run reads on as it began: it guesses, and passes over what is now refused.
+    is_strict: bool,
+    /// Whether rows have an empty cell after the last column, once one has shown it.
+    has_spare_cell: Option<bool>,
+    has_ended: bool,
 }
 
 struct Row {
@@ -104,11 +125,25 @@ impl Row {
     }
 }
 
-/// The one that is most common outside quotes.
+/// The one that is most common outside quotes, as an older run takes it.
 fn likely_separator(line: &[u8]) -> u8 {
     let count =
         |separator: &u8| line.split(|&byte| byte == b'"').step_by(2).flatten().filter(|it| *it == separator).count();
     b"\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
+}
+
+/// A spare cell that only some rows have is a separator inside a cell, which has shifted those after it.
+fn check_width(cells: usize, columns: usize, has_spare: &mut Option<bool>, is_unended: bool) -> Result<(), String> {
+    let had_spare = *has_spare.get_or_insert(cells > columns);
+    if cells < columns && is_unended {
+        Err(format!("it has {cells} of {columns} cells, and no line end. Is the file cut short?"))
+    } else if cells > columns + usize::from(had_spare) {
+        Err(format!("it has {cells} cells, but there are {columns} columns. Is a quote missing?"))
+    } else if had_spare && cells <= columns && !(is_unended && cells == columns) {
+        Err(format!("it has {cells} cells, but the rows before it have {}. Is a quote missing there?", columns + 1))
+    } else {
+        Ok(())
+    }
 }
 
 impl Parser {
@@ -128,18 +163,54 @@ impl Parser {
         if !has_ended {
             return Ok(());
         }
-        self.raw.clear();
         self.progress.rows += 1;
-        let (cells, Progress { rows, header, numbers, .. }) = (row.take_cells(), &mut self.progress);
-        let result = self.columns.take_row(&cells, header, numbers, batch);
+        let (cells, Progress { rows, header, numbers, separator, .. }) = (row.take_cells(), &mut self.progress);
+        let (is_strict, has_quote) = (self.is_strict, memchr::memchr(b'"', &self.raw).is_some());
+        let mut take_row = || {
+            if cells.iter().all(|cell| cell.is_empty()) && !(is_strict && has_quote) {
+                return Ok(());
+            }
+            if is_strict && has_quote {
+                quotes::check_row(&self.raw, separator.unwrap_or_default())?;
+            }
+            if let Some((_, count)) = header.as_ref().filter(|_| is_strict) {
+                check_width(cells.len(), *count, &mut self.has_spare_cell, self.has_ended)?;
+            }
+            self.columns.take_row(&cells, header, numbers, is_strict, batch)
+        };
+        let result = take_row();
+        self.raw.clear();
         result.map_err(|reason| Fault::Failed(format!("bad CSV in row {rows}: {reason}")))
+    }
+
+    /// The only one that the first line has, or else the one with which it names the most fields.
+    fn only_separator(&self) -> Result<u8, Fault> {
+        let found = quotes::separators_in(&self.raw);
+        let named = |separator: u8| {
+            let (mut row, line) = (Row::new(separator), [&self.raw[..], b"\n"].concat());
+            let mut rest = &line[..];
+            while !rest.is_empty() && !row.read(&mut rest) {}
+            self.columns.count_named(&row.take_cells())
+        };
+        let most = found.iter().copied().map(named).max();
+        match Vec::from_iter(found.iter().copied().filter(|&it| Some(named(it)) == most))[..] {
+            [] => Ok(b','),
+            [only] => Ok(only),
+            [one, other, ..] => Err(Fault::Failed(format!(
+                "bad CSV in row 1: its cells could be parted by `{}` or by `{}`. Say which, with `separator:`",
+                one.escape_ascii(),
+                other.escape_ascii()
+            ))),
+        }
     }
 
     fn take_first_line(&mut self, data: &mut &[u8], batch: &mut Vec<u8>) -> Result<(), Fault> {
         const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
         let byte = data.get_u8();
+        let counts =
+            self.is_quoted || !self.is_strict || quotes::may_open_after(self.raw.last(), self.progress.separator);
         self.raw.push(byte);
-        self.is_quoted ^= byte == b'"';
+        self.is_quoted ^= byte == b'"' && counts;
         match &self.raw[..] {
             b"\xFF\xFE" | b"\xFE\xFF" => return Err(Fault::Failed("the CSV is UTF-16: save it as UTF-8".into())),
             b"\x1F\x8B" => return Err(Fault::Failed("the CSV is gzipped: put `gunzip()` before `parse_csv`".into())),
@@ -158,7 +229,12 @@ impl Parser {
     }
 
     fn read_raw(&mut self, batch: &mut Vec<u8>) -> Result<(), Fault> {
-        let separator = *self.progress.separator.get_or_insert_with(|| likely_separator(&self.raw));
+        let separator = match self.progress.separator {
+            Some(known) => known,
+            None if self.is_strict => self.only_separator()?,
+            None => likely_separator(&self.raw),
+        };
+        self.progress.separator = Some(separator);
         self.progress.numbers.allows_comma = separator == b';';
         (self.progress.has_begun, self.row) = (true, Some(Row::new(separator)));
         let raw = std::mem::take(&mut self.raw);
@@ -176,6 +252,7 @@ impl Parser {
         if self.row.is_none() {
             self.read_raw(batch)?;
         }
+        self.has_ended = true;
         self.take_all(b"\n", batch)?;
         match self.raw.is_empty() {
             true => Ok(()),
@@ -185,7 +262,7 @@ impl Parser {
 }
 
 impl Stage for Parser {
-    type State = (Progress, Bytes, bool);
+    type State = (Progress, Bytes, bool, Added<Option<bool>>);
 
     fn feed(&mut self, data: &mut Bytes, out: &mut Output) -> Result<(), Fault> {
         let ((mut batch, enough), mut rest) = (batch_for(data, out), &data[..]);
@@ -212,10 +289,11 @@ impl Stage for Parser {
     }
 
     fn save(&self) -> Option<Self::State> {
-        Some((self.progress.clone(), state::small(&self.raw)?, self.is_quoted))
+        Some((self.progress.clone(), state::small(&self.raw)?, self.is_quoted, Added(self.has_spare_cell)))
     }
 
-    fn restore(&mut self, (progress, raw, is_quoted): Self::State) {
+    fn restore(&mut self, (progress, raw, is_quoted, Added(has_spare_cell)): Self::State) {
+        self.has_spare_cell = has_spare_cell;
         (self.progress, self.raw, self.is_quoted) = (progress, raw.into(), is_quoted);
     }
 

@@ -1,6 +1,6 @@
 //! Reads numbers as spreadsheets and data frames write them, and never takes a thousands mark for a decimal one.
 
-use offshoot_graph::json::exact_whole;
+use offshoot_graph::json::{exact_whole, has_fraction};
 use serde::{Deserialize, Serialize};
 
 /// What a file's numbers have shown so far.
@@ -45,8 +45,9 @@ impl Numbers {
     }
 
     /// Data frames write whole numbers as `12.0` or `1e+05`.
-    pub fn whole(&self, word: &str) -> Result<i64, &'static str> {
-        let written_as_float = || self.parse(word).filter(|_| !may_be_thousands(word)).and_then(exact_whole);
+    pub fn whole(&self, word: &str, is_strict: bool) -> Result<i64, &'static str> {
+        let is_doubtful = || may_be_thousands(word) || is_strict && has_fraction(word);
+        let written_as_float = || self.parse(word).filter(|_| !is_doubtful()).and_then(exact_whole);
         word.parse().ok().or_else(written_as_float).ok_or("a whole number of 64 bits")
     }
 

@@ -21,8 +21,8 @@ pub const PARSE_JSON: Entry = Entry {
           `parse_json<{ n: Int }>()` reads `[{\"n\": 1}, {\"n\": 2}]` as two. CRLF and a byte order mark are accepted. Fields\n\
           that `T` lacks are passed over, whatever their size, and even if they hold `NaN` or text that isn't UTF-8. An\n\
           `Option` may be `null` or absent, and a `Duration` is a number of seconds. A `Map` is an object, or a list of\n\
-          `[key, value]` if its keys aren't text or whole numbers. Anything else fails the run, and the message gives the\n\
-          line.",
+          `[key, value]` if its keys aren't text or whole numbers. Half of a UTF-16 pair, such as `\\ud83d`, is read as U+FFFD.\n\
+          Anything else fails the run, and the message gives the line.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,
@@ -31,7 +31,15 @@ pub const PARSE_JSON: Entry = Entry {
         let (to, ty, limit) = (Encoding::of_values(start.output)?, item_type(start.output).clone(), Limit::of(start));
         drive(
             start,
-            Parser { to, ty, limit, scanner: Scanner::at_line(1), text: Pile::default(), unscanned: Bytes::new() },
+            Parser {
+                edition: start.edition,
+                to,
+                ty,
+                limit,
+                scanner: Scanner::at_line(1),
+                text: Pile::default(),
+                unscanned: Bytes::new(),
+            },
         )
     },
 };
@@ -39,6 +47,7 @@ pub const PARSE_JSON: Entry = Entry {
 struct Parser {
     to: Encoding,
     ty: Type,
+    edition: offshoot_graph::Edition,
     limit: Limit,
     scanner: Scanner,
     /// What is needed of the value that has begun.
@@ -52,7 +61,7 @@ impl Parser {
     fn take(&mut self, data: &mut &[u8], arena: &Arena, batch: &mut Vec<u8>) -> Result<(), Fault> {
         if self.scanner.is_before_line()
             && let Some(end) = memchr::memchr(b'\n', data).filter(|&end| end <= self.limit.0)
-            && let Ok(value) = json::read(&data[..end], &self.ty, arena, self.limit.0, None)
+            && let Ok(value) = json::read(&data[..end], &self.ty, arena, self.limit.0, None, self.edition)
         {
             self.scanner.pass_line();
             data.advance(end + 1);
@@ -69,7 +78,7 @@ impl Parser {
 
     fn parse(&mut self, arena: &Arena, batch: &mut Vec<u8>) -> Result<(), Fault> {
         let (text, start) = (self.text.take_all()?, self.scanner.value_start());
-        match json::read(&text, &self.ty, arena, self.limit.0, None) {
+        match json::read(&text, &self.ty, arena, self.limit.0, None, self.edition) {
             Ok(value) => self.to.put(value, batch),
             Err(json::Error::TooLarge) => Err(self.limit.passed_by(format_args!("the value on line {}", start.line))),
             Err(json::Error::Bad(error)) => Err(bad(self.scanner.place_of(&text, &error), json::reason(&error))),

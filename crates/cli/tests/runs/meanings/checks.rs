@@ -113,27 +113,3 @@ fn try_catches_a_hard_link_that_tar_cannot_pack() {
         packed.failures[0].message | bytes() | stdout()"#;
     assert!(folder.start_body(body, "").succeeds().text().contains("`b` can't be packed"));
 }
-
-/// The engine is lost while `m` travels. Its second attempt is dated later, as any would be.
-#[test]
-fn times_that_are_saved_or_packed_come_from_one_attempt() {
-    for (rest, unpack) in
-        [(r#"write_files("out")"#, "true"), (r#"tar(times: true) | write("t")"#, "mkdir out; tar xf t -C out")]
-    {
-        let folder = Folder::new();
-        let body = format!(
-            r#"let made = sh('''
-                tally made; n=$(wc -l < "$W/made.tally"); head -c 100M /dev/zero | tr '\0' x > m; touch -d @${{n}}000 a z
-            ''', keep: ["?"], env: {{ W: "{}" }}, repeatable: true) on engine()
-            made.files | each(f => f.data) | stdout()
-            made.files | {rest}"#,
-            folder.root().display()
-        );
-        let mut run = folder.start_body(&body, "--memory 64MiB --lease 2s");
-        let engine = run.engine_at(1);
-        run.read_to(MIB);
-        run.lose(&engine);
-        run.succeeds();
-        assert_eq!(shell(&folder, &format!("{unpack}; stat -c %Y out/a out/z")), "2000\n2000\n");
-    }
-}

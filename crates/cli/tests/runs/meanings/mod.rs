@@ -1,5 +1,9 @@
+mod archives;
 mod checks;
+mod data;
 mod globs;
+mod memory;
+mod sources;
 
 use crate::support::Folder;
 

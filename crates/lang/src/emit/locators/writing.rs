@@ -23,11 +23,15 @@ struct Way {
 }
 
 /// Says whether it changed anything.
-pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
+pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts, edition: crate::Edition) -> bool {
     let mut is_changed = false;
     for sink in wiring.calls_of(&["write", "write_files"]) {
         let (is_tree, known) =
             (builtin_name(wiring.node(sink)) != "write", texts.of(sink.0, &wiring.node(sink).args[0]));
+        // Rights and notifications go by prefix, so the bytes mustn't lie above the folder that they are meant for.
+        if edition >= crate::Edition::Fourth && (known.goes_deeper || is_tree && !known.is_whole) {
+            continue;
+        }
         let folder = if is_tree && known.is_whole { &known.start } else { known.folder() };
         let input = (sink.0, Reader::Node { node: sink.1, port: 0 });
         let Some(starts) = Location::is_object(folder).then(|| starts(wiring, input, Way::default())).flatten() else {

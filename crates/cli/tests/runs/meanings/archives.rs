@@ -1,0 +1,60 @@
+//! A tree arrives as it left through `tar` and `untar`, whatever lies between.
+
+use super::{made_by, paths, shell};
+
+#[test]
+fn a_hard_link_from_an_archive_never_gets_another_files_bytes() {
+    let folder = made_by("echo old > a; ln a b; tar cf linked.tar a b; rm a; echo other > a; tar cf other.tar a");
+    for other in [r#"bytes("new") | file("a")"#, r#"read("other.tar") | untar()"#] {
+        for rest in [
+            r#"write_files("out")"#,
+            r#"tar() | write("out.tar")"#,
+            r#"sort_by(f => f.path) | each(f => f.data) | write("all")"#,
+            r#"each(f => f) | lay_out()"#,
+        ] {
+            let text = format!(
+                r#"treatment lay_out(files: Stream<File>) {{ exec(["true"], files: files) }}
+                treatment main() {{ concat({other}, read("linked.tar") | untar() | filter(f => f.path == "b")) | {rest} }}"#
+            );
+            let ended = folder.start(&text, "").ends("failed");
+            folder.resume(&ended.assert_says("hard link to `a`").state, "").ends("failed");
+        }
+    }
+}
+
+#[test]
+fn folders_that_bsdtar_lists_together_keep_their_modes_and_are_not_empty() {
+    let folder = made_by(
+        "mkdir -p t/{a,b/deep,c,empty}; touch t/{a,b/deep,c}/key; chmod 700 t/*; touch -d @1000 t/*
+         tar cf in.tar --format=pax --no-recursion t t/{b,empty,c,a} t/a/key t/c/key t/b/deep t/b/deep/key",
+    );
+    assert_eq!(paths(&folder, r#"read("in.tar") | untar()"#), "t/a/key t/c/key t/b/deep/key t/empty");
+    let body = r#"read("in.tar") | untar() | filter(f => f.kind == "file") | write_files("out")"#;
+    folder.start_body(body, "").succeeds();
+    assert_eq!(shell(&folder, "stat -c '%a %Y' out/t/*"), "700 1000\n".repeat(3));
+}
+
+#[test]
+fn tar_has_a_folders_mode_although_its_first_file_is_new() {
+    let folder = made_by("mkdir -p -m 700 in/private; touch in/private/key");
+    let body = r#"concat(bytes("") | file("private/a"), read_files("in/**")) | tar() | write("t")"#;
+    folder.start_body(body, "").succeeds();
+    assert_eq!(shell(&folder, "tar xpf t; stat -c %a private"), "700\n");
+}
+
+#[test]
+fn tar_keeps_the_hard_links_of_many_files_that_could_have_been_parted() {
+    let folder = made_by("mkdir -p in/a; for n in $(seq 2000); do echo $n > in/a/$n; done; cp -al in/a in/b");
+    folder.start_body(r#"read_files("in/**") | filter(f => f.size > 0) | tar() | write("t")"#, "").succeeds();
+    assert_eq!(shell(&folder, "tar tvf t | grep -c ^h || true"), "2000\n");
+}
+
+#[test]
+fn tar_keeps_a_time_before_1970() {
+    let folder = made_by("mkdir in; touch -d @-152323200 in/scan");
+    let body = r#"let packed = read_files("in/*") | tar(times: true)
+        packed | write("t")
+        packed | untar() | write_files("out")"#;
+    folder.start_body(body, "").succeeds();
+    assert_eq!(shell(&folder, "tar xf t 2> /dev/null; stat -c %Y scan out/scan"), "-152323200\n".repeat(2));
+}
