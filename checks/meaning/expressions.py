@@ -116,9 +116,14 @@ def generic(dice: Dice, at: Setting) -> str:
     return f"({stream} | {called})"
 
 
-def after(dice: Dice, at: Setting) -> str:
+def after(dice: Dice, at: Setting, is_sink: bool = False) -> str:
     known = at.values_of(INT, BOOL, COMMAND)
-    return f", after: [{dice.favourite(known)}]" if dice.rarely(0.3) and known else ""
+    if not (dice.rarely(0.3) and known):
+        return ""
+    awaited = dice.favourite(known)
+    # A sink refuses to wait for a `Bool` as it is.
+    is_refused = is_sink and awaited in at.values_of(BOOL).values()
+    return f", after: [(if {awaited} {{ 1 }} else {{ 0 }})]" if is_refused else f", after: [{awaited}]"
 
 
 def shell(script: str, number: str, parent: Dice, at: Setting, options: str = "", env: str = "") -> str:
@@ -228,7 +233,7 @@ def sink(dice: Dice, at: Setting) -> str:
 
 def save(text: str, type: str, dice: Dice, at: Setting) -> str:
     stream = text if type == STREAM else f"items([{text}])"
-    waits = after(dice, at)
+    waits = after(dice, at, is_sink=True)
     return f"({stream} | to_json() | write({at.path('.out')}{waits if at.has('sink_after') else ''}))"
 
 
@@ -428,6 +433,9 @@ def statement(dice: Dice, at: Setting) -> tuple[list[str], Setting]:
         text = command(dice, at.deeper()) if kind == COMMAND else expression(kind, dice, at)
         parts = parts_of(name, kind)
     lines = [f"let {name} = {text}"]
+    if kind == "try" and any(type == STREAM for _, type in parts):
+        # Its stream may be saved only if something asks how it went.
+        lines.append(f"if {name}.ok {{ 0 }}")
     for part, type in parts:
         saving = dice.child()
         if type in (INT, BOOL, STREAM) and (kind == "lazy" or saving.rarely(0.5)):
