@@ -205,8 +205,14 @@ impl Scenario {
 }
 
 pub fn compile(text: &str) -> Result<Program, Failure> {
-    offshoot_lang::compile("seed.flow", &|_| Ok(text.into()), &storage::registry(None))
-        .map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
+    // Without the lints, since stored runs may have what they refuse.
+    offshoot_lang::compile_recorded(
+        offshoot_lang::Edition::LATEST,
+        "seed.flow",
+        &|_| Ok(text.into()),
+        &storage::registry(None),
+    )
+    .map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
 }
 
 pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {

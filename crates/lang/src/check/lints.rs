@@ -89,7 +89,7 @@ impl Checker<'_> {
                 true,
                 self.tries[&body],
                 "what this `try` gives is saved even if it fails half-way, and nothing reads its `ok` or `failures`",
-                "save it under `if result.ok { ... }`, report the failure, or remove the `try`",
+                "save it under `if result.ok { ... }`, or report the failure; `if result.ok {}` says that any part will do",
             );
         }
     }

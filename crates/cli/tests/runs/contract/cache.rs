@@ -216,7 +216,7 @@ fn the_attempt_that_passes_is_kept_whatever_surrounds_it() {
     let flaky = "sh('''tally flaky >&2; date +%N; test -e \"$UP/failed\" || { touch \"$UP/failed\"; exit 1; }''', env: { UP: up }, retries: 1, cache: true)";
     for (body, words) in [
         (format!("{flaky} on engine() | stdout()"), ""),
-        (format!("(try {{ {flaky} }}).stdout | stdout()"), ""),
+        (format!("let tried = try {{ {flaky} }}; if tried.ok {{}}; tried.stdout | stdout()"), ""),
         (format!("range(1) | each(n => {flaky} on pool(size: 1)) | stdout()"), "--keep-going"),
         (format!("{flaky} on engine() | sh('''cat''', once: true) | stdout()"), ""),
         (

@@ -40,6 +40,10 @@ fn stream(random: &mut Rng, callable: usize, depth: u32) -> Stream {
     }
 }
 
+fn tried(stream: &str) -> String {
+    format!("{{ let tried = try {{ {stream} }}; if tried.ok {{}}; tried.value }}")
+}
+
 struct Writer<'a> {
     treatments: &'a [[Stream; 3]],
     copies: bool,
@@ -68,7 +72,7 @@ impl Writer<'_> {
         match stream {
             Stream::Given => "given".into(),
             Stream::Words(number) => format!("items([\"{{at}}-{number}\"])"),
-            Stream::Broken => "try { items([\"1\", at]) | map(word => \"{to_int(word)}\") }.value".into(),
+            Stream::Broken => tried("items([\"1\", at]) | map(word => \"{to_int(word)}\")"),
             Stream::Joined(both) => format!("concat({}, {})", self.write(&both[0]), self.write(&both[1])),
             Stream::Call(number, given, part) => {
                 format!("{}({}, \"{{at}}/\").{}", self.treatment(*number), self.write(given), PARTS[*part])
@@ -82,7 +86,7 @@ impl Writer<'_> {
             Stream::Choice(both) => {
                 format!("if len(at) % 2 == 0 {{ {} }} else {{ {} }}", self.write(&both[0]), self.write(&both[1]))
             }
-            Stream::Try(inner) => format!("try {{ {} }}.value", self.write(inner)),
+            Stream::Try(inner) => tried(&self.write(inner)),
         }
     }
 }

@@ -26,7 +26,7 @@ fn an_expression_fails_although_nothing_reads_it() {
         "word | to_int()",
         "{ to_int(word) } on engine()",
         r#"if word != "" { to_int(word) }"#,
-        r#"word != "" && to_int(word) > 0"#,
+        r#"word != "" && unwrap(some(to_int(word) > 0))"#,
         "items([word]) | each(item => to_int(item))",
         "(read: range(3), unread: to_int(word)) | count()",
         r#"(read: range(3), unread: to_int("six")).read | count()"#,
@@ -35,7 +35,7 @@ fn an_expression_fails_although_nothing_reads_it() {
         Folder::new().start_body(&format!("{word}\n{statement}"), "").ends("failed").assert_says("six");
     }
     let tries = statements.map(|statement| format!("(try {{ {statement}; 1 }}).ok")).join(" || ");
-    let untaken = r#"if word == "" { to_int(word) }; word == "" && to_int(word) > 0"#;
+    let untaken = r#"if word == "" { to_int(word) }; word == "" && unwrap(some(to_int(word) > 0))"#;
     let body = format!("{word}\n{untaken}\nto_string({tries}) | bytes() | stdout()");
     assert_eq!(printed(&body), "false");
 }

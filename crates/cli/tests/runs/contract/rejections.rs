@@ -48,8 +48,10 @@ fn a_missing_file_is_caught_and_stays_missing_after_a_resume() {
 #[test]
 fn outside_a_try_a_missing_file_can_be_supplied_before_a_resume() {
     let folder = Folder::new();
-    let ended =
-        folder.start_body(r#"let late = read("late"); try { late | gzip() | gunzip() }.value | write("out")"#, "");
+    let ended = folder.start_body(
+        r#"let late = read("late"); let t = try { late | gzip() | gunzip() }; if t.ok {}; t.value | write("out")"#,
+        "",
+    );
     let ended = ended.ends("failed");
     folder.write("late", "text");
     folder.resume(&ended.state, "").succeeds();
@@ -113,9 +115,12 @@ fn a_file_that_is_cut_short_is_left_out_and_those_before_it_are_saved() {
     ["outside/b", "inside/b", "printed/b"].iter().for_each(|path| folder.write(path, "old"));
     let body = r#"
         let cut = read_files("tree/*") | tar() | take(2MiB)
-        try { cut | untar() on engine() }.value | write_files("outside")
+        let unpacked = try { cut | untar() on engine() }
+        unpacked.value | write_files("outside")
         let saved = try { cut | untar() | write_files("inside") }
-        try { concat(bytes("whole") | file("a"), sh('''echo half; exit 1''') | file("b")) }.value | write_files("printed")
+        let made = try { concat(bytes("whole") | file("a"), sh('''echo half; exit 1''') | file("b")) }
+        made.value | write_files("printed")
+        if unpacked.ok || made.ok {}
         "{saved.ok} {saved.value ?? -1}" | bytes() | stdout()"#;
     assert_eq!(folder.start_body(body, "").succeeds().text(), "false -1");
     for output in ["outside", "inside", "printed"] {

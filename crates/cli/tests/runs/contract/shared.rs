@@ -105,6 +105,7 @@ fn a_command_can_replace_its_own_name_for_one_but_a_change_in_place_ends_the_run
         format!(
             r#"let source = read_files("in/**")
             let tried = try {{ range(3) | each(n => sh('''cat note; {script}''', shared: source, retries: 1)) }}
+            if tried.ok {{}}
             tried.stdout | write("out")"#
         )
     };

@@ -29,7 +29,9 @@ fn a_failed_step_is_named_with_its_own_log_and_ends_the_sequence() {
     assert!(build.contains("compiling") && !build.contains("broken"), "{build}");
     assert!(test.contains("broken") && !test.contains("compiling"), "{test}");
 
-    folder.start_body(&format!("let ci = try {{ {steps} }}\nci.files | write_files(\"out\")"), "").succeeds();
+    folder
+        .start_body(&format!("let ci = try {{ {steps} }}\nif ci.ok {{}}\nci.files | write_files(\"out\")"), "")
+        .succeeds();
     assert_eq!((folder.text("out/made"), folder.tally("ship")), ("built\n".into(), 0));
 }
 

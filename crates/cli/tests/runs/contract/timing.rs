@@ -141,6 +141,7 @@ fn it_gives_nothing_although_an_unchecked_command_is_further_up() {
             let failing = endless | sh('''head -3; sleep 0.3; exit 3''')
             failing | exec(["head", "-1"])
         }
+        if t.ok {}
         concat(t.stdout | exec(["cat"]), "{t.status ?? -1}" | bytes()) | stdout()"#;
     assert_eq!(printed(body), "-1");
 }
@@ -150,6 +151,7 @@ fn a_command_in_a_try_still_stops_an_input_that_cannot_break_off() {
     let body = r#"
         let a = try { exec(["yes"], check: false) | exec(["head", "-1"]) }
         let b = try { random_bytes(1_000_000GiB * len("x")) | exec(["head", "-c", "3"]) | count() }
+        if a.ok {}
         concat(a.stdout, "{b.value ?? 0}" | bytes()) | stdout()"#;
     assert_eq!(printed(body), "y\n3");
 }
