@@ -14,7 +14,8 @@ The guard now looks at the survivors' pipes in `/proc`, and `guard/leftovers.rs`
 
 After the grace period the step fails if such a reader is busy or has input left. One that is idle with an empty pipe is
 killed in silence. That could cut off a slow upload, but failing would break every daemon that was started from a
-here-document or a `while read` loop, which holds just such a pipe.
+here-document or a `while read` loop, which holds just such a pipe. A script's `>(...)` is told from those by its wrapper's
+name: see [known-slow-reader-killed](bugs/known-slow-reader-killed.md).
 
 A process that was forked a moment ago may not have its pipe on `stdin` yet. So nothing is killed while any survivor is
 running, for up to half a second. A command that leaves nothing pays for none of this.
