@@ -4,13 +4,14 @@
 //! and no result counts that may rest on a changed one.
 
 use super::folder::Folder;
-use super::{Attempt, Feed, Feeds, KILLED, Step, failure};
+use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
 use crate::resources::Resources;
 use offshoot_filetree::{TreeWriter, hard_link};
 use offshoot_graph::CommandOutcome;
-use offshoot_os::{file_identity, file_mode, set_file_mode, set_modified};
-use std::fs::{self, Metadata};
-use std::io;
+use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode, set_modified};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, Metadata};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -25,14 +26,15 @@ pub type TreeMaker = watch::Sender<Option<Step<Arc<Tree>>>>;
 
 pub struct Tree {
     root: PathBuf,
-    /// By their relative paths, with each folder before what is in it.
-    entries: Vec<(PathBuf, Entry)>,
+    /// A file of its entries by their relative paths, with each folder before what is in it. Each follows its length.
+    list: PathBuf,
 }
 
+#[derive(Serialize, Deserialize)]
 enum Entry {
     /// With its mode and time.
     Folder(u32, i64),
-    Link(PathBuf),
+    Link(Vec<u8>),
     File(Outline),
 }
 
@@ -96,38 +98,53 @@ pub async fn link(
 impl Tree {
     /// Makes the files read-only, and notes how they are.
     fn seal(root: PathBuf) -> io::Result<Self> {
-        let (mut entries, mut unlisted, mut has_new_file) = (Vec::new(), vec![PathBuf::new()], false);
+        let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
+        let mut entries = BufWriter::new(File::create(&list)?);
         while let Some(folder) = unlisted.pop() {
             for entry in fs::read_dir(root.join(&folder))? {
                 let entry = entry?;
                 let (path, on_disk, metadata) = (folder.join(entry.file_name()), entry.path(), entry.metadata()?);
-                if metadata.is_dir() {
+                let entry = if metadata.is_dir() {
                     set_file_mode(&on_disk, 0o700)?;
                     unlisted.push(path.clone());
-                    entries.push((path, Entry::Folder(file_mode(&metadata), file_identity(&metadata).modified_ns)));
+                    Entry::Folder(file_mode(&metadata), file_identity(&metadata).modified_ns)
                 } else if metadata.is_symlink() {
-                    entries.push((path, Entry::Link(fs::read_link(&on_disk)?)));
+                    Entry::Link(path_bytes(&fs::read_link(&on_disk)?).into())
                 } else {
                     set_file_mode(&on_disk, file_mode(&metadata) & !0o222)?;
                     has_new_file |= metadata.modified()? + CLOCK_TICK > SystemTime::now();
-                    entries.push((path, Entry::File(outline(&fs::metadata(&on_disk)?))));
-                }
+                    Entry::File(outline(&fs::metadata(&on_disk)?))
+                };
+                let encoded = postcard::to_stdvec(&(path_bytes(&path), entry)).expect("plain data");
+                entries.write_all(&[&(encoded.len() as u32).to_le_bytes()[..], &encoded].concat())?;
             }
         }
         if has_new_file {
             std::thread::sleep(CLOCK_TICK);
         }
-        Ok(Self { root, entries })
+        entries.flush().map(|()| Self { root, list })
+    }
+
+    fn for_each(&self, mut visit: impl FnMut(&Path, Entry) -> io::Result<()>) -> io::Result<()> {
+        let (mut list, mut length, mut encoded) = (BufReader::new(File::open(&self.list)?), [0; 4], Vec::new());
+        while !list.fill_buf()?.is_empty() {
+            list.read_exact(&mut length)?;
+            encoded.resize(u32::from_le_bytes(length) as usize, 0);
+            list.read_exact(&mut encoded)?;
+            let (path, entry) = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+            visit(&path_from_bytes(path), entry)?;
+        }
+        Ok(())
     }
 
     fn link_into(&self, work: &Path) -> io::Result<()> {
-        self.entries.iter().try_for_each(|(path, entry)| match entry {
+        self.for_each(|path, entry| match entry {
             Entry::Folder(..) => fs::create_dir(work.join(path)),
-            Entry::Link(target) => offshoot_os::symlink(target, &work.join(path)),
+            Entry::Link(target) => offshoot_os::symlink(&path_from_bytes(&target), &work.join(path)),
             Entry::File(_) => hard_link(&self.root.join(path), &work.join(path)),
         })?;
-        self.entries.iter().try_for_each(|(path, entry)| {
-            let &Entry::Folder(mode, time) = entry else { return Ok(()) };
+        self.for_each(|path, entry| {
+            let Entry::Folder(mode, time) = entry else { return Ok(()) };
             // Its owner may always replace the links in it.
             set_file_mode(&work.join(path), mode | 0o700).and_then(|()| set_modified(&work.join(path), time))
         })
@@ -138,17 +155,24 @@ impl Tree {
     pub async fn verify(self: &Arc<Self>, resources: &Resources) -> Step<()> {
         let tree = self.clone();
         let look = move || {
-            for (path, entry) in &tree.entries {
-                let Entry::File(sealed) = entry else { continue };
-                if outline(&fs::metadata(tree.root.join(path)).map_err(|_| CommandOutcome::Lost)?) != *sealed {
-                    return Err(CommandOutcome::Trouble(format!(
-                        "the shared file `{}` has been changed, by this command or another on its engine. \
-                         Give a command in `files` whatever it may write, `touch` or `chmod`",
-                        path.display()
-                    )));
+            let mut changed = None;
+            let looked = tree.for_each(|path, entry| {
+                if let Entry::File(sealed) = entry
+                    && outline(&fs::metadata(tree.root.join(path))?) != sealed
+                {
+                    changed.get_or_insert(path.to_owned());
                 }
+                Ok(())
+            });
+            match (changed, looked) {
+                (Some(path), _) => Err(CommandOutcome::Trouble(format!(
+                    "the shared file `{}` has been changed, by this command or another on its engine. \
+                     Give a command in `files` whatever it may write, `touch` or `chmod`",
+                    path.display()
+                ))),
+                (None, Err(error)) if error.kind() == io::ErrorKind::NotFound => Err(CommandOutcome::Lost),
+                (None, looked) => looked.map_err(|error| trouble("its shared files could not be checked", error)),
             }
-            Ok(())
         };
         resources.on_disk(look).await
     }

@@ -31,16 +31,16 @@ pub fn hook() -> Vec<u8> {
         true => b"/proc/$PPID/exe".to_vec(),
         false => quoted(path_bytes(&std::env::current_exe().unwrap_or_default())),
     };
-    let start = "_sh_hook=_sh_wrap; _sh_wrap() { local code; case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
+    let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; case \"${_sh_words[0]}:${_sh_words[*]:1}\" in \
         [et]*:*[\\|.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
-        code=$(builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
-    let end = b" script 2>/dev/null) || code=";
+        _sh_code=$(builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
+    let end = b" script 2>/dev/null) || _sh_code=";
     [
         start.as_bytes(),
         &program,
         end,
         &quoted(WATCH.as_bytes()),
-        b"; builtin eval \"$code\";; esac; return $_sh_status; }; ",
+        b"; builtin eval \"$_sh_code\";; esac; return $_sh_status; }; ",
     ]
     .concat()
 }

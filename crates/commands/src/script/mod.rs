@@ -77,15 +77,19 @@ fn wrapped(script: &[u8], part: Part<'_>) -> Result<Vec<u8>, String> {
     let may_signal = part != Part::Whole || !inclusions.is_empty() || has(script, "kill") + has(script, "jobs") > 0;
     // Each is a part of the script, a number that orders what meets at one place, and what replaces that part.
     let mut edits: Vec<(Range<usize>, u8, Vec<u8>)> = vec![(script.len()..script.len(), 7, Vec::new())];
-    let mut insert = |at: usize, order, parts: &[&str]| edits.push((at..at, order, parts.concat().into()));
+    let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
     for stage in early_stages.iter().filter(|stage| !(stage.is_job && may_signal)) {
-        insert(stage.text.start, 4, &[STAGE_START, if stage.is_time { "\\" } else { "" }]);
-        insert(stage.text.end, 1, &[if stage.joins_stderr { " 2>&1" } else { "" }, STAGE_END]);
+        let Range { start, end } = stage.text;
+        replace(start..start, 4, &[STAGE_START, if stage.is_time { "\\" } else { "" }]);
+        match stage.joins_stderr {
+            true => replace(end..end + 2, 1, &[" 2>&1", STAGE_END, "|"]),
+            false => replace(end..end, 1, &[STAGE_END]),
+        }
     }
-    for inside in &substitutions {
-        let is_lone_input = scan::is_lone_input(&script[inside.clone()]);
-        insert(inside.start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
-        insert(inside.end, 3, &substitutions::end(script[inside.start - 2] == b'>'));
+    for &Range { start, end } in &substitutions {
+        let is_lone_input = scan::is_lone_input(&script[start..end]);
+        replace(start..start, 2, &[STAGE_START, if is_lone_input { "command cat " } else { "" }]);
+        replace(end..end, 3, &substitutions::end(script[start - 2] == b'>'));
     }
     edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));
     if let Part::File(variable) = part {

@@ -229,8 +229,8 @@ impl<'t> Scanner<'t> {
                 break;
             }
             // These report on the shell itself, and would see another from inside a subshell.
-            let looks_at_shell =
-                matches!(first, "jobs" | "trap") || (!is_compound && has(&self.text[text.clone()], "PIPESTATUS") > 0);
+            let reads = |variable| !is_compound && has(&self.text[text.clone()], variable) > 0;
+            let looks_at_shell = matches!(first, "jobs" | "trap") || reads("PIPESTATUS") || reads("BASH_COMMAND");
             let stage = Stage { text, is_time: first == "time", joins_stderr, is_job: false };
             stages.extend((!looks_at_shell).then_some(stage));
             self.gaps()?;

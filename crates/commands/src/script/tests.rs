@@ -136,7 +136,8 @@ fn all_else_is_as_in_plain_bash() {
         "echo a > f; sort <(< f) <(< f cat)",
         "wait() { :; }; exit() { :; }; trap() { echo own; }; cat <(echo a) | cat; false | cat; echo on",
         "cat <<END\na\\\nEND\nx | y\nEND\ncat <<'a\\b' <<\"a'b\"\nc\na\\b\nd | e\na'b",
-        "ls missing 2>/dev/null |& wc -l",
+        "ls missing 2>/dev/null |& wc -l; echo a >&2 |& wc -l",
+        "trap 'echo \"$BASH_COMMAND\" | cat' ERR; readonly code=1; eval 'echo a'; false",
         "echo 'echo $A $1' > lib; A=1 . ./lib b; 2>&1 command \\. ./lib c; echo ${A-unset}",
         "trap 'echo \"$? $A\"' EXIT; A=a; exit 3",
         "r() { trap 'echo trailer >> f; exit' TERM; echo header > f; for n in $(seq 3000); do sleep 0.01; done; }

@@ -135,3 +135,11 @@ fn many_commands_run_at_once_and_keep_their_own_streams() {
     (0..COUNT).for_each(|id| bench.runner.end_input(id, 0));
     (0..COUNT).for_each(|_| assert_eq!(bench.next(), CommandEvent::Finished(Accepted(0))));
 }
+
+#[test]
+fn a_script_of_the_second_edition_is_run_by_plain_sh() {
+    let spec =
+        CommandSpec { scripts: vec![0], edition: offshoot_graph::Edition::Second, ..exec(&["false | cat; echo $0"]) };
+    let (outcome, record) = Bench::new().run(spec, vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "sh\n"));
+}
