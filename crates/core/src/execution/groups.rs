@@ -5,7 +5,7 @@ use super::{Event, Execution, FrameId, NodeId, Parent};
 use crate::Time;
 use crate::checkpoints::cuts::{Choice, Facts, Keeping, Search, Use, position};
 use crate::checkpoints::{Checkpoint, Cut, Path, Pos, Uncaught};
-use crate::plan::{Duty, Group, Plan, Terminal};
+use crate::plan::{Contents, Duty, Group, Plan, Terminal, reads};
 use crate::wire::{Commit, ToOwner};
 use offshoot_graph::WireId;
 use std::sync::Arc;
@@ -307,7 +307,20 @@ impl Execution {
             }
         }
         let saved = frame.plan.outputs.iter().map(|&wire| self.streams.whole(frame.streams[wire as usize])).collect();
-        let checkpoint = self.frame_checkpoint(id, |step| self.nodes[frame.nodes[step as usize]].checkpoints.last());
+        let mut checkpoint =
+            self.frame_checkpoint(id, |step| self.nodes[frame.nodes[step as usize]].checkpoints.last());
+        // The furthest reader of a search says which of its items count.
+        for node in frame.nodes.iter().map(|&node| &self.nodes[node]) {
+            let ins = node.checkpoints.last().into_iter().flat_map(|last| &last.ins);
+            for (wire, &pos) in reads(&node.step().node).zip(ins) {
+                let is_searched = frame.plan.wires[wire as usize].risks.has(Contents::SEARCH);
+                if let Some(seen) =
+                    checkpoint.ins.get_mut(wire as usize).filter(|seen| is_searched && seen.rank() < pos.rank())
+                {
+                    *seen = pos;
+                }
+            }
+        }
         let mut uncaught = Uncaught::default();
         let lasts = frame.nodes.iter().filter_map(|&node| self.nodes[node].checkpoints.last());
         lasts.for_each(|last| uncaught.add(&last.uncaught));

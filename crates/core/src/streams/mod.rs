@@ -230,6 +230,10 @@ impl Streams {
         self.streams[id].is_block()
     }
 
+    pub fn is_from_search(&self, id: StreamId) -> bool {
+        self.streams[id].is_from_search
+    }
+
     pub fn is_nondeterministic(&self, id: StreamId) -> bool {
         self.streams[id].nondeterministic
     }

@@ -439,8 +439,11 @@ impl Streams {
         let stream = &self.streams[id];
         let mut readers = self.counted_readers(id).peekable();
         readers.peek().is_some()
-            && readers
-                .all(|reader| reader.mode == Mode::Stopped && (reader.check == Check::Good || !stream.nondeterministic))
+            && readers.all(|reader| {
+                reader.mode == Mode::Stopped
+                    && (reader.check == Check::Good || !stream.nondeterministic)
+                    && !stream.owes_items_to(reader)
+            })
     }
 
     /// Whether a reader has nothing to do until more is produced. A block is always awaited.
@@ -466,8 +469,11 @@ impl Streams {
     pub fn has_reader_ahead(&self, id: StreamId) -> bool {
         let stream = &self.streams[id];
         let is_checked = |reader: &Reader| reader.mode == Mode::Active || stream.nondeterministic;
+        let is_ahead = |reader: &Reader| {
+            reader.check != Check::Good && is_checked(reader) && reader.pos.rank() > stream.head.rank()
+        };
         self.counted_readers(id)
-            .any(|reader| reader.check != Check::Good && is_checked(reader) && reader.pos.rank() > stream.head.rank())
+            .any(|reader| is_ahead(reader) || (reader.mode == Mode::Stopped && stream.owes_items_to(reader)))
     }
 
     pub fn has_unsought(&self, id: StreamId) -> bool {

@@ -72,8 +72,10 @@ impl Streams {
         let is_guess = is_for_absent_reader && stream.missed_at.is_none() && !self.will_be_needed_whole(id);
         let (producer, sender, mut token) = (*engine, *sender, token.clone());
         // With no data to keep, start wherever the hindmost reader is. The producer checks its digest.
-        let needs_check =
-            |reader: &Reader| stream.nondeterministic && reader.mode == Mode::Stopped && reader.check != Check::Good;
+        let needs_check = |reader: &Reader| {
+            reader.mode == Mode::Stopped
+                && if stream.nondeterministic { reader.check != Check::Good } else { stream.owes_items_to(reader) }
+        };
         let start = if is_for_absent_reader {
             stream.missed_at.filter(|_| stream.nondeterministic && stream.head == Pos::START)
         } else {

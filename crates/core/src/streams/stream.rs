@@ -8,7 +8,7 @@ use super::windows::Usage;
 use super::{ReaderId, StreamId};
 use crate::Time;
 use crate::checkpoints::{End, Pos};
-use crate::plan::Wire;
+use crate::plan::{Contents, Wire};
 use offshoot_graph::{FileForm, Shape, Type};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -51,6 +51,9 @@ pub(super) struct Stream {
     /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
     pub barriers: VecDeque<Pos>,
     pub nondeterministic: bool,
+    /// Whether it comes from an `each` with `stop_early`. The items that its readers had come to must run to their ends in
+    /// any later attempt too, and only the places where those stopped tell which they are.
+    pub is_from_search: bool,
     /// The rank up to which its data is settled.
     pub settled: u64,
     /// The highest offset that has ever been. It may be made again, but never anew.
@@ -200,6 +203,7 @@ impl Stream {
             buffer: Buffer::default(),
             barriers: VecDeque::new(),
             nondeterministic: false,
+            is_from_search: false,
             settled: 0,
             ever_settled: 0,
             fixed: None,
@@ -242,12 +246,18 @@ impl Stream {
 
     pub fn describe(&mut self, wire: &Wire) {
         self.nondeterministic |= wire.nondeterministic;
+        self.is_from_search |= wire.risks.has(Contents::SEARCH);
         self.remaking = self.remaking.max(if wire.costly { Remaking::Costly } else { Remaking::Cheap });
         self.retained |= wire.retained;
         self.opened |= wire.opened;
         self.sifted |= wire.sifted;
         self.has_costly_readers |= wire.is_dealt_out && !wire.itemised;
         self.direct &= wire.direct;
+    }
+
+    /// Whether a search has yet to get as far as this reader did in an earlier attempt.
+    pub fn owes_items_to(&self, reader: &Reader) -> bool {
+        self.is_from_search && !self.head.ended() && reader.pos.rank() > self.head.rank()
     }
 
     pub fn is_block(&self) -> bool {

@@ -58,3 +58,51 @@ fn a_command_that_exits_early_still_meets_the_failure_of_an_input_that_was_store
         assert_eq!(run.acknowledged("deployed"), 0);
     });
 }
+
+/// The search's result is acknowledged while the item that gave it still runs its check.
+fn finishes_the_check(readers: &str, fault: impl Fn(&mut offshoot_sim::Scene<'_>)) {
+    story(&format!(
+        r#"
+        let found = {{
+            let candidates = range(3) | each(n => {{
+                exec(["check{{n}}"])
+                "candidate {{n}}\n" | bytes()
+            }}, stop_early: true, width: 1)
+            {readers}
+        }} on engine()
+        found | exec(["use", "once=1"], once: true) | write("out")
+        "#
+    ))
+    .tell(|run| {
+        run.keep_running("check1");
+        run.until(|run| run.running("check1") == 1 && run.acknowledged("out") > 0);
+        run.wait_ms(500);
+        fault(run);
+        run.finish();
+        assert_eq!(run.starts("check1"), 2, "{readers}");
+    });
+}
+
+const SEARCH_READERS: [&str; 3] = [
+    "candidates | lines() | take(2) | unlines()",
+    "candidates | lines() on engine() | take(2) on engine() | unlines()",
+    "{ concat(candidates | take(1), candidates | take(24)) } on engine()",
+];
+
+#[test]
+fn the_item_that_a_search_has_used_runs_to_its_end_after_a_loss() {
+    for readers in SEARCH_READERS {
+        finishes_the_check(readers, |run| run.kill(run.hosts("found")[0]));
+        finishes_the_check(readers, |run| run.kill(run.root()));
+    }
+}
+
+#[test]
+fn and_after_a_move() {
+    for readers in SEARCH_READERS {
+        finishes_the_check(readers, |run| {
+            run.hand_off("found");
+            run.wait_ms(2000);
+        });
+    }
+}

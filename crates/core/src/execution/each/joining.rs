@@ -185,9 +185,15 @@ impl Execution {
     }
 
     /// Records how a nondeterministic outer connection ended for the first item, so that the node hears if that is
-    /// rolled back. A later item can see another end only after such a rollback, which takes all the items back.
+    /// rolled back. A later item can see another end only after such a rollback, which takes all the items back. Of a search, it
+    /// records the furthest that any item has read.
     fn witness(&mut self, reader: ReaderId, seen: Pos) {
-        if self.streams.is_nondeterministic(self.streams.stream_of(reader)) && self.streams.is_idle(reader) {
+        let stream = self.streams.stream_of(reader);
+        let is_news = match self.streams.is_nondeterministic(stream) {
+            true => self.streams.is_idle(reader),
+            false => self.streams.is_from_search(stream) && seen.rank() > self.streams.pos(reader).rank(),
+        };
+        if is_news {
             self.streams.stop_at(reader, seen);
         }
     }
