@@ -119,6 +119,11 @@ impl Store {
         }
     }
 
+    /// The process has been signalled to stop. Whatever feeds `stdin()` may have been too, so its end no longer counts.
+    pub fn note_signal(&self) {
+        self.root.iter().for_each(|root| root.stdin.note_signal());
+    }
+
     /// Adds a record to the journal. Without `sync`, a power loss may drop it and those after it.
     pub fn append(&self, record: &[u8], sync: bool) -> Result<(), Fault> {
         let root = self.root()?;

@@ -62,6 +62,7 @@ mod faults {
     mod commands;
     mod durability;
     mod holders;
+    mod input;
     mod loss;
     mod moving;
     mod network;

@@ -3,7 +3,10 @@
 use super::{Execution, NodeId, Parent, State};
 use crate::Trim;
 use crate::checkpoints::{Frontier, Pos, Update};
-use crate::plan::Contents;
+use crate::plan::{Contents, PlanId, bodies};
+use bytes::Bytes;
+use offshoot_graph::Op;
+use std::collections::BTreeMap;
 
 /// The share of the spool that such sources keep although it isn't needed. Other engines don't know their steps' floors,
 /// and may go back a little further.
@@ -42,20 +45,54 @@ impl Execution {
         let Parent::Run(start) = &main.parent else { unreachable!("it is the outermost frame") };
         let spare = self.limits.spool_bytes / SPARE_SHARE / self.stored_sources.len() as u64;
         let (mut frontier, mut trims) = (Frontier::new(&self.plans, &self.checkpoints), Vec::new());
+        // Every call of `stdin()` reads the same data, which has no key.
+        let mut readers: BTreeMap<Option<Bytes>, Vec<NodeId>> = BTreeMap::new();
         for &id in &self.stored_sources {
-            let (node, path) = (&self.nodes[id], self.node_path(id));
-            let trimmed = self.checkpoints.committed(&path).map_or(0, |floor| floor.outs[0].offset);
-            if self.streams.head(node.outs[0]).offset > trimmed + spare + spare / 4
-                && let Some(floor) = frontier.of_source(&main.plan, start, &path, spare)
-                && !floor.done
-                && floor.outs[0].offset > trimmed
+            let key = self.frames[self.nodes[id].frame].variables.first().map(|key| key.as_bytes().clone());
+            readers.entry(key).or_default().push(id);
+        }
+        for (key, ids) in readers {
+            let trimmed =
+                |&id: &NodeId| self.checkpoints.committed(&self.node_path(id)).map_or(0, |it| it.outs[0].offset);
+            let trimmed = ids.iter().map(trimmed).min().unwrap_or(0);
+            let is_due =
+                ids.iter().all(|&id| self.streams.head(self.nodes[id].outs[0]).offset > trimmed + spare + spare / 4);
+            if !is_due
+                || (key.is_none() && self.stdin_calls(self.frames[self.main].plan_id, &mut Vec::new()) > ids.len())
             {
-                let key = self.frames[node.frame].variables.first().map(|key| key.as_bytes().clone());
+                continue;
+            }
+            let floors = ids.iter().map(|&id| frontier.of_source(&main.plan, start, &self.node_path(id), spare));
+            let floors: Option<Vec<_>> = floors.collect();
+            let floor = floors.into_iter().flatten().min_by_key(|floor| floor.outs[0].offset);
+            if let Some(floor) = floor.filter(|floor| !floor.done && floor.outs[0].offset > trimmed) {
                 trims.push(Trim { key, state: floor.state.clone() });
             }
         }
         let updates = if trims.is_empty() { Vec::new() } else { frontier.updates };
         updates.iter().for_each(|update| self.checkpoints.apply(update.clone()));
         (updates, trims)
+    }
+
+    /// The most calls of `stdin()` that a plan may make. `callers` are the plans that it runs in.
+    fn stdin_calls(&self, plan: PlanId, callers: &mut Vec<PlanId>) -> usize {
+        if callers.contains(&plan) {
+            return usize::MAX;
+        }
+        callers.push(plan);
+        let steps = self.plans[&plan].own_steps().filter(|step| step.contents.has(Contents::ENDLESS));
+        let calls = steps.fold(0, |sum: usize, step| {
+            if sum == usize::MAX {
+                return sum;
+            }
+            let inside = bodies(&step.node.op).map(|body| self.stdin_calls(body, callers)).max().unwrap_or(0);
+            sum.saturating_add(match &step.node.op {
+                Op::Builtin { name, .. } => usize::from(name == "stdin"),
+                Op::Each { .. } => inside.saturating_mul(usize::MAX),
+                _ => inside,
+            })
+        });
+        callers.pop();
+        calls
     }
 }

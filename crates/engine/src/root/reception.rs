@@ -46,6 +46,7 @@ impl Reception {
 
     pub fn on_signal(&self, stop: Stop) {
         let Some(core) = self.note_cancel() else { return };
+        core.store.note_signal();
         if core.driver.has_ended() {
             // All that can still take long is the object store or a reader of stdout.
             offshoot_s3::limits::stop_waiting();

@@ -8,6 +8,7 @@ use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, Folder};
 use crate::journal::{Journal, frames};
 use crate::root::Root;
+use blake3::Hasher;
 use bytes::{Buf, Bytes};
 use offshoot_os::create_private_dir;
 use offshoot_treatment::Fault;
@@ -27,6 +28,8 @@ const FRAME_BYTES_MAX: usize = 256 << 10;
 const READ_AHEAD_BYTES_MAX: u64 = 8 << 20;
 /// How long a step waits for input before it returns with nothing.
 const WAIT_MAX: Duration = Duration::from_millis(200);
+/// A signal to a whole pipeline ends its producer too. This is how long after the pipe's end that signal may be heard.
+const SIGNAL_DELAY_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Intake {
@@ -41,6 +44,8 @@ struct State {
     /// The furthest offset in the log that a reader has asked for.
     wanted: u64,
     fault: Option<Fault>,
+    /// Whether the process has been signalled, so that an end of the input may be its producer's death.
+    is_signalled: bool,
 }
 
 pub enum Arrival {
@@ -55,6 +60,21 @@ impl Intake {
 
     pub fn read_from(&self, input: Box<dyn Read + Send>) {
         self.state.lock().input = Some(input);
+    }
+
+    pub fn note_signal(&self) {
+        self.state.lock().is_signalled = true;
+        self.changed.notify_all();
+    }
+
+    /// Whether the end that has just been read is the input's own.
+    fn is_true_end(&self) -> bool {
+        if std::fs::metadata("/dev/stdin").is_ok_and(|input| input.is_file()) {
+            return true;
+        }
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.is_signalled, SIGNAL_DELAY_MAX);
+        !state.is_signalled
     }
 
     pub fn stop(&self) {
@@ -90,7 +110,8 @@ impl Intake {
                 Box::new(offshoot_os::Patient(io::stdin()))
             });
             let (folder, journal) = (root.folder.clone(), root.journal.clone());
-            let copier = Copier { intake: self.clone(), log: log.clone(), folder, journal, input };
+            let copier =
+                Copier { intake: self.clone(), log: log.clone(), folder, journal, input, hasher: Hasher::new() };
             let (intake, is_resumed) = (self.clone(), root.incarnation > 1);
             let run = move || copier.run(has_begun, is_resumed).unwrap_or_else(|fault| intake.fail(fault));
             std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
@@ -126,16 +147,22 @@ struct Copier {
     folder: Arc<Folder>,
     journal: Arc<Journal>,
     input: Box<dyn Read + Send>,
+    /// Of all the input so far.
+    hasher: Hasher,
 }
 
 impl Copier {
+    fn digest(&self) -> u128 {
+        u128::from_le_bytes(*self.hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
+
     fn run(mut self, has_begun: bool, is_resumed: bool) -> Result<()> {
         // `resume` with no input mustn't pass for an input that was empty.
         let mut is_silent_resume = self.skip_saved()? == 0 && is_resumed;
         if !has_begun {
             // Before anything is taken from the pipe, so that a resumed run knows that something may be missing.
             self.journal.sync()?;
-            self.log.append(&[BEGIN])?;
+            self.log.append(&[BEGIN], || self.digest())?;
             self.log.sync()?;
         }
         let mut frame = vec![MORE; 1 + FRAME_BYTES_MAX];
@@ -149,10 +176,14 @@ impl Copier {
                 return not_repeated("is empty");
             }
             is_silent_resume = false;
+            if length == 0 && !self.intake.is_true_end() {
+                return Ok(());
+            }
             let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
             self.folder.quota.wait_for_room(false, || "`stdin`".into(), is_wanted)?;
             self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
-            self.log.append(if length == 0 { &[END] } else { &frame[..=length] })?;
+            self.log.append(if length == 0 { &[END] } else { &frame[..=length] }, || self.digest())?;
+            self.hasher.update(&frame[1..=length]);
             // A reader that has just found nothing is waiting by the time that this lock is free.
             drop(self.intake.state.lock());
             self.intake.changed.notify_all();
@@ -170,7 +201,7 @@ impl Copier {
         state.fault.clone().map_or(Ok(()), Err)
     }
 
-    /// Reads past what has been saved, and returns how much that is. What has since been dropped can't be compared.
+    /// Reads past what has been saved, and returns how much that is. What has since been dropped is compared by its digest.
     fn skip_saved(&mut self) -> Result<u64> {
         let (mut skipped, mut again) = (0, Vec::new());
         let log = self.log.clone();
@@ -181,6 +212,7 @@ impl Copier {
             self.input.by_ref().take(saved.len() as u64).read_to_end(&mut again).cant("read", Path::new("stdin"))?;
             let same = saved.iter().zip(&again).take_while(|(a, b)| a == b).count();
             skipped += same as u64;
+            self.hasher.update(saved);
             match same {
                 _ if same == saved.len() => Ok(()),
                 _ if same == again.len() => not_repeated(&format!("ends after {skipped} bytes")),
@@ -192,8 +224,12 @@ impl Copier {
 
     fn pass_over(&mut self, skipped: &mut u64, to: u64) -> Result<()> {
         let mut dropped = self.input.by_ref().take(to.saturating_sub(*skipped));
-        *skipped += io::copy(&mut dropped, &mut io::sink()).cant("read", Path::new("stdin"))?;
-        if *skipped < to { not_repeated(&format!("ends after {skipped} bytes")) } else { Ok(()) }
+        *skipped += io::copy(&mut dropped, &mut self.hasher).cant("read", Path::new("stdin"))?;
+        match self.log.digest_before(*skipped) {
+            _ if *skipped < to => not_repeated(&format!("ends after {skipped} bytes")),
+            Some(digest) if digest != self.digest() => not_repeated(&format!("differs in its first {skipped} bytes")),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The saved copy of standard input: a series of logs, of which the first can be removed.
 //!
-//! The first is `stdin`. Each later one is `stdin.OFFSET.BYTES`, with the offset of its first frame in the series, and how
-//! many bytes of input came before it. A log is durable before the next is begun.
+//! The first is `stdin`. Each later one is `stdin.OFFSET.BYTES.DIGEST`, with the offset of its first frame in the series,
+//! and the length and digest of the input before it. Earlier releases gave no digest. A log is durable before the next
+//! is begun.
 
 use crate::error::{Context, Result};
 use crate::folder::{DATA, Folder};
@@ -19,20 +20,29 @@ const MAGIC_BYTES: u64 = frames::MAGIC.len() as u64;
 struct Part {
     offset: u64,
     input_bytes: u64,
+    digest: Option<u128>,
 }
 
 impl Part {
-    const FIRST: Self = Self { offset: MAGIC_BYTES, input_bytes: 0 };
+    const FIRST: Self = Self { offset: MAGIC_BYTES, input_bytes: 0, digest: None };
 
     fn name(self) -> String {
-        let Self { offset, input_bytes } = self;
-        if self == Self::FIRST { format!("{DATA}/stdin") } else { format!("{DATA}/stdin.{offset}.{input_bytes}") }
+        match self {
+            Self::FIRST => format!("{DATA}/stdin"),
+            Self { offset, input_bytes, digest: None } => format!("{DATA}/stdin.{offset}.{input_bytes}"),
+            Self { offset, input_bytes, digest: Some(digest) } => {
+                format!("{DATA}/stdin.{offset}.{input_bytes}.{digest:x}")
+            }
+        }
     }
 
     fn named(file: &str) -> Option<Self> {
         match file.split('.').collect::<Vec<_>>()[..] {
             ["stdin"] => Some(Self::FIRST),
-            ["stdin", offset, bytes] => Some(Self { offset: offset.parse().ok()?, input_bytes: bytes.parse().ok()? }),
+            ["stdin", offset, bytes, ref digest @ ..] => {
+                let digest = digest.first().map(|digest| u128::from_str_radix(digest, 16)).transpose().ok()?;
+                Some(Self { offset: offset.parse().ok()?, input_bytes: bytes.parse().ok()?, digest })
+            }
             _ => None,
         }
     }
@@ -93,12 +103,13 @@ impl Tape {
         part.base() + log.durable_len()
     }
 
-    pub fn append(&self, frame: &[u8]) -> Result<()> {
+    /// `digest` gives that of all the input before the frame.
+    pub fn append(&self, frame: &[u8], digest: impl FnOnce() -> u128) -> Result<()> {
         if self.last().1.len() >= self.folder.quota.small_share(LOG_BYTES) {
             self.sync()?;
             let (offset, mut state) = (self.len(), self.state.lock());
             if !state.is_closed {
-                let part = Part { offset, input_bytes: state.input_bytes };
+                let part = Part { offset, input_bytes: state.input_bytes, digest: Some(digest()) };
                 let log = Log::open(&self.folder, &part.name(), u64::MAX, |_| Ok(()))?;
                 let (full, _) = std::mem::replace(&mut state.last, (part, log.into()));
                 state.earlier.push(full);
@@ -143,6 +154,12 @@ impl Tape {
             visited?;
         }
         Ok(())
+    }
+
+    /// Of the input's first `bytes`, if a log begins there.
+    pub fn digest_before(&self, bytes: u64) -> Option<u128> {
+        let state = self.state.lock();
+        state.earlier.iter().chain([&state.last.0]).find(|part| part.input_bytes == bytes)?.digest
     }
 
     pub fn input_bytes(&self) -> u64 {

@@ -1,0 +1,82 @@
+//! `stdin()` can't be read twice, so what is saved of it must be whole, and the same on `resume`.
+
+use crate::support::processes::Signal;
+use crate::support::{Folder, MIB, Run, assert_same, noise};
+use std::io::Write;
+
+/// The run may refuse its input half-way.
+fn offer(run: &mut Run<'_>, input: &[u8]) {
+    _ = run.take_input().write_all(input);
+}
+
+#[test]
+fn an_end_that_comes_with_a_signal_is_not_the_end_of_the_input() {
+    let folder = Folder::new();
+    let program = r#"
+        treatment main() { stdin() | append("out") }
+        treatment finally() { exec(["hold", "finally"]) }"#;
+    let mut run = folder.start(program, "");
+    run.feed(b"first ");
+    run.until("it was acknowledged", |events| events.acknowledged("out") > 0);
+    folder.signal(run.pid(), Signal::INT);
+    run.until_held("finally", 1);
+    drop(run.take_input());
+    folder.release("finally");
+    let state = run.ends("cancelled").state;
+    let mut resumed = folder.resume(&state, "");
+    offer(&mut resumed, b"first second");
+    resumed.succeeds();
+    assert_eq!(folder.text("out"), "first second");
+}
+
+#[test]
+fn resume_compares_the_input_that_was_dropped() {
+    let (folder, input) = (Folder::new(), noise(24 * MIB, 0));
+    let mut run = folder.start_body(r#"stdin() | append("out")"#, "--spool 8MiB");
+    run.feed(&input[..20 * MIB]);
+    run.until("it was acknowledged", |events| events.acknowledged("out") == 20 * MIB);
+    let (state, _) = run.crash();
+    let mut other = input.clone();
+    other[0] ^= 1;
+    let mut refused = folder.resume(&state, "");
+    offer(&mut refused, &other);
+    refused.ends("failed").assert_says("differs in its first");
+    let mut resumed = folder.resume(&state, "");
+    offer(&mut resumed, &input);
+    resumed.succeeds();
+    assert_same(&folder.read("out"), &input);
+}
+
+#[test]
+fn input_is_kept_for_a_call_that_has_yet_to_start() {
+    let (folder, input) = (Folder::new(), noise(24 * MIB, 0));
+    let body = r#"
+        stdin() | append("early")
+        if exec(["hold", "late"], repeatable: true).status == 0 { stdin() | append("late") }"#;
+    let mut run = folder.start_body(body, "--spool 40MiB");
+    offer(&mut run, &input);
+    run.until("one reader had it all", |events| events.acknowledged("early") == input.len());
+    folder.release("late");
+    run.succeeds();
+    assert_same(&folder.read("late"), &input);
+}
+
+#[test]
+fn input_that_two_calls_have_read_is_dropped() {
+    let (folder, input) = (Folder::new(), noise(64 * MIB, 0));
+    let mut run = folder.start_body("stdin() | append(\"one\")\nstdin() | append(\"other\")", "--spool 32MiB");
+    offer(&mut run, &input);
+    run.succeeds();
+    ["one", "other"].into_iter().for_each(|name| assert_same(&folder.read(name), &input));
+}
+
+#[test]
+fn an_input_that_cannot_be_read_is_not_an_empty_one() {
+    let folder = Folder::new();
+    folder.write("copy.flow", r#"treatment main() { stdin() | write("out") }"#);
+    let mut command = folder.command(&crate::places::binary());
+    let unreadable = std::fs::File::create(folder.path("input")).unwrap();
+    let output = command.args(["run", "copy.flow"]).stdin(unreadable).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("can't read `stdin`"), "{output:?}");
+    assert!(!folder.has("out"));
+}
