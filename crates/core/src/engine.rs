@@ -26,11 +26,15 @@ pub struct Setup {
 /// Each secret, by the value that stands for it in the program.
 pub type Secrets = BTreeMap<Bytes, Bytes>;
 
+/// Hides all of a run's secrets in a text.
+pub type Mask = Box<dyn Fn(Bytes) -> Bytes + Send>;
+
 /// What the root starts with.
 pub struct Run {
     pub program: Program,
     pub arguments: Vec<Value>,
     pub secrets: Secrets,
+    pub mask: Mask,
     /// The journal of earlier incarnations.
     pub records: Box<dyn Iterator<Item = Result<Vec<u8>, String>>>,
     /// The engines that the run is expected to need, and when.
@@ -269,7 +273,7 @@ impl Engine {
     }
 
     fn coordinate(&mut self) -> bool {
-        if self.coordinator.as_ref().is_some_and(|it| it.is_winding_up()) && self.execution.has_wound_up() {
+        if self.coordinator.as_ref().is_some_and(|it| it.may_finish_winding_up()) && self.execution.has_wound_up() {
             self.coordinator().finish_winding_up();
             return true;
         }
@@ -327,8 +331,12 @@ impl Engine {
             Directive::DropGuests(engine) => self.execution.drop_guests_of(engine),
             Directive::StartMain { plan, path, arguments } => self.execution.start_main(plan, path, arguments),
             Directive::FlushCheckpoints => self.execution.flush_checkpoints(),
-            Directive::WindUp if self.execution.wind_up() => {}
-            Directive::WindUp => self.coordinator().finish_winding_up(),
+            Directive::WindUp => {
+                if !self.execution.wind_up() && self.coordinator().may_finish_winding_up() {
+                    self.coordinator().finish_winding_up();
+                }
+            }
+            Directive::SaveLastOutput => self.execution.begin_saving(),
             Directive::StopMain => self.execution.stop_main(),
             Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),
             Directive::StopCommands => self.stop_commands(),
@@ -414,8 +422,13 @@ impl Engine {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.end_run(outcome);
         } else if self.life == Life::Running {
+            let is_saving = outcome.status == Status::Failed && self.execution.may_have_output_to_save();
             self.tell_root(ToRoot::Fail(outcome));
-            self.life = Life::Failed;
+            if is_saving {
+                self.execution.begin_saving();
+            } else {
+                self.life = Life::Failed;
+            }
         }
     }
 

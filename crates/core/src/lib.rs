@@ -29,7 +29,7 @@ mod validation;
 mod wire;
 
 pub use checkpoints::Digests;
-pub use engine::{Engine, Run, Secrets, Setup};
+pub use engine::{Engine, Mask, Run, Secrets, Setup};
 pub use io::*;
 pub use offshoot_fleet::EngineId;
 pub use wire::Message;

@@ -30,6 +30,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
         program,
         arguments: vec![],
         secrets: Default::default(),
+        mask: Box::new(|text| text),
         records,
         forecast: Default::default(),
         seed: 0,

@@ -45,6 +45,7 @@ fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::LogSaved => runner.log_saved(id),
         CommandOrder::StopWorkers => runner.stop_workers(id),
         CommandOrder::Unshare => runner.unshare(id),
+        CommandOrder::Interrupt => runner.interrupt(id),
         CommandOrder::Stop => runner.stop(id),
     }
 }

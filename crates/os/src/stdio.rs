@@ -56,10 +56,10 @@ impl<S: Stream> Patient<S> {
 impl<S: Stream + Read> Read for Patient<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         // `Stdin` takes a descriptor that isn't open for reading for an empty one.
-#[cfg(unix)]
-return self.until_ready(false, |stream| Ok(rustix::io::read(stream, &mut *buffer)?));
-#[cfg(windows)]
-self.until_ready(false, |stream| stream.read(buffer))
+        #[cfg(unix)]
+        return self.until_ready(false, |stream| Ok(rustix::io::read(stream, &mut *buffer)?));
+        #[cfg(windows)]
+        self.until_ready(false, |stream| stream.read(buffer))
     }
 }
 

@@ -22,6 +22,7 @@ mod contract {
     mod attempts_remembered;
     mod cache;
     mod cache_folders;
+    mod caught;
     mod clean_up;
     mod collections;
     mod commands;
@@ -63,6 +64,7 @@ mod faults {
     mod durability;
     mod holders;
     mod input;
+    mod last_output;
     mod loss;
     mod moving;
     mod network;

@@ -6,17 +6,30 @@
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Path, Territory};
 use crate::plan::PlanId;
+use crate::wire::FromRoot;
 use crate::{Action, EngineId, JournalOrder, Outcome, Status, Time};
 use offshoot_graph::Value;
 use offshoot_treatment::Fault;
+use std::collections::BTreeSet;
 
 /// How long after the grace period the last of a log may take to arrive.
 pub(crate) const LOG_DELIVERY_MAX: Time = Time::from_millis(500);
 /// The longest that a failed run spends on settling what had finished.
 const WINDING_UP_MAX: Time = Time::from_secs(5);
+/// How long the last output of a `live` command is given to get from the store to its sinks.
+const LIVE_DELIVERY: Time = Time::from_millis(500);
+
 const FINALLY_PLAN: PlanId = 1;
 /// No step of `main` has this number, so the checkpoints of `finally` are apart from its.
 const FINALLY_STEP: u64 = u32::MAX as u64;
+
+/// `main` is ending, and what its `once` and `live` commands have given is being saved.
+pub(super) struct Saving {
+    /// Those that have yet to say that it is.
+    engines: BTreeSet<EngineId>,
+    pub lingers_until: Option<Time>,
+    was_cancelled: bool,
+}
 
 pub(super) enum Stage {
     Main {
@@ -74,12 +87,44 @@ impl Coordinator {
         match &self.stage {
             Stage::Main { .. } if self.is_winding_up() => {}
             // Neither `resume` nor `--reuse` should have to build again because a test failed at once.
-            Stage::Main { .. } if is_programs_own => {
+            Stage::Main { .. } if is_programs_own && self.once.engines().is_empty() => {
                 self.failure = Some((outcome, self.now + WINDING_UP_MAX));
                 self.direct(Directive::WindUp);
             }
+            _ if matches!(outcome.status, Status::Failed | Status::NoEngine) => self.save_and_end(outcome),
             _ => self.end_now(outcome),
         }
+    }
+
+    /// Ends it once the output that can't be made again is saved, or at once if that has begun.
+    fn save_and_end(&mut self, outcome: Outcome) {
+        let mut engines = self.once.engines();
+        engines.retain(|engine| self.members.contains_key(engine));
+        if engines.is_empty() || self.is_winding_up() || !matches!(self.stage, Stage::Main { .. }) {
+            return self.end_now(outcome);
+        }
+        self.failure = Some((outcome, self.now + self.settings.grace + WINDING_UP_MAX));
+        self.saving = Some(Saving { engines, lingers_until: None, was_cancelled: false });
+        let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
+        Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
+        self.direct(Directive::SaveLastOutput);
+        self.direct(Directive::WindUp);
+    }
+
+    pub(super) fn on_last_output_saved(&mut self, engine: EngineId, had_live_command: bool) {
+        if let Some(saving) = &mut self.saving
+            && saving.engines.remove(&engine)
+            && had_live_command
+        {
+            saving.lingers_until = Some(self.now + LIVE_DELIVERY);
+        }
+    }
+
+    pub fn may_finish_winding_up(&self) -> bool {
+        let is_over = |saving: &Saving| {
+            saving.lingers_until.is_none() && !saving.engines.iter().any(|it| self.members.contains_key(it))
+        };
+        self.is_winding_up() && self.saving.as_ref().is_none_or(is_over)
     }
 
     pub fn is_winding_up(&self) -> bool {
@@ -92,9 +137,10 @@ impl Coordinator {
 
     fn end_now(&mut self, outcome: Outcome) {
         let outcome = self.failure.take().map_or(outcome, |(first, _)| first);
+        let was_cancelled = self.saving.take().is_some_and(|saving| saving.was_cancelled);
         match &self.stage {
             Stage::Over | Stage::Stopping { .. } => {}
-            Stage::Main { has_finally: true } => self.stop_for_finally(outcome),
+            Stage::Main { has_finally: true } => self.stop_for_finally(outcome, was_cancelled),
             Stage::Main { has_finally: false } => self.shut_down(outcome),
             Stage::Finally(main) if outcome.status == Status::Succeeded => self.shut_down(main.clone()),
             Stage::Finally(main) => self.shut_down(unfinished(main, outcome)),
@@ -119,11 +165,22 @@ impl Coordinator {
             Stage::Finally(main) | Stage::Stopping { main, was_cancelled: true, .. } if impatient => {
                 self.shut_down(unfinished(main, outcome));
             }
+            Stage::Main { .. } => match &self.saving {
+                None => self.save_and_end(outcome),
+                Some(Saving { was_cancelled: true, .. }) if impatient => {
+                    self.end_now(outcome);
+                    if self.awaits_finally() {
+                        self.cancel(true);
+                    }
+                }
+                Some(_) => {}
+            },
             _ => self.interrupt(outcome),
         }
         if let Stage::Stopping { was_cancelled, .. } = &mut self.stage {
             *was_cancelled = true;
         }
+        self.saving.iter_mut().for_each(|saving| saving.was_cancelled = true);
     }
 
     pub fn on_journalled(&mut self, id: u64, result: Result<(), Fault>) {
@@ -161,8 +218,8 @@ impl Coordinator {
         self.direct(Directive::ShutDown(Outcome { engine_seconds, bytes_redone, ..outcome }));
     }
 
-    fn stop_for_finally(&mut self, main: Outcome) {
-        (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled: false }, None);
+    fn stop_for_finally(&mut self, main: Outcome, was_cancelled: bool) {
+        (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled }, None);
         self.direct(Directive::StopCommands);
         self.stop_main();
     }
@@ -242,12 +299,15 @@ impl Coordinator {
 
     pub(super) fn check_deadline(&mut self) {
         self.orphans_until.take_if(|&mut until| until <= self.now);
+        if let Some(saving) = &mut self.saving {
+            saving.lingers_until.take_if(|&mut until| until <= self.now);
+        }
         if self.failure.as_ref().is_some_and(|(_, until)| *until <= self.now) {
             self.finish_winding_up();
         }
         if self.deadline.take_if(|&mut deadline| deadline <= self.now).is_some() {
             let option = if let Stage::Finally(_) = self.stage { "--finally-timeout" } else { "--timeout" };
-            self.end_now(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
+            self.save_and_end(Outcome::new(Status::OverLimit, format!("the run reached its {option}")));
         }
     }
 }

@@ -45,6 +45,8 @@ pub(crate) enum Directive {
     FlushCheckpoints,
     /// Do nothing more but settle the costly work that has finished.
     WindUp,
+    /// As [`FromRoot::SaveLastOutput`].
+    SaveLastOutput,
     StopMain,
     /// Forget every checkpoint that could be contradicted.
     DropProvisionalCheckpoints,
@@ -78,9 +80,11 @@ pub(crate) struct Coordinator {
     last_words: BTreeMap<(EngineId, u64), u32>,
     arguments: Vec<Value>,
     secrets: Secrets,
+    mask: crate::Mask,
     stage: Stage,
     /// The failure that ends `main`, and until when finished work may be settled first.
     failure: Option<(Outcome, Time)>,
+    saving: Option<ending::Saving>,
     /// When the stage's time is up.
     deadline: Option<Time>,
     /// Dismissed engines that have yet to say that their commands are gone, and until when each is waited for.
@@ -122,6 +126,8 @@ impl Coordinator {
             last_words: BTreeMap::new(),
             arguments: run.arguments,
             secrets: run.secrets,
+            mask: run.mask,
+            saving: None,
             departing: BTreeMap::new(),
             orphans_until: None,
             failure: None,
@@ -165,6 +171,7 @@ impl Coordinator {
             .chain(self.broker.poll_timeout())
             .chain(self.deadline)
             .chain(self.orphans_until)
+            .chain(self.saving.as_ref().and_then(|saving| saving.lingers_until))
             .chain(self.failure.as_ref().map(|(_, until)| *until))
             .min()
     }
@@ -228,6 +235,8 @@ impl Coordinator {
                 self.on_command_finished(from.id, id, outcome, exit_code, finished)
             }
             ToRoot::Log { id, name, text } => self.on_log(from, id, name, text),
+            ToRoot::Mask { id, text } => self.tell(from, FromRoot::Masked { id, text: (self.mask)(text) }),
+            ToRoot::Saved { had_live_command } => self.on_last_output_saved(from.id, had_live_command),
             ToRoot::CommandsStopped => self.on_commands_stopped(from.id),
             ToRoot::Redone(bytes) => self.bytes_redone = self.bytes_redone.max(bytes),
             ToRoot::WhoIsGone(mut engines) => {

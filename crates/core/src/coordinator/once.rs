@@ -5,6 +5,7 @@ use crate::checkpoints::Path;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{EngineId, JournalOrder, Outcome, Peer, Status};
+
 use std::collections::{BTreeMap, BTreeSet};
 
 struct Freeze {
@@ -24,9 +25,16 @@ pub(super) struct OnceCommands {
     pub unfinished: BTreeMap<Path, String>,
     /// Those that this incarnation has let start.
     started_here: BTreeSet<Path>,
-    /// Those of this incarnation whose outputs aren't stored yet.
-    running: BTreeSet<Path>,
+    /// Those of this incarnation whose outputs aren't stored yet, with their engines.
+    running: BTreeMap<Path, EngineId>,
     freezes: Vec<Freeze>,
+}
+
+impl OnceCommands {
+    /// Those that may have output which isn't stored yet.
+    pub fn engines(&self) -> BTreeSet<EngineId> {
+        self.running.values().copied().collect()
+    }
 }
 
 /// Whether `name` is `outer`, or that of something inside it.
@@ -51,7 +59,8 @@ impl Coordinator {
         let refusal = if !self.once.started_here.insert(path.clone()) {
             Some("had started when it was lost")
         } else {
-            (!self.once.started.insert(path.clone()) && !is_allowed).then_some("has started before, and didn't succeed")
+            (!self.once.started.insert(path.clone()) && !is_allowed)
+                .then_some("has started before, and no success of it was saved")
         };
         if let Some(why) = refusal {
             // Naming one at a time would start each only to stop it at the next.
@@ -62,7 +71,7 @@ impl Coordinator {
             let message = format!("this command {why}, and it may run only once. {}", advice(name, others));
             return self.end_run(Outcome::of(name, Status::Failed, &message));
         }
-        self.once.running.insert(path.clone());
+        self.once.running.insert(path.clone(), from.id);
         self.broker.pin(from.id);
         self.once.unfinished.insert(path.clone(), name.into());
         self.journal_durably(
@@ -75,9 +84,10 @@ impl Coordinator {
 
     /// The step at this path is part of an acknowledged cut.
     pub(super) fn on_stored(&mut self, path: &Path) {
-        if self.once.running.remove(path) {
+        if self.once.running.remove(path).is_some() {
             self.once.unfinished.remove(path);
             self.journal(JournalOrder::Append { record: encode([Entry::Unfinished(path.clone(), None)]) });
+
             self.grant_freezes();
         }
     }
@@ -91,7 +101,7 @@ impl Coordinator {
         let OnceCommands { running, freezes, .. } = &mut self.once;
         let mut grants = Vec::new();
         for freeze in freezes.iter_mut().filter(|freeze| !freeze.granted) {
-            freeze.granted = !running.iter().any(|path| path.starts_with(&freeze.path));
+            freeze.granted = !running.keys().any(|path| path.starts_with(&freeze.path));
             grants.extend(freeze.granted.then_some((freeze.owner, freeze.id)));
         }
         grants.into_iter().for_each(|(owner, id)| self.tell(owner, FromRoot::Frozen { id }));

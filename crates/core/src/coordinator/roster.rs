@@ -127,6 +127,9 @@ impl Coordinator {
         (member.parent, member.depth) = (Some(parent), depth);
         let engine = member.peer;
         self.direct(Directive::StopKeeping(engine.id));
+        if self.saving.is_some() {
+            self.tell(engine, FromRoot::SaveLastOutput);
+        }
         self.tell(to, FromRoot::Assigned { want, engine });
     }
 

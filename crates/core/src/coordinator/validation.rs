@@ -47,6 +47,8 @@ impl Coordinator {
             | ToRoot::CommandStarted { .. }
             | ToRoot::CommandFinished { .. }
             | ToRoot::Log { .. }
+            | ToRoot::Mask { .. }
+            | ToRoot::Saved { .. }
             | ToRoot::CommandsStopped
             | ToRoot::Redone(_)
             | ToRoot::WhoIsGone(_)

@@ -23,6 +23,8 @@ const STREAMS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stder
 /// The pause before the first retry. Each later one is twice as long, up to the most.
 const RETRY_PAUSE_MIN: Time = Time::from_millis(500);
 const RETRY_PAUSE_MAX: Time = Time::from_secs(60);
+/// Far more than a failure's message takes, so that no secret in that part has been cut before it is masked.
+const LAST_LOGGED_BYTES_MAX: usize = 8 * Failure::LOG_BYTES_MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Feed {
@@ -73,6 +75,10 @@ pub(crate) struct CommandRun {
     logging: bool,
     /// The end of the current step's log, if a `try` would catch its failure.
     last_logged: Vec<u8>,
+    /// Whether that is with the root, which alone knows all of the run's secrets.
+    is_masking: bool,
+    /// Whether it has been signalled because the run is ending.
+    is_interrupted: bool,
     /// Since when it has waited for neither input nor a reader, if it does neither.
     working_since: Option<Time>,
     /// How it ended, while an input is still draining.
@@ -95,6 +101,11 @@ impl CommandRun {
 
     pub(super) fn has_exited(&self) -> bool {
         matches!(self.stage, Stage::Exited)
+    }
+
+    /// Whether it has ended well, and only waits for its inputs to.
+    pub(super) fn is_accepted(&self) -> bool {
+        matches!(self.exit, Some(Exit::Own(CommandOutcome::Accepted(_))))
     }
 
     pub(super) fn is_mere_errand(&self) -> bool {
@@ -179,6 +190,8 @@ impl Execution {
             stage: Stage::AwaitingSecrets(spec.into()),
             logging: false,
             last_logged: Vec::new(),
+            is_masking: false,
+            is_interrupted: false,
             working_since: None,
             exit: None,
         };
@@ -264,6 +277,7 @@ impl Execution {
             CommandOutcome::Accepted(code) if run.errand.is_some() => (CommandEnding::Cached, Some(code)),
             CommandOutcome::Accepted(code) => (CommandEnding::Succeeded, Some(code)),
             CommandOutcome::Rejected(code) | CommandOutcome::TimedOut(code) => (CommandEnding::Failed, Some(code)),
+            CommandOutcome::Lost if run.is_interrupted => (CommandEnding::Stopped, None),
             CommandOutcome::Lost => (CommandEnding::Lost, None),
             CommandOutcome::Failed(_) | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_) => {
                 (CommandEnding::Failed, None)
@@ -324,6 +338,7 @@ impl Execution {
     }
 
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
+        self.masking.remove(&run.id);
         if self.commands.remove(&run.id).is_some() && run.is_spawned() {
             self.stop_command(run.id, None);
         } else if run.is_announced && matches!(run.exit, Some(Exit::Own(_))) {
@@ -333,7 +348,11 @@ impl Execution {
 
     /// Stops every command, but goes on carrying what they print until they are gone.
     pub fn stop_commands(&mut self) {
-        for (command, id) in std::mem::take(&mut self.commands) {
+        self.stop_commands_but(&[]);
+    }
+
+    pub(super) fn stop_commands_but(&mut self, spared: &[NodeId]) {
+        for (command, id) in Vec::from_iter(self.commands.extract_if(.., |_, id| !spared.contains(id))) {
             if self.command(id).is_spawned() {
                 let name = self.step_name(id);
                 self.stop_command(command, Some(name));
@@ -344,6 +363,15 @@ impl Execution {
             self.stopped_commands.insert(id, None);
             self.outbox.act(Action::Command { id, order: CommandOrder::StopWorkers });
         }
+    }
+
+    pub(super) fn has_process(&self, id: NodeId) -> bool {
+        matches!(&self.nodes[id].state, State::Command(run) if run.has_started() && self.commands.contains_key(&run.id))
+    }
+
+    pub(super) fn interrupt(&mut self, id: NodeId) {
+        self.command(id).is_interrupted = true;
+        self.order(id, CommandOrder::Interrupt);
     }
 
     /// It is remembered until it is gone, since `finally` waits for that. Without a name, what it prints is dropped.
@@ -431,6 +459,9 @@ impl Execution {
         let reader = self.nodes[id].inputs()[input];
         // What it was last fed is no longer on its way, and would hold the rest back.
         self.streams.unpin(reader);
+        if !self.must_drain(id, input) && self.is_revocable(id, input) && !self.may_leave_revocable(id, input) {
+            return;
+        }
         while self.must_drain(id, input) {
             let from = self.streams.pos(reader);
             match self.streams.peek(reader, u64::MAX) {
@@ -470,6 +501,18 @@ impl Execution {
         self.command(id).memento.as_mut()?.close_input(input, pos.offset)
     }
 
+    /// Whether the command has ended, and no failure of it that would end the run could be down to this input's attempt.
+    fn may_leave_revocable(&mut self, id: NodeId, input: usize) -> bool {
+        let (failures, run) = (self.nodes[id].failures, self.command(id));
+        let ends_run = run.on_failure == OnFailure::EndRun && failures >= run.retries;
+        match run.exit {
+            _ if !ends_run => true,
+            None => false,
+            Some(Exit::Stopped | Exit::Own(CommandOutcome::Accepted(_))) => true,
+            Some(Exit::Own(_)) => self.hear_out(id, input),
+        }
+    }
+
     fn end_once_drained(&mut self, id: NodeId) {
         for input in 0..self.nodes[id].inputs().len() {
             if matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] != Feed::Over) {
@@ -477,7 +520,7 @@ impl Execution {
             }
         }
         let State::Command(run) = &mut self.nodes[id].state else { return };
-        match run.exit.take_if(|_| run.feeds.iter().all(|&feed| feed == Feed::Over)) {
+        match run.exit.take_if(|_| !run.is_masking && run.feeds.iter().all(|&feed| feed == Feed::Over)) {
             None => {}
             Some(Exit::Own(outcome)) => {
                 self.note_end(id, &outcome);
@@ -581,7 +624,7 @@ impl Execution {
                 run.logging = true;
                 if run.on_failure == OnFailure::Catch {
                     let log = [&run.last_logged[..], &text].concat();
-                    run.last_logged = log[log.len().saturating_sub(Failure::LOG_BYTES_MAX)..].into();
+                    run.last_logged = log[log.len().saturating_sub(LAST_LOGGED_BYTES_MAX)..].into();
                 }
                 return self.log(id, text);
             }
@@ -597,14 +640,37 @@ impl Execution {
                     self.note_end(id, &outcome);
                 }
                 self.leave_share(id, outcome == CommandOutcome::Lost);
+                if outcome == CommandOutcome::Lost && self.command(id).is_interrupted {
+                    return;
+                }
                 use CommandOutcome::{Accepted, Failed, Rejected, TimedOut};
                 if !matches!(outcome, Accepted(_) | Rejected(_) | TimedOut(_) | Failed(_)) {
                     return self.on_exit(id, outcome);
+                }
+                if !matches!(outcome, Accepted(_)) {
+                    self.have_log_masked(id);
                 }
                 self.command(id).exit = Some(Exit::Own(outcome));
                 return self.end_once_drained(id);
             }
         }
+        self.wake(id);
+    }
+
+    fn have_log_masked(&mut self, id: NodeId) {
+        let run = self.command(id);
+        if !run.last_logged.is_empty() {
+            run.is_masking = true;
+            let (command, text) = (run.id, std::mem::take(&mut run.last_logged).into());
+            self.masking.insert(command, id);
+            self.outbox.tell_root(ToRoot::Mask { id: command, text });
+        }
+    }
+
+    pub(super) fn on_masked(&mut self, command: u64, text: &[u8]) {
+        let Some(id) = self.masking.remove(&command) else { return };
+        let run = self.command(id);
+        (run.is_masking, run.last_logged) = (false, text.into());
         self.wake(id);
     }
 
@@ -623,6 +689,12 @@ impl Execution {
                     Value::List(run.statuses.drain(..).chain([last]).collect())
                 };
                 return self.give_last(id, CommandOutput::Status, &status);
+            }
+            // The root refuses, and names it. Going back first would contradict what a live one has had acknowledged.
+            CommandOutcome::Lost
+                if self.nodes[id].step().contents.has(Contents::ONCE) && self.command(id).has_started() =>
+            {
+                return self.claim(id);
             }
             CommandOutcome::Lost => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),

@@ -43,6 +43,8 @@ pub(super) struct Held {
     outcome: Outcome,
     /// Whether it only ends a stream. If not, it counts unless the item that it is in goes unneeded.
     in_stream: bool,
+    /// Whether it is needed, and only waits to hear whether its input is taken back.
+    is_needed: bool,
 }
 
 /// One trace downstream.
@@ -73,15 +75,20 @@ impl Need {
 impl Execution {
     pub(super) fn hold(&mut self, id: NodeId, outcome: Outcome, in_stream: bool) {
         let outcome = Outcome { recurs: self.fails_on_data_alone(id), ..outcome };
-        if !in_stream && !self.nodes[id].plan.is_optional {
+        let is_needed = !in_stream && !self.nodes[id].plan.is_optional;
+        // Any other step that fails has read none of its inputs.
+        let has_read = matches!(self.nodes[id].state, State::Builtin(_)) && self.fails_on_data_alone(id);
+        let inputs = 0..self.nodes[id].inputs().len();
+        let (revocable, others): (Vec<_>, Vec<_>) = inputs.partition(|&input| has_read && self.is_revocable(id, input));
+        if is_needed && revocable.is_empty() {
             return self.fail(outcome);
         }
-        if !in_stream {
+        if !in_stream && revocable.is_empty() {
             self.seek_inputs(id);
         }
         self.halt(id);
-        self.nodes[id].inputs().to_vec().into_iter().for_each(|reader| self.streams.stop(reader));
-        self.nodes[id].state = State::Holding(Box::new(Held { outcome, in_stream }));
+        others.into_iter().for_each(|input| self.streams.stop(self.nodes[id].inputs()[input]));
+        self.nodes[id].state = State::Holding(Box::new(Held { outcome, in_stream, is_needed }));
         self.review_held(id);
     }
 
@@ -90,11 +97,21 @@ impl Execution {
         let State::Holding(held) = &node.state else { unreachable!("it holds a failure") };
         let outcome = held.outcome.clone();
         let need = match held.in_stream.then(|| node.outs[0]) {
+            _ if held.is_needed => Need::All,
             Some(out) if self.streams.is_unwanted(out) => return self.finish(id, End::Short, Bytes::new(), Cut::new()),
             Some(out) => self.need_of(out, trace),
             None => self.need_of_frame(node.frame, trace),
         };
-        if need.is_sure() { self.fail(outcome) } else { self.ask_again(id) }
+        if !need.is_sure() {
+            return self.ask_again(id);
+        }
+        if let State::Holding(held) = &mut self.nodes[id].state {
+            held.is_needed = true;
+        }
+        let count = self.nodes[id].inputs().len();
+        if (0..count).filter(|&input| self.hear_out(id, input)).count() == count {
+            self.fail(outcome);
+        }
     }
 
     /// Wakes the node soon, since nothing tells it when a step far downstream comes to need it.
@@ -194,6 +211,7 @@ impl Execution {
             }
             State::Builtin(_) | State::Command(_) => self.need_of_frame(frame, trace),
             State::Waiting if !is_input => self.need_of_frame(frame, trace),
+            State::Holding(held) if held.is_needed => Need::Next,
             State::Waiting | State::Scope(_) | State::Holding(_) | State::Finished { .. } => Need::Unsure,
         }
     }

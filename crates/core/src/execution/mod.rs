@@ -32,7 +32,9 @@ mod node;
 mod queueing;
 mod recovery;
 mod remembering;
+mod revoking;
 mod routing;
+mod saving;
 mod scope;
 mod settled;
 mod sharing;
@@ -145,6 +147,8 @@ pub(crate) struct Execution {
     lanes: BTreeMap<u64, Vec<FrameId>>,
     /// The node that each running command belongs to.
     commands: BTreeMap<u64, NodeId>,
+    /// The failed commands whose last lines are with the root.
+    masking: BTreeMap<u64, NodeId>,
     /// Commands that were told to stop and aren't gone yet. Those of a run that has ended still log, under their names.
     stopped_commands: BTreeMap<u64, Option<String>>,
     /// Whether a `worker` may have outlived its attempt here.
@@ -166,6 +170,7 @@ pub(crate) struct Execution {
     has_worked: bool,
     /// Root only: when `main` failed, after which only copies go on.
     winding_up_since: Option<Time>,
+    saving: Option<saving::Saving>,
     /// How much more it may tell the root for `--reuse`.
     allowance_bytes: u64,
 
@@ -212,6 +217,7 @@ impl Execution {
             guests: SecondaryMap::new(),
             lanes: BTreeMap::new(),
             commands: BTreeMap::new(),
+            masking: BTreeMap::new(),
             stopped_commands: BTreeMap::new(),
             has_workers: false,
             commits: BTreeMap::new(),
@@ -225,6 +231,7 @@ impl Execution {
             askers: demand::Askers::default(),
             has_worked: false,
             winding_up_since: None,
+            saving: None,
             allowance_bytes: remembering::FIRST_ALLOWANCE_BYTES,
             main: FrameId::default(),
             staged: BTreeMap::new(),
@@ -257,7 +264,7 @@ impl Execution {
 
     /// Root only: starts `main` or `finally`.
     pub fn start_main(&mut self, plan: PlanId, path: Path, arguments: Vec<Value>) {
-        self.winding_up_since = None;
+        (self.winding_up_since, self.saving) = (None, None);
         self.main = self.start_frame(plan, Parent::Run(path), arguments, &[], &[]);
     }
 

@@ -75,7 +75,7 @@ impl Execution {
         } else if self.flush.is_urgent() {
             self.flush_checkpoints();
         } else {
-            return self.serve_waiters();
+            return self.report_if_saved() || self.serve_waiters();
         }
         true
     }
@@ -214,6 +214,8 @@ impl Execution {
             FromRoot::Logged { id } => self.on_logged(id),
             FromRoot::Secrets { id, values } => self.on_secrets(id, values),
             FromRoot::Committed { id, accepted } => self.on_committed(id, accepted),
+            FromRoot::Masked { id, text } => self.on_masked(id, &text),
+            FromRoot::SaveLastOutput => self.begin_saving(),
             FromRoot::Report { query } => {
                 let (buffered_bytes, spooled_bytes) = self.streams.held_bytes();
                 self.outbox.tell_root(ToRoot::Report { query, buffered_bytes, spooled_bytes, parts: self.parts() });

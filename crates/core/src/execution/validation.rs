@@ -107,6 +107,7 @@ impl Execution {
             FromRoot::Claimed { id }
             | FromRoot::Logged { id }
             | FromRoot::Secrets { id, .. }
+            | FromRoot::Masked { id, .. }
             | FromRoot::ClaimAgain { id }
             | FromRoot::Committed { id, .. } => self.outbox.validate_id(*id),
             _ => Ok(()),

@@ -48,6 +48,9 @@ impl Execution {
     pub(super) fn is_wound_up(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         let is_copy = || node.plan.is_copier || matches!(node.step().duty, Duty::Copy(_));
-        self.is_winding_up() && !is_copy() && !matches!(node.state, State::Finished { .. })
+        (self.is_winding_up() || self.saving.is_some())
+            && !is_copy()
+            && !matches!(node.state, State::Finished { .. })
+            && !self.carries_last_output(id)
     }
 }

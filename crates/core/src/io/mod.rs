@@ -162,6 +162,8 @@ pub enum CommandOrder {
         bytes_max: usize,
     },
     LogSaved,
+    /// Signals its process, if that still runs. It then ends as lost, once it has given all that it printed.
+    Interrupt,
     /// Ends it. Only `Log` and `Finished` still follow.
     Stop,
     /// Comes with the id of a [`offshoot_graph::SharedTree`], which no later command will use.

@@ -47,6 +47,8 @@ impl Contents {
     pub const SEARCH: Self = Self(1 << 21);
     /// A caught command with an input. It takes back what it has printed if that fails.
     pub const TAKES_BACK: Self = Self(1 << 22);
+    /// Only of a wire: a retry, or a caught command whose input fails, may take back what has come so far.
+    pub const REVOCABLE: Self = Self(1 << 24);
     /// A hand-off to a pool that has a name. Of a wire: it comes from one, or from any hand-off in a linked item.
     pub const POOLED: Self = Self(1 << 27);
     /// A `cache: true` command, or an errand for one.

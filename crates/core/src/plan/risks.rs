@@ -13,6 +13,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let (blocks, inputs) = (all(&node.blocks), all(&node.inputs));
     let is_pooled = [own, blocks, inputs].iter().any(|it| it.has(C::POOLED));
     let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
+    let is_revocable = own.has(C::RETRIES.with(C::TAKES_BACK, true)) || inputs.has(C::REVOCABLE);
     // A command sees to its own inputs.
     let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true);
     let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
@@ -23,6 +24,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
         .with(inputs, true)
         .with(C::POOLED, is_pooled)
         .with(C::ENDLESS, is_endless)
+        .with(C::REVOCABLE, is_revocable)
         .with(C::BREAKS_OFF, guards)
         .with(C::STILLBORN, blocks.has(caught))
         .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))

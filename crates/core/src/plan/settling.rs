@@ -27,13 +27,14 @@ pub(super) fn is_watched(node: &Node, input: usize) -> bool {
 }
 
 /// Puts a gate behind a sink whose input could differ between attempts. `variables` counts the plan's variables.
-pub(super) fn add_gate(plan: &mut Plan, sink: usize, variables: u32) {
+/// A step that watches the sink for a failure goes round the gate, unless it `is_waiting`.
+pub(super) fn add_gate(plan: &mut Plan, sink: usize, variables: u32, is_waiting: impl Fn(&Node) -> bool) {
     let (result, staged) = (plan.steps[sink].node.outputs[0], plan.wires.len() as WireId);
     plan.wires.push(plan.wires[result as usize].clone());
     plan.steps[sink].node.outputs[0] = staged;
     for node in plan.steps.iter_mut().map(|step| &mut step.node) {
         for at in 0..node.inputs.len() {
-            if node.inputs[at] == result && is_watched(node, at) {
+            if node.inputs[at] == result && is_watched(node, at) && !is_waiting(node) {
                 node.inputs[at] = staged;
             }
         }

@@ -54,7 +54,7 @@ struct Demand {
     nondeterministic_outside: bool,
     follows_sink: bool,
     is_dealt_out: bool,
-    /// Whether a command or a sink depends on it, and not only a `try` that watches it for a failure.
+    /// Whether a command or a sink depends on it.
     heeded: bool,
 }
 
@@ -190,10 +190,16 @@ impl Planner<'_> {
             let is_provisional = plan.blanket || reads(&step.node).any(|it| plan.wires[it as usize].nondeterministic);
             let is_heeded = step.node.outputs.first().is_some_and(|&result| demands[result as usize].heeded);
             if step.is_root_sink() && is_provisional && is_heeded {
-                settling::add_gate(plan, at, variables);
+                let is_waiting = |node: &Node| self.ok_waits_for_outputs() && demands[node.outputs[0] as usize].heeded;
+                settling::add_gate(plan, at, variables, is_waiting);
             }
         }
         settling::add_copies(plan, |shape, duty| self.copier(shape, duty));
+    }
+
+    /// In earlier editions a `try` needs only to have its sinks staged, and their stored runs have no gates for more.
+    fn ok_waits_for_outputs(&self) -> bool {
+        self.edition >= offshoot_graph::Edition::Fourth
     }
 
     fn copier(&mut self, shape: &Shape, duty: Duty) -> PlanId {
@@ -299,7 +305,8 @@ impl Planner<'_> {
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
             let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
             if has_effects || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {
-                let inputs = node.inputs.iter().enumerate().filter(|&(at, _)| !settling::is_watched(node, at));
+                let counts = |at: usize| self.ok_waits_for_outputs() || !settling::is_watched(node, at);
+                let inputs = node.inputs.iter().enumerate().filter(|&(at, _)| counts(at));
                 let heeded = node.blocks.iter().chain(inputs.map(|(_, wire)| wire));
                 heeded.for_each(|&wire| demands[wire as usize].heeded = true);
             }

@@ -503,6 +503,15 @@ pub(crate) enum ToRoot {
         query: u64,
         found: bool,
     },
+    /// The end of a command's log, which is to become part of a failure's message.
+    Mask {
+        id: u64,
+        text: Bytes,
+    },
+    /// Answers [`FromRoot::SaveLastOutput`], once that is acknowledged.
+    Saved {
+        had_live_command: bool,
+    },
 }
 
 impl ToRoot {
@@ -585,4 +594,10 @@ pub(crate) enum FromRoot {
     KeepInputs {
         engine: EngineId,
     },
+    Masked {
+        id: u64,
+        text: Bytes,
+    },
+    /// The run is ending. Stop all work, but save what `once` and `live` commands have given.
+    SaveLastOutput,
 }

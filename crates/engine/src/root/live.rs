@@ -110,10 +110,12 @@ impl Live {
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
         let cancelled = root.reception.is_cancelled().then(|| Outcome::new(Status::Cancelled, "the run was cancelled"));
+        let forms = Arc::new(offshoot_commands::SecretForms::new(&secrets));
         let run = Run {
             program,
             arguments,
             secrets: launch.secrets,
+            mask: Box::new(move |text| offshoot_commands::masked(text, &forms).into()),
             records: Box::new(records.into_iter().flatten()),
             forecast,
             seed,

@@ -149,7 +149,11 @@ impl Command {
             }
             CommandOrder::LogSaved => std::mem::take(&mut self.log_unsaved),
             CommandOrder::Go => self.hold.take() == Some(Hold::Ready),
-            CommandOrder::Spawn(_) | CommandOrder::Stop | CommandOrder::Unshare | CommandOrder::StopWorkers => false,
+            CommandOrder::Spawn(_)
+            | CommandOrder::Stop
+            | CommandOrder::Interrupt
+            | CommandOrder::Unshare
+            | CommandOrder::StopWorkers => false,
         }
     }
 

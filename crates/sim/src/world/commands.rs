@@ -16,7 +16,8 @@ impl World<'_> {
         match (order, commands.get_mut(&id)) {
             (CommandOrder::Spawn(spec), None) => self.spawn(engine, id, &spec)?,
             (CommandOrder::Unshare, _) => drop(unshared.insert(id)),
-            (CommandOrder::Stop, Some(_)) => self.lose_command(engine, id),
+            (CommandOrder::Interrupt, Some(command)) if !command.is_running() => {}
+            (CommandOrder::Stop | CommandOrder::Interrupt, Some(_)) => self.lose_command(engine, id),
             (order, Some(command)) => {
                 let detail = (engine, id, std::mem::discriminant(&order));
                 command.witness.see_order(&order);

@@ -68,3 +68,36 @@ fn so_is_an_item_whose_dependency_gave_the_same_files_again() {
         assert_eq!((run.starts("deploy"), run.starts("smoke")), (2, 2));
     });
 }
+
+#[test]
+fn the_ok_of_a_try_waits_until_the_outputs_inside_have_appeared() {
+    story(
+        r#"
+        let saved = try { exec(["build", "prelude=40", "differs_from=0"]) | write("release") }
+        if saved.ok { exec(["announce", "needs=release"]) }
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        assert_eq!(run.starts("announce"), 1);
+    });
+}
+
+#[test]
+fn a_live_command_that_is_lost_is_the_one_that_is_named() {
+    story(
+        r#"
+        let healthy = exec(["healthy", "prelude=40", "once=1"], live: true) on engine()
+        let victim = exec(["victim", "prelude=40", "once=1"], live: true) on engine()
+        healthy | append("one")
+        victim | append("other")
+        "#,
+    )
+    .tell(|run| {
+        ["healthy", "victim"].into_iter().for_each(|name| run.keep_running(name));
+        run.until(|run| run.acknowledged("one") == 40 && run.acknowledged("other") == 40);
+        run.lose("victim");
+        run.until(|run| !run.outcomes().is_empty());
+        assert_eq!(run.outcomes()[0].subgraph.as_deref(), Some("victim/exec"));
+    });
+}

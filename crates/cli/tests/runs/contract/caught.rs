@@ -1,0 +1,42 @@
+//! What a program learns from a `try`, and when.
+
+use crate::support::Folder;
+
+#[test]
+fn a_failures_message_hides_the_secrets_of_other_commands() {
+    let folder = Folder::new();
+    folder.write("token", "s3cr3t-value-123");
+    let program = r#"treatment main(token: Secret) {
+        let config = sh('''echo "token=$T"''', env: { T: token })
+        let checked = try { config | sh('''read line; echo "cannot parse $line" >&2; exit 1''') on engine() }
+        checked.failures[0].message | bytes() | stdout()
+    }"#;
+    let ended = folder.run(program, "token=file:token");
+    assert!(ended.text().ends_with("cannot parse token=***)"), "{}", ended.text());
+}
+
+/// The failed attempt exits only once its reader has had time to choke on what it printed.
+fn outlasts_an_error_page(reader: &str) {
+    let body = format!(
+        r#"sh('''
+            [ $(tally fetch) = 1 ] || {{ echo 42; exit; }}
+            yes '<html>' | head -c 30000000 || true; exit 22
+        ''', retries: 1) | {reader} | stdout()"#
+    );
+    assert_eq!(crate::support::printed(&body), "42\n");
+}
+
+#[test]
+fn a_step_that_fails_on_an_attempt_which_is_retried_does_not_fail_the_run() {
+    outlasts_an_error_page("parse_json<Int>() | to_json()");
+    outlasts_an_error_page("lines() on engine() | map(line => to_int(line)) on engine() | to_json()");
+    outlasts_an_error_page("sh('''read n; [ $n = 42 ]; echo $n''')");
+}
+
+#[test]
+fn nor_does_one_that_fails_on_what_a_caught_command_takes_back() {
+    let body = r#"
+        let caught = try { range(3000000) | map(n => "{n / (2999999 - n)}") | unlines() | exec(["cat"]) }
+        caught.stdout | lines() | map(line => "{100 / to_int(line)}") | unlines() | stdout()"#;
+    assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "");
+}

@@ -1,0 +1,63 @@
+//! What a `once` or `live` command has given can't be made again, so a run saves it before it ends.
+
+use crate::support::processes::Signal;
+use crate::support::{Folder, Run};
+
+/// It prints a last line when it is signalled. Another attempt prints nothing.
+const CAMERA: &str = r#"sh('''
+    [ ! -e "$LC_TEST_FOLDER/over" ] || exit 0
+    trap 'echo last; exit' TERM
+    echo first; hold camera-on & wait
+    echo last; exit 3
+''', live: true)"#;
+
+fn saves_the_last_line(status: &str, end: impl Fn(&Folder, &mut Run<'_>)) {
+    for (inner, outer) in [("", ""), ("on engine()", ""), ("", "on engine()")] {
+        let folder = Folder::new();
+        let other = r#"sh('''hold other; [ -e "$LC_TEST_FOLDER/over" ]''')"#;
+        let body = format!("let seen = {{ {other}; {CAMERA} {inner} }} {outer}\nseen.stdout | append(\"out\")");
+        let mut run = folder.start_body(&body, "");
+        run.until_held("camera-on", 1);
+        end(&folder, &mut run);
+        let state = run.ends(status).state;
+        folder.write("over", "");
+        folder.release("other");
+        folder.resume(&state, "--again seen").succeeds();
+        assert_eq!(folder.text("out"), "first\nlast\n", "{body}");
+    }
+}
+
+#[test]
+fn a_cancel_saves_all_that_a_live_command_printed() {
+    saves_the_last_line("cancelled", |folder, run| folder.signal(run.pid(), Signal::TERM));
+}
+
+#[test]
+fn so_does_the_failure_of_another_step() {
+    saves_the_last_line("failed", |folder, _| folder.release("other"));
+}
+
+#[test]
+fn so_does_its_own_failure() {
+    saves_the_last_line("failed", |folder, _| folder.release("camera-on"));
+}
+
+#[test]
+fn a_once_command_that_has_exited_is_saved_though_the_run_fails_meanwhile() {
+    let folder = Folder::new();
+    let body = r#"
+        let service = '''trap 'hold stopping; exit' TERM; touch "$LC_TEST_FOLDER/up"; sleep 1000 & wait'''
+        let ready = '''test -e "$LC_TEST_FOLDER/up"'''
+        sh('''tally deploy > /dev/null; echo deployed''',
+            once: true, services: (database: (run: ["bash", "-c", service], ready: ["sh", "-c", ready]))) | write("out")
+        sh('''hold test; [ -e "$LC_TEST_FOLDER/fixed" ]''')
+        sh('''trap 'release stopping; exit' TERM; [ -e "$LC_TEST_FOLDER/fixed" ] || { hold witness & wait; }''')"#;
+    let mut run = folder.start_body(body, "--grace 60s");
+    run.until_held("stopping", 1);
+    run.until_held("witness", 1);
+    folder.release("test");
+    let state = run.ends("failed").state;
+    folder.write("fixed", "");
+    folder.resume(&state, "").succeeds();
+    assert_eq!((folder.text("out"), folder.tally("deploy")), ("deployed\n".into(), 1));
+}
