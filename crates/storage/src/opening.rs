@@ -90,6 +90,7 @@ impl Recalled {
         let (mut closed, folder) = (ClosedFolders::new(&folder.path), Arc::new(folder));
         let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
         let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
+        let mut stored_bytes = 0;
         let (journal, header, summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
@@ -97,6 +98,7 @@ impl Recalled {
             Entry::Commit { acks, .. } => (last_acks, untidy) = (acks.clone(), Vec::new()),
             Entry::Settled(state) => {
                 sinks.settle(state);
+                stored_bytes += if state.kind == Kind::Stored { state.log.len } else { 0 };
                 untidy.extend((state.kind == Kind::Tree).then(|| state.clone()));
             }
             Entry::Uploaded(folder) => _ = uploaded.set(path_from_bytes(folder)),
@@ -105,6 +107,7 @@ impl Recalled {
             Entry::Folders(folders) => folders.iter().for_each(|(path, mode)| closed.note(&path, mode)),
             entry => identities.recall(entry),
         })?;
+        folder.quota.set_allowance(stored_bytes);
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (root.uploaded, root.relinked) = (uploaded, relinked.into());
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);

@@ -14,6 +14,14 @@ const STALL_MAX: Duration = Duration::from_secs(2);
 const FOLLOWER_PATIENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+#[derive(Clone, Copy)]
+pub enum Writing {
+    Stdin,
+    /// A command's output. It leaves room for the sinks that it feeds.
+    Stored,
+    Output,
+}
+
 pub struct Quota {
     state: Mutex<State>,
     freed: Condvar,
@@ -24,10 +32,10 @@ struct State {
     bytes_max: u64,
     stored_bytes: u64,
     /// For each sink, the published bytes that share a segment with others and so can't be removed yet. For a
-    /// spare copy, all of it.
+    /// spare copy, or a stream that is stored whole, all of it.
     excused: HashMap<u64, u64>,
     excused_bytes: u64,
-    /// For the copies with which earlier roots settled commands.
+    /// For the streams that earlier roots stored whole.
     allowance: u64,
     /// For each stored stream that is read while it grows, how far that has got, and when.
     followers: HashMap<u64, (u64, Instant)>,
@@ -70,7 +78,8 @@ impl Quota {
     }
 
     pub fn set_allowance(&self, bytes: u64) {
-        self.state.lock().allowance = bytes;
+        let mut state = self.state.lock();
+        state.allowance = state.allowance.max(bytes);
         self.freed.notify_all();
     }
 
@@ -79,10 +88,10 @@ impl Quota {
     }
 
     /// Waits until the data is within the limit. `purpose` names what is to be written. A source that fills the quota is
-    /// trimmed only once its sinks get on, so a writer that `publishes` may then pass the limit by a quarter.
+    /// trimmed only once its sinks get on, so other writers may then pass the limit.
     pub fn wait_for_room(
         &self,
-        publishes: bool,
+        writing: Writing,
         purpose: impl FnOnce() -> String,
         still_wanted: impl Fn() -> Result<()>,
     ) -> Result<()> {
@@ -90,7 +99,11 @@ impl Quota {
         loop {
             let mut state = self.state.lock();
             let has_source = state.has_stdin || !state.followers.is_empty();
-            let extra = if publishes && has_source { state.bytes_max / 4 } else { 0 };
+            let extra = match writing {
+                Writing::Output if has_source => state.bytes_max / 4,
+                Writing::Stored if state.has_stdin => state.bytes_max / 8,
+                _ => 0,
+            };
             if state.counted_bytes() <= state.bytes_max.saturating_add(extra) {
                 return Ok(());
             }
@@ -156,6 +169,13 @@ impl Quota {
         let mut state = self.state.lock();
         state.stored_bytes = state.stored_bytes.saturating_sub(bytes);
         self.freed.notify_all();
+    }
+
+    /// A stream is stored whole. Unless it is trimmed as it is followed, no waiting would ever free its room.
+    pub fn note_whole(&self, sink: u64, bytes: u64) {
+        if !self.state.lock().followers.contains_key(&sink) {
+            self.excuse(sink, bytes);
+        }
     }
 
     /// Sets how much of what a sink staged is still stored though it has been published.

@@ -82,6 +82,7 @@ mod meanings;
 mod limits {
     mod deadlock;
     mod disk;
+    mod endless;
     mod engines;
     mod file_systems;
     mod items;

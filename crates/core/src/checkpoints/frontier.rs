@@ -76,7 +76,10 @@ impl<'a> Frontier<'a> {
         let needs = Vec::from_iter(outputs.map(|&wire| self.further(|it| it.need(level, wire)).saturating_sub(spare)));
         let stands =
             |it: &Checkpoint| it.uncaught.is_none() && it.ins.iter().chain(&it.outs).all(|pos| pos.end != End::Failed);
-        let suffices = |it: &Checkpoint| it.outs.iter().zip(&needs).all(|(out, &need)| out.offset <= need);
+        let is_kept = |it: &Checkpoint, port: usize| it.saved.get(port).is_some_and(Option::is_some);
+        let suffices = |it: &Checkpoint| {
+            needs.iter().enumerate().all(|(port, &need)| it.outs[port].offset <= need || is_kept(it, port))
+        };
         let floor = candidates.into_iter().rfind(|it| stands(it) && suffices(it));
         let is_new = |it: &Arc<Checkpoint>| !it.done && committed.is_none_or(|old| old.progress() < it.progress());
         self.updates.extend(
@@ -105,13 +108,16 @@ impl<'a> Frontier<'a> {
 
     fn need_of_step(&mut self, level: &Level, at: usize, port: usize) -> u64 {
         let (step, plans) = (&level.plan.steps[at], self.plans);
+        if self.floor(level, at, 0).is_some_and(|it| it.done) {
+            return u64::MAX;
+        }
         let Some(input) = port.checked_sub(step.node.blocks.len()) else { return 0 };
         let bodies = match step.node.op {
             // What is inside is kept under a key.
             _ if step.nondeterministic_blocks => return 0,
             Op::Scope { body, .. } => vec![(body, vec![at as u64])],
             Op::If { then, otherwise, .. } => vec![(then, vec![at as u64, 0]), (otherwise, vec![at as u64, 1])],
-            _ => return self.floor(level, at, 0).map_or(0, |it| if it.done { u64::MAX } else { it.ins[port].offset }),
+            _ => return self.floor(level, at, 0).map_or(0, |it| it.ins[port].offset),
         };
         let needs = bodies.into_iter().filter_map(|(body, path)| {
             let inner =

@@ -20,6 +20,10 @@ impl Uncaught {
         Self { listed: vec![failure], count: 1, unfinished }
     }
 
+    pub fn first(&self) -> Option<&Failure> {
+        self.listed.first()
+    }
+
     pub fn is_none(&self) -> bool {
         self.count == 0 && !self.unfinished
     }

@@ -155,7 +155,8 @@ impl Execution {
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = spec.retries;
         self.nodes[id].failures = self.failures_at_owner(id).unwrap_or(self.nodes[id].failures);
-        spec.salvage = command.on_failure == OnFailure::Catch && self.nodes[id].failures >= retries;
+        spec.salvage =
+            command.on_failure == OnFailure::Catch && !command.is_searched && self.nodes[id].failures >= retries;
         let paused_until =
             retry_pause(self.nodes[id].failures).filter(|_| spec.errand.is_none()).map(|it| self.now + it);
         paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
@@ -349,6 +350,11 @@ impl Execution {
     /// Stops every command, but goes on carrying what they print until they are gone.
     pub fn stop_commands(&mut self) {
         self.stop_commands_but(&[]);
+        if std::mem::take(&mut self.has_workers) {
+            let id = self.outbox.new_id();
+            self.stopped_commands.insert(id, None);
+            self.outbox.act(Action::Command { id, order: CommandOrder::StopWorkers });
+        }
     }
 
     pub(super) fn stop_commands_but(&mut self, spared: &[NodeId]) {
@@ -357,11 +363,6 @@ impl Execution {
                 let name = self.step_name(id);
                 self.stop_command(command, Some(name));
             }
-        }
-        if std::mem::take(&mut self.has_workers) {
-            let id = self.outbox.new_id();
-            self.stopped_commands.insert(id, None);
-            self.outbox.act(Action::Command { id, order: CommandOrder::StopWorkers });
         }
     }
 
@@ -537,6 +538,10 @@ impl Execution {
     fn skip_command(&mut self, id: NodeId, end: End) {
         if self.is_live(id) && self.command(id).has_started() {
             // Its readers have some of its output, and so can't be skipped.
+            if end == End::Failed {
+                // `resume` tries that failure again, so no `try` may make a result of it.
+                self.command(id).on_failure = OnFailure::EndRun;
+            }
             return self.fail_command(id, "its input failed", None);
         }
         if self.command(id).on_failure == OnFailure::Catch {
@@ -738,6 +743,9 @@ impl Execution {
             }
             OnFailure::Catch => {
                 let failure = failure.with_log(&self.command(id).last_logged);
+                if matches!(&self.nodes[id].step().node.op, Op::Command(command) if command.is_searched) {
+                    return self.fail_step(id, failure, true);
+                }
                 self.give_last(id, CommandOutput::Failures, &failure.to_value());
             }
         }

@@ -250,13 +250,7 @@ impl Execution {
             let mut cone = plan.cone(reads(&self.nodes[id].step().node), is_unsettled);
             cone[step] = true;
             let mut members = self.members(frame, &cone);
-            let has_unsettled_input = |id: NodeId| {
-                // The readers of a scope that ran here are idle, so it is its checkpoint that tells.
-                let last = self.nodes[id].checkpoints.last().expect("it is ripe");
-                let mut inputs = reads(&self.nodes[id].step().node).enumerate();
-                inputs.any(|(port, wire)| wire < plan.inputs && !self.has_read_settled(id, port, last))
-            };
-            if members.all(|id| self.is_ripe(id) && !has_unsettled_input(id)) {
+            if members.all(|id| self.is_ripe(id) && !self.has_unsettled_input(id)) {
                 drop(members);
                 sets.push((plan.steps[step].contents.has(Contents::COMMAND), cone));
             }
@@ -268,6 +262,37 @@ impl Execution {
         if !self.try_copies(frame, &plan, together(true)) && !self.try_copies(frame, &plan, together(false)) {
             sets.into_iter().rev().for_each(|(_, set)| _ = self.try_copies(frame, &plan, set));
         }
+    }
+
+    /// An item's result may come from the same command as one of its outputs. The `each` has no checkpoint while such a
+    /// sink waits, so the result is settled at once, and the item finishes only then. `last` would be its checkpoint.
+    pub(super) fn acknowledges_item_first(&mut self, id: FrameId, last: &Checkpoint) -> bool {
+        let frame = &self.frames[id];
+        if !matches!(frame.parent, Parent::Item { .. })
+            || !last.holds_sink()
+            || last.holds_unfinished()
+            || !self.premises(id).settled
+        {
+            return false;
+        }
+        if !std::mem::replace(&mut self.frames[id].has_tried_to_settle, true) {
+            let (plan, nodes) = (self.frames[id].plan.clone(), &self.frames[id].nodes);
+            let is_open = |&node: &NodeId| !self.nodes[node].frozen && !self.is_group_closed(node);
+            let set: Vec<bool> = nodes.iter().map(is_open).collect();
+            if !self.members(id, &set).any(|node| self.has_unsettled_input(node)) && self.try_copies(id, &plan, set) {
+                return true;
+            }
+        }
+        self.copies_under_way(id).filter_map(|copy| copy.store).any(|store| !self.nodes[store].done)
+    }
+
+    /// Whether a finished node has read what isn't settled from an input of its graph.
+    fn has_unsettled_input(&self, id: NodeId) -> bool {
+        // The readers of a scope that ran here are idle, so it is its checkpoint that tells.
+        let node = &self.nodes[id];
+        let last = node.checkpoints.last().expect("it has finished");
+        let mut inputs = reads(&node.step().node).enumerate();
+        inputs.any(|(port, wire)| wire < node.plan.inputs && !self.has_read_settled(id, port, last))
     }
 
     fn members<'a>(&'a self, frame: FrameId, set: &'a [bool]) -> impl Iterator<Item = NodeId> + 'a {

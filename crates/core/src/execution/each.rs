@@ -179,11 +179,13 @@ impl Execution {
     }
 
     pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
+        self.lingering_eaches.remove(&id);
         each.links.into_iter().for_each(|links| self.drop_links(*links));
         // The last first, or a queued item would get the turn of the one before it.
         let items = each.lingering.into_iter().map(|joined| joined.item).chain(each.items);
         items.rev().for_each(|item| self.drop_item(id, item));
         each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
+        self.end_freeze(id);
     }
 
     fn drop_item(&mut self, id: NodeId, item: Item) {

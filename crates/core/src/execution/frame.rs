@@ -77,6 +77,7 @@ pub(super) struct Frame {
     pub copies: BTreeMap<WireId, Copy>,
     /// When it was last due to be looked at for spare copies.
     pub copies_due: Option<Time>,
+    pub has_tried_to_settle: bool,
     /// Why its values couldn't be worked out, where that may not count.
     pub failed: Option<Box<crate::Outcome>>,
     pub done: bool,
@@ -116,6 +117,7 @@ impl Execution {
             unfinished: plan.standing,
             copies: BTreeMap::new(),
             copies_due: None,
+            has_tried_to_settle: false,
             failed: None,
             done: false,
             queued: false,
@@ -211,6 +213,9 @@ impl Execution {
             _ => frame.unfinished == 0,
         };
         if let Some(checkpoint) = (delivered && !frame.done).then(|| self.final_checkpoint(id)).flatten() {
+            if self.acknowledges_item_first(id, &checkpoint) {
+                return;
+            }
             self.frames[id].done = true;
             self.pass_aligned(id, checkpoint);
         }

@@ -21,6 +21,7 @@ mod failing;
 mod feeding;
 mod flush;
 mod frame;
+mod freezing;
 mod groups;
 mod guests;
 mod hand_offs;
@@ -154,6 +155,7 @@ pub(crate) struct Execution {
     /// Whether a `worker` may have outlived its attempt here.
     has_workers: bool,
     commits: BTreeMap<u64, groups::Committing>,
+    freezes: BTreeMap<NodeId, freezing::Freeze>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
     copies_due: VecDeque<(Time, FrameId)>,
     /// The `each` nodes that keep items whose output has yet to be fetched, and when to wake those that only wait for that.
@@ -221,6 +223,7 @@ impl Execution {
             stopped_commands: BTreeMap::new(),
             has_workers: false,
             commits: BTreeMap::new(),
+            freezes: BTreeMap::new(),
             copies_due: VecDeque::new(),
             lingering_eaches: BTreeSet::new(),
             alarms: VecDeque::new(),

@@ -180,9 +180,12 @@ impl Execution {
 
     /// A reader needs one of the node's outputs again from `offset`.
     pub(super) fn rewind_node(&mut self, id: NodeId, out: StreamId, offset: u64) {
-        if self.rejoin_from(id, out, offset) || self.replay_inline(id) {
-            return;
+        if !self.rejoin_from(id, out, offset) && !self.replay_inline(id) && !self.freezes_first(id, out, offset) {
+            self.go_back_for_reader(id, out, offset);
         }
+    }
+
+    pub(super) fn go_back_for_reader(&mut self, id: NodeId, out: StreamId, offset: u64) {
         let node = &self.nodes[id];
         if node.is_scope() {
             self.reset(id);

@@ -202,6 +202,7 @@ impl Execution {
             FromRoot::Assigned { want, engine } => self.placement.on_assigned(want, engine),
             FromRoot::Revoked { engine, reason, charged } => self.placement.lose_child(engine, reason, charged),
             FromRoot::Vacate { engine } => self.placement.vacate(engine),
+            FromRoot::Frozen { id } if super::freezing::is_for_rewind(id) => self.on_frozen(id),
             FromRoot::Frozen { id } => self.placement.on_frozen(id),
             FromRoot::Gone(engines) => engines.into_iter().for_each(|engine| self.forget(engine)),
             FromRoot::EnoughCopies => self.may_copy = false,

@@ -163,6 +163,7 @@ impl Execution {
             return;
         }
         let done = checkpoint.done;
+        self.commit_cut_for_source(id, &checkpoint);
         self.add_checkpoint(id, self.with_blocks(id, checkpoint));
         self.set_done(id, done);
     }

@@ -2,7 +2,7 @@
 
 use super::{Execution, NodeId, Parent, State};
 use crate::Trim;
-use crate::checkpoints::{Frontier, Pos, Update};
+use crate::checkpoints::{Checkpoint, Frontier, Pos, Update};
 use crate::plan::{Contents, PlanId, bodies};
 use bytes::Bytes;
 use offshoot_graph::Op;
@@ -31,6 +31,20 @@ impl Execution {
         let (node, every) = (&self.nodes[id], self.limits.checkpoint_every_bytes);
         let before = node.checkpoints.last().map_or(0, |last| last.ins[node.blocks_ended].offset);
         if read.offset / every > before / every && self.holds_source_back(id) {
+            self.commit_soon(id);
+        }
+    }
+
+    /// The same for a cut of a scope, which such an `each` may be in.
+    pub(super) fn commit_cut_for_source(&mut self, id: NodeId, cut: &Checkpoint) {
+        let (node, every) = (&self.nodes[id], self.limits.checkpoint_every_bytes);
+        let read = |cut: &Checkpoint| {
+            let ins = cut.inner.iter().filter(|(_, inner)| !inner.done).flat_map(|(_, inner)| &inner.ins);
+            ins.map(|pos| pos.offset).max().unwrap_or(0) / every
+        };
+        let is_endless =
+            node.step().contents.has(Contents::ENDLESS.with(Contents::LIVE, true)) || self.holds_source_back(id);
+        if is_endless && read(cut) > node.checkpoints.last().map_or(0, |last| read(last)) {
             self.commit_soon(id);
         }
     }

@@ -102,7 +102,9 @@ impl Execution {
     }
 
     pub fn validate_root_message(&self, from: Peer, message: &FromRoot) -> Validity {
-        self.placement.validate_root_message(from, message)?;
+        if !matches!(message, &FromRoot::Frozen { id } if super::freezing::is_for_rewind(id)) {
+            self.placement.validate_root_message(from, message)?;
+        }
         match message {
             FromRoot::Claimed { id }
             | FromRoot::Logged { id }

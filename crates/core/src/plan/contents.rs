@@ -41,7 +41,7 @@ impl Contents {
     pub const BREAKS_OFF: Self = Self(1 << 18);
     /// One whose output may do so only before it has begun.
     pub const STILLBORN: Self = Self(1 << 19);
-    /// Only of a wire: it comes from a command that may be stopped once its readers have, and so needn't end by itself.
+    /// A command that may be stopped once its readers have, and so needn't end by itself. Of a wire: it comes from one.
     pub const UNCHECKED: Self = Self(1 << 20);
     /// An `each` with `stop_early`.
     pub const SEARCH: Self = Self(1 << 21);
@@ -71,7 +71,7 @@ impl Contents {
         Self(self.0 & kinds.0)
     }
 
-    pub(super) fn with(self, kinds: Self, present: bool) -> Self {
+    pub fn with(self, kinds: Self, present: bool) -> Self {
         if present { Self(self.0 | kinds.0) } else { self }
     }
 }
@@ -171,6 +171,7 @@ impl<'a> Inventory<'a> {
                 .with(Contents::CLAIMED_ON_INPUT, command.has(Once) && !self.is_interactive)
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::EXCLUSIVE, !command.has(Duplicate))
+                .with(Contents::UNCHECKED, command.may_be_unchecked())
                 .with(Contents::RETRIES, command.has(Retries)),
             Op::Scope { place: Place::Pool { named: Some(_), .. }, .. } => {
                 inside.with(Contents::HAND_OFF.with(Contents::POOLED, true), !self.single)

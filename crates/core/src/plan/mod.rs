@@ -6,6 +6,7 @@
 
 mod caching;
 mod contents;
+mod endless;
 mod groups;
 mod lineage;
 mod opening;

@@ -4,7 +4,7 @@ use super::contents::Inventory;
 use super::lineage::{Family, Heritage, Lineages};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
-use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, groups, reads, risks, settling};
+use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, risks, settling};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
 use std::collections::{BTreeMap, BTreeSet};
@@ -246,13 +246,14 @@ impl Planner<'_> {
         }
         draft.separate_ports();
         let (demands, counts) = (self.demands(&draft, context), draft.reader_counts());
-        for node in std::mem::take(&mut draft.graph.nodes) {
+        let needs_stored_values = self.needs_stored_values(&draft, context);
+        for (node, needs_stored_values) in std::mem::take(&mut draft.graph.nodes).into_iter().zip(needs_stored_values) {
             let contents = self.inventory.of(&node.op);
             let stored = contents.has(Contents::ONCE) || feeds_once(&node, &demands);
             let is_live = contents.has(Contents::LIVE);
             if matches!(node.op, Op::Command(_)) && (is_live || contents.has(Contents::UNREPEATABLE)) && stored {
                 draft.push_stored(node, &counts, variables, is_live);
-            } else if stored && Hidden::of(&node.op) == Some(Hidden::Until) {
+            } else if (stored || needs_stored_values) && Hidden::of(&node.op) == Some(Hidden::Until) {
                 // All that a `once` command reads must be the same on every attempt, so this sink starts late instead.
                 let (inputs, blocks) = node.inputs.split_at(1);
                 draft.graph.nodes.push(Node {
@@ -275,6 +276,21 @@ impl Planner<'_> {
         draft
     }
 
+    /// A stored run of an earlier edition has no such steps.
+    fn needs_stored_values(&self, draft: &Draft, context: &Context) -> Vec<bool> {
+        match self.edition >= offshoot_graph::Edition::Fourth {
+            true => endless::needs_stored_values(&draft.graph, &self.inventory, &context.input_risks),
+            false => vec![false; draft.graph.nodes.len()],
+        }
+    }
+
+    /// Whether it is the sink that has come between a command and whatever needed it to be stored.
+    fn stores_a_command(&self, node: &Node) -> bool {
+        let Op::Scope { body, place: Place::Root } = node.op else { return false };
+        let is_store = |inner: &Node| Hidden::of(&inner.op) == Some(Hidden::Store);
+        self.edition >= offshoot_graph::Edition::Fourth && self.graphs[body as usize].nodes.iter().any(is_store)
+    }
+
     /// Works backwards from the readers.
     fn demands(&self, draft: &Draft, context: &Context) -> Vec<Demand> {
         let counts = draft.reader_counts().into_iter();
@@ -292,16 +308,24 @@ impl Planner<'_> {
         }
         let follows = caching::follow_sinks(&draft.graph, |op| self.inventory.of(op).has(Contents::SINK));
         demands.iter_mut().zip(follows).for_each(|(demand, follows)| demand.follows_sink = follows);
-        for node in draft.graph.nodes.iter().rev() {
+        let needs_stored_values = self.needs_stored_values(draft, context);
+        for (node, needs_stored_values) in draft.graph.nodes.iter().zip(needs_stored_values).rev() {
             let contents = self.inventory.of(&node.op);
+            if needs_stored_values {
+                let awaited =
+                    if Hidden::of(&node.op) == Some(Hidden::Until) { &node.inputs[1..] } else { &node.blocks[..] };
+                awaited.iter().for_each(|&wire| demands[wire as usize].feeds_once = true);
+            }
             if let Some(results) = node.output_for_items() {
                 let demand = &mut demands[results as usize];
                 demand.feeds_once |= contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING);
                 demand.heeded |= contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
             }
             // What a failed command read must still be there for `resume`, although it is acknowledged meanwhile.
-            let stored =
-                contents.has(Contents::ONCE) || contents.has(Contents::KEEPS_GOING) || feeds_once(node, &demands);
+            let stored = contents.has(Contents::ONCE)
+                || contents.has(Contents::KEEPS_GOING)
+                || self.stores_a_command(node)
+                || feeds_once(node, &demands);
             reads(node).for_each(|wire| demands[wire as usize].feeds_once |= stored);
             let has_effects = contents.has(Contents::COMMAND) || contents.has(Contents::SINK);
             if has_effects || node.outputs.iter().any(|&wire| demands[wire as usize].heeded) {

@@ -130,9 +130,17 @@ impl Streams {
         }
     }
 
+    pub fn set_rewind_due(&mut self, id: StreamId, is_due: bool) {
+        self.streams[id].is_rewind_due = is_due;
+        self.touch(id);
+    }
+
     /// Rewinds the producer if a reader wants what the stream no longer holds.
     pub(super) fn remake_missing(&mut self, id: StreamId) {
         let stream = &self.streams[id];
+        if stream.is_rewind_due {
+            return;
+        }
         // A producer that has more to do shouldn't do that first, only to be sent back for a reader that comes late.
         let is_under_way = stream.head.offset > 0 && !stream.head.ended();
         let lacks_start = || matches!(stream.buffer.find(0), Found::Missing) && self.will_be_needed_whole(id);
@@ -244,10 +252,12 @@ impl Streams {
     }
 
     pub(super) fn roll_back_readers(&mut self, id: StreamId, offset: u64) {
+        // What was settled is no news, however late a reader comes to it.
+        let news_from = 2 * offset.min(self.streams[id].ever_settled);
         for at in 0..self.streams[id].readers.len() {
             let reader_id = self.streams[id].readers[at];
             let reader = &mut self.readers[reader_id];
-            (reader.news_from, reader.pin) = (Some(0), reader.pin.min(offset));
+            (reader.news_from, reader.pin) = (Some(news_from), reader.pin.min(offset));
             let sought = matches!(reader.mode, Mode::Active | Mode::Stopped) || reader.rolled_back.is_some();
             if sought && reader.pos.is_past(offset) {
                 self.roll_back_reader(reader_id, offset);

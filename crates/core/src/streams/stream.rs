@@ -104,6 +104,8 @@ pub(super) struct Stream {
     pub is_skippable: bool,
     /// How often a reader has had nondeterministic data made again.
     pub remakes: u32,
+    /// Whether its producer knows that it must go back, and waits for the moment.
+    pub is_rewind_due: bool,
     /// Since when a reader has wanted more of it, although it was stopped short.
     pub missed_since: Option<Time>,
     /// The starts of the saved pages that are in memory.
@@ -232,6 +234,7 @@ impl Stream {
             redone: 0,
             is_skippable: false,
             remakes: 0,
+            is_rewind_due: false,
             missed_since: None,
             loaded: Vec::new(),
             loaded_at: Time::ZERO,
@@ -257,7 +260,7 @@ impl Stream {
 
     /// Whether a search has yet to get as far as this reader did in an earlier attempt.
     pub fn owes_items_to(&self, reader: &Reader) -> bool {
-        self.is_from_search && !self.head.ended() && reader.pos.rank() > self.head.rank()
+        self.is_from_search && !self.head.ended() && (reader.pos.offset > self.head.offset || reader.pos.end.is_final())
     }
 
     pub fn is_block(&self) -> bool {

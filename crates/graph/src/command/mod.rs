@@ -29,6 +29,8 @@ pub struct Command {
     /// The names in `env` whose value is a `Secret`.
     pub secrets: Vec<String>,
     pub on_failure: OnFailure,
+    /// Whether it is caught only by an `each` with `stop_early`. Its failure is then no result, and `resume` runs it again.
+    pub is_searched: bool,
     /// Of the files that it keeps.
     pub kept_form: FileForm,
     pub edition: Edition,
@@ -154,6 +156,7 @@ mod tests {
             options: options.iter().map(|(option, value)| (*option, Expr::Const(value.clone()))).collect(),
             secrets: Vec::new(),
             on_failure: OnFailure::EndRun,
+            is_searched: false,
             kept_form: FileForm::default(),
             edition: Edition::LATEST,
             errand: None,

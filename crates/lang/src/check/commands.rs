@@ -40,6 +40,7 @@ impl Checker<'_> {
             options: values,
             secrets,
             on_failure: OnFailure::EndRun,
+            is_searched: false,
             kept_form: Default::default(),
             edition: self.edition,
             errand: None,

@@ -11,10 +11,11 @@ use offshoot_graph::{CommandOption, Graph, GraphId, OnFailure, Op};
 use offshoot_treatment::{Registry, Role};
 use std::collections::BTreeMap;
 
-/// An original graph, what becomes of a failure in it, and whether it gives its failures.
-type Variant = (GraphId, OnFailure, bool);
+/// An original graph, what becomes of a failure in it, whether it gives its failures, and whether only searches catch those.
+type Variant = (GraphId, OnFailure, bool, bool);
 
 struct Copier<'a> {
+    edition: Edition,
     survey: Survey<'a>,
     /// Only a treatment's copies are shared. Later passes fit any other to its one node.
     shared: BTreeMap<Variant, GraphId>,
@@ -30,8 +31,8 @@ pub fn apply(
     registry: &Registry,
 ) -> (Vec<(Graph, Owner)>, Vec<GraphId>) {
     let survey = Survey::new(edition, originals, registry);
-    let mut copier = Copier { survey, shared: BTreeMap::new(), order: Vec::new() };
-    entries.iter().for_each(|&entry| _ = copier.id((entry, OnFailure::EndRun, false)));
+    let mut copier = Copier { edition, survey, shared: BTreeMap::new(), order: Vec::new() };
+    entries.iter().for_each(|&entry| _ = copier.id((entry, OnFailure::EndRun, false, false)));
     let mut copies = Vec::new();
     while let Some(&variant) = copier.order.get(copies.len()) {
         copies.push((copier.copy(variant), copier.survey.owner(variant.0)));
@@ -54,7 +55,7 @@ impl Copier<'_> {
         id
     }
 
-    fn copy(&mut self, (id, mode, reports): Variant) -> Graph {
+    fn copy(&mut self, (id, mode, reports, is_searched): Variant) -> Graph {
         let mut catcher = Catcher::new(id, &self.survey);
         for mut node in std::mem::take(&mut catcher.graph.nodes) {
             let inner = walk::bodies(&node.op);
@@ -65,12 +66,17 @@ impl Copier<'_> {
                 Some(Owner::KeepGoing) => (mode.max(OnFailure::KeepGoing), inner_reports),
                 _ => (mode, inner_reports),
             };
+            let is_inner_searched = match owner {
+                Some(Owner::Try) => false,
+                Some(Owner::Search) if mode != OnFailure::Catch => self.edition >= Edition::Fourth,
+                _ => is_searched,
+            };
             for body in walk::bodies_mut(&mut node.op) {
-                *body = self.id((*body, inner_mode, inner_reports));
+                *body = self.id((*body, inner_mode, inner_reports, is_inner_searched));
             }
             match &mut node.op {
                 Op::Command(command) => {
-                    command.on_failure = mode;
+                    (command.on_failure, command.is_searched) = (mode, is_searched);
                     // One attempt may fail and the next pass.
                     if mode == OnFailure::Catch {
                         command.options.remove(&CommandOption::Repeatable);

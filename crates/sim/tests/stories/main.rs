@@ -12,6 +12,7 @@ mod linking;
 mod links;
 mod moving;
 mod named_pools;
+mod only_once;
 mod queueing;
 mod repeating;
 mod resuming;

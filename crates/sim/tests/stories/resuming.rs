@@ -41,3 +41,23 @@ fn a_command_that_runs_again_for_one_output_keeps_the_other() {
         "#,
     );
 }
+
+#[test]
+fn a_new_attempt_does_not_take_back_what_a_slow_step_has_yet_to_replay_before_it() {
+    story(
+        r#"
+        let parts = random_bytes(6000) | chunks(1000) | sort_by(part => part.path)
+        let report = exec(["report", "prelude=8"], keep: ["kept*"])
+        let all = try { concat(parts, report.files) }
+        all.value | each(part => part.data | exec(["sum{part.path}"], repeatable: true) | sha256() | bytes(), width: 1) | append("out")
+        "#,
+    )
+    .tell(|run| {
+        run.keep_running("report");
+        run.until(|run| run.acknowledged("out") == 6 * 64);
+        run.let_exit("report");
+        run.kill(run.root());
+        run.finish();
+        assert!(run.starts("report") <= 2);
+    });
+}

@@ -5,6 +5,7 @@ use super::{Kind, SharedSink, SinkState, Sinks};
 use crate::claims::Bid;
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, diverged};
+use crate::quota::Writing;
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
@@ -138,6 +139,8 @@ impl Writer {
         drop(sink);
         if self.is_spare {
             root.folder.quota.excuse(self.state.id, self.state.log.len);
+        } else if self.state.kind == Kind::Stored && piece.is_none() {
+            root.folder.quota.note_whole(self.state.id, self.state.log.len);
         }
         if matches!(piece, Some(Piece::Data(_))) {
             root.report_progress(&self.state);
@@ -159,7 +162,8 @@ impl Writer {
             let lengths = (sink.lock().published_len(), self.state.log.len);
             root.folder.quota.wait_for_follower(self.state.id, lengths, still_wanted)?;
             let purpose = || format!("{kept} `{}`", self.state.name());
-            root.folder.quota.wait_for_room(self.state.kind != Kind::Stored, purpose, still_wanted)?;
+            let writing = if self.state.kind == Kind::Stored { Writing::Stored } else { Writing::Output };
+            root.folder.quota.wait_for_room(writing, purpose, still_wanted)?;
             self.asked_at = self.state.received.len;
         }
         Ok(())

@@ -7,6 +7,7 @@ use super::tape::Tape;
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, Folder};
 use crate::journal::{Journal, frames};
+use crate::quota::Writing;
 use crate::root::Root;
 use blake3::Hasher;
 use bytes::{Buf, Bytes};
@@ -180,7 +181,7 @@ impl Copier {
                 return Ok(());
             }
             let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
-            self.folder.quota.wait_for_room(false, || "`stdin`".into(), is_wanted)?;
+            self.folder.quota.wait_for_room(Writing::Stdin, || "`stdin`".into(), is_wanted)?;
             self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
             self.log.append(if length == 0 { &[END] } else { &frame[..=length] }, || self.digest())?;
             self.hasher.update(&frame[1..=length]);

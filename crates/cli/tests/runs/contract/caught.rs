@@ -40,3 +40,38 @@ fn nor_does_one_that_fails_on_what_a_caught_command_takes_back() {
         caught.stdout | lines() | map(line => "{100 / to_int(line)}") | unlines() | stdout()"#;
     assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "");
 }
+
+const FLAKY: &str = r#"sh('''[ ! -e "$LC_TEST_FOLDER/fixed" ] || { echo sound; exit; }; echo broken; exit 1''')"#;
+
+#[test]
+fn a_command_that_fails_in_a_search_gives_nothing_that_lasts_and_runs_again() {
+    let searches = [
+        format!("range(2) | each(n => {FLAKY}.stdout, stop_early: true)"),
+        format!("range(2) | each(n => ({FLAKY} | exec([\"cat\"])).stdout on engine(), stop_early: true)"),
+        format!("range(2) | each(n => range(2) | each(m => {FLAKY}.stdout, stop_early: true), stop_early: true)"),
+    ];
+    for (search, options) in searches.iter().flat_map(|search| [(search, ""), (search, "--keep-going")]) {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let found = {search} | lines() | first()
+            found | bytes() | write("release")
+            found | bytes() | exec(["cat"], once: true) | write("deployed")"#
+        );
+        let failed = folder.start_body(&body, options).ends("failed");
+        failed.assert_says("status 1");
+        assert!(!folder.has("release") && !folder.has("deployed"), "{body} {options}");
+        folder.write("fixed", "");
+        folder.resume(&failed.state, "").succeeds();
+        assert_eq!([folder.text("release"), folder.text("deployed")], ["sound"; 2]);
+    }
+}
+
+#[test]
+fn a_try_does_not_catch_an_outside_failure_by_way_of_a_live_command() {
+    let folder = Folder::new();
+    let body = r#"
+        let feed = range(1) | each(n => sh('''echo frame; hold feed; exit 1''', repeatable: true).stdout, keep_going: true)
+        let shown = try { concat("title" | bytes(), feed) | sh("release feed; cat", live: true) }
+        shown.stdout | append("out")"#;
+    folder.start_body(body, "--timeout 60s").ends("failed");
+}

@@ -130,7 +130,9 @@ impl Execution {
     /// Whether it has `stop_early` and an item that has failed, which no reader can get past.
     pub(super) fn has_failed_item(&self, id: NodeId) -> bool {
         let (State::Each(each), Some(_)) = (&self.nodes[id].state, self.search(id)) else { return false };
-        let has_failure = |done: &Checkpoint| done.outs.last().is_some_and(|failures| failures.offset > 0);
+        let has_failure = |done: &Checkpoint| {
+            done.outs.last().is_some_and(|failures| failures.offset > 0) || done.uncaught.first().is_some()
+        };
         each.items.iter().filter_map(|item| item.done.as_ref()).any(has_failure)
     }
 
@@ -140,8 +142,9 @@ impl Execution {
         }
         let head = &self.each(id).items[0];
         let (is_done, failures) = (head.done.is_some(), head.joins.last().expect("it gives its failures").reader);
+        let has_passed = head.done.as_ref().is_some_and(|done| done.uncaught.first().is_none());
         let failures = self.streams.head(self.streams.stream_of(failures));
-        if is_done && failures.ended() && failures.offset == 0 {
+        if has_passed && failures.ended() && failures.offset == 0 {
             return true;
         }
         let outputs: Vec<_> = self.each(id).items[0].joins.iter().map(|join| join.reader).collect();
@@ -163,17 +166,27 @@ impl Execution {
     /// `piece` is of the head item's failures.
     pub(super) fn note_needed_failure(&mut self, id: NodeId, piece: &Piece) {
         let failure = Failure::from_value(&item::take(&mut piece.parts().1.clone()));
+        self.end_run_for_item(id, &failure);
+        self.each(id).head_failure.get_or_insert(failure);
+    }
+
+    fn end_run_for_item(&mut self, id: NodeId, failure: &Failure) {
         if self.search(id) == Some(OnFailure::EndRun) {
             let outcome = Outcome::of(&failure.name, Status::Failed, &failure.message);
             self.fail(Outcome { exit_code: failure.exit_code, ..outcome });
         }
-        self.each(id).head_failure.get_or_insert(failure);
     }
 
     /// Has the results end in the head item's failure, if it has one.
     pub(super) fn fail_search(&mut self, id: NodeId) {
         let (results, is_caught) = (self.results(id).len(), self.search(id) == Some(OnFailure::Catch));
+        // A command's failure comes with the item's last checkpoint, so that nothing acknowledges it.
+        let is_search = self.search(id).is_some();
         let each = self.each(id);
+        if let Some(failure) = each.uncaught.first().filter(|_| is_search).cloned() {
+            each.ends.fill(End::Failed);
+            return self.end_run_for_item(id, &failure);
+        }
         let Some(failure) = &each.head_failure else { return };
         if !is_caught {
             each.uncaught.add(&Uncaught::new(failure.clone(), true));
@@ -185,9 +198,11 @@ impl Execution {
     /// No reader can get past a failure, so no later item is needed. Says whether the node is still running afterwards.
     pub(super) fn end_search_if_failed(&mut self, id: NodeId) -> bool {
         let results = self.search(id).map_or(0, |_| self.results(id).len());
+        let is_search = self.search(id).is_some();
         let each = self.each(id);
-        let has_failed =
-            each.head_failure.is_some() || (results > 0 && each.ends[..results].iter().all(|end| end.is_failure()));
+        let has_failed = each.head_failure.is_some()
+            || (is_search && each.uncaught.first().is_some())
+            || (results > 0 && each.ends[..results].iter().all(|end| end.is_failure()));
         if has_failed {
             self.finish_each(id);
         }

@@ -1,0 +1,66 @@
+//! Behind a source that may never end, outputs grow and old input is dropped, whatever else the program does.
+
+use crate::support::{Folder, MIB};
+use std::io::Write;
+
+const LINE_BYTES: usize = 1000;
+const LINES: usize = 48 * MIB / LINE_BYTES;
+
+/// Passes three spools' worth through `body`, which calls it `input`.
+fn outlasts_the_spool(body: &str) -> Folder {
+    let folder = Folder::new();
+    let mut run = folder.start_body(&format!("let input = stdin()\n{body}"), "--spool 16MiB --lease 5s");
+    let lines: String = (0..LINES).map(|number| format!("{number:0width$}\n", width = LINE_BYTES - 1)).collect();
+    _ = run.take_input().write_all(lines.as_bytes());
+    run.succeeds();
+    folder
+}
+
+#[test]
+fn a_reader_that_has_finished_keeps_nothing() {
+    for head in ["input | lines() | first() | bytes()", "{ input | lines() | take(1) | unlines() } on engine()"] {
+        let folder = outlasts_the_spool(&format!("input | append(\"all\")\n{head} | write(\"head\")"));
+        assert_eq!(folder.read("all").len(), LINES * LINE_BYTES);
+    }
+}
+
+#[test]
+fn items_that_give_nothing_are_dropped_though_they_are_in_a_let() {
+    let body = r#"
+        let counts = input | chunks_at(1MB) | each(piece => piece.data | exec(["wc", "-l"]))
+        let alerts = counts | lines() | filter(line => line == "0") | unlines()
+        alerts | append("alerts")"#;
+    assert_eq!(outlasts_the_spool(body).text("alerts"), "");
+}
+
+#[test]
+fn the_output_of_once_commands_finds_room_beside_the_input() {
+    let body =
+        r#"input | chunks_at(500kB) | each(piece => piece.data | exec(["wc", "-l"], once: true)) | append("counts")"#;
+    let counts = outlasts_the_spool(body).text("counts");
+    assert_eq!(counts.lines().map(|count| count.parse::<usize>().unwrap()).sum::<usize>(), LINES);
+}
+
+#[test]
+fn what_is_stored_for_finished_items_leaves_the_spool_free() {
+    let saved = r#"input | chunks(1MiB) | each(piece => {
+        let saved = piece.data | exec(["cat"]) | write("out/{piece.path}")
+        exec(["true"], after: [saved])
+    }, width: 2)"#;
+    assert_eq!(outlasts_the_spool(saved).files("out").len(), 48);
+    let once = r#"input | chunks(1MiB) | each(piece => piece.data | exec(["cat"], once: true)) | append("all")"#;
+    assert_eq!(outlasts_the_spool(once).read("all").len(), LINES * LINE_BYTES);
+}
+
+#[test]
+fn a_value_from_a_command_holds_nothing_back() {
+    let uses = [
+        r#"input | lines() | map(line => "{line}{suffix}") | unlines() | append("all")"#,
+        r#"if made.status == 0 { input | append("all") }"#,
+        r#"input | append("all", after: [made])"#,
+    ];
+    for used in uses {
+        let folder = outlasts_the_spool(&format!("let made = exec([\"true\"])\nlet suffix = made | text()\n{used}"));
+        assert_eq!(folder.read("all").len(), LINES * LINE_BYTES);
+    }
+}
