@@ -106,3 +106,17 @@ fn and_after_a_move() {
         });
     }
 }
+
+#[test]
+fn the_next_item_is_needed_by_an_each_that_has_stopped_reading_its_file() {
+    story(
+        r#"
+        range(2) | each(n => exec(["make{n}", "prelude=40000"]).stdout, stop_early: true)
+            | file("all") | each(file => file.data | take(4)) | write("magic")
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        assert_eq!(run.acknowledged("magic"), 4);
+    });
+}

@@ -224,7 +224,10 @@ impl Execution {
         let need = match (each.filling, joins.iter().position(|&join| join == reader)) {
             (Some(body), _) if is_items => {
                 // No later item can start until the body has passed.
-                let is_last_left = each.items.len() == 1 && each.running == 0;
+                // A step that has stopped reading it may not finish until then either.
+                let (is_alone, has_finished) = (each.items.len() == 1, each.running == 0);
+                let is_last_left =
+                    is_alone && (has_finished || joins.iter().all(|&join| self.streams.pos(join).ended()));
                 let own = self.need_of(body, trace);
                 if is_last_left { own.max(self.need_of_any(&results, trace)) } else { own }
             }
