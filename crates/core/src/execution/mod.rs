@@ -285,6 +285,7 @@ impl Execution {
             let work = [self.guests.len(), self.lanes.len(), self.commands.len(), self.commits.len()];
             assert_eq!((maps, work, self.budget.frames.bytes()), ([0; 4], [0; 4], 0));
             assert!(self.outbox.is_root() || self.checkpoints.is_empty());
+            assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty() && self.masking.is_empty());
             self.streams.assert_no_leftovers();
         }
     }

@@ -1,0 +1,11 @@
+# inner-linked-each-memory
+
+Status: fixed
+
+- **Found by:** a model, testing others' leads. A model worked on the fix.
+- **How it showed:** The root grew with each inner `each(after:)` that had ended.
+- **Cause:** Each put itself among those to wake when an output is fetched, and only such a fetch emptied that set.
+- **Fix:** It leaves the set when it stops.
+- **Test:** An engine that runs nothing asserts, in debug builds, that the set is empty. The simulator's seeds reach
+  that.
+- **Cost:** None.

@@ -1,0 +1,11 @@
+# recut-stream-never-acknowledged
+
+Status: open
+
+- **Found by:** a model, testing the run's state. A model worked on the fix.
+- **How it showed:** If the result of an `each` with commands is cut up anew for a second one, nothing is acknowledged
+  before the input's end, and `stdin()` fills the spool.
+- **Cause:** A cut needs a barrier of the first to fall where an item of the second ends.
+- **Tried:** Nothing was built. Storing the first one's outputs would make the stream deterministic, but stored streams
+  are never removed, so an endless run would only fill the disk instead. A real fix has the cutter keep its unfinished
+  item in a checkpoint, which may be far over their limit of 16 KiB.
