@@ -49,6 +49,7 @@ fn a_new_attempt_does_not_take_back_what_a_slow_step_has_yet_to_replay_before_it
         let parts = random_bytes(6000) | chunks(1000) | sort_by(part => part.path)
         let report = exec(["report", "prelude=8"], keep: ["kept*"])
         let all = try { concat(parts, report.files) }
+        if all.ok {}
         all.value | each(part => part.data | exec(["sum{part.path}"], repeatable: true) | sha256() | bytes(), width: 1) | append("out")
         "#,
     )

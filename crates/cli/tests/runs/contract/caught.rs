@@ -37,6 +37,7 @@ fn a_step_that_fails_on_an_attempt_which_is_retried_does_not_fail_the_run() {
 fn nor_does_one_that_fails_on_what_a_caught_command_takes_back() {
     let body = r#"
         let caught = try { range(3000000) | map(n => "{n / (2999999 - n)}") | unlines() | exec(["cat"]) }
+        if caught.ok {}
         caught.stdout | lines() | map(line => "{100 / to_int(line)}") | unlines() | stdout()"#;
     assert_eq!(Folder::new().start_body(body, "").succeeds().text(), "");
 }
@@ -72,6 +73,7 @@ fn a_try_does_not_catch_an_outside_failure_by_way_of_a_live_command() {
     let body = r#"
         let feed = range(1) | each(n => sh('''echo frame; hold feed; exit 1''', repeatable: true).stdout, keep_going: true)
         let shown = try { concat("title" | bytes(), feed) | sh("release feed; cat", live: true) }
+        if shown.ok {}
         shown.stdout | append("out")"#;
     folder.start_body(body, "--timeout 60s").ends("failed");
 }
