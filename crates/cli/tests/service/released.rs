@@ -107,6 +107,11 @@ fn a_program_that_needs_upgrade_steps_is_given_them() {
 }
 
 #[test]
+fn scripts_keep_their_shell_and_an_each_still_stops_with_its_reader() {
+    resume("scripts");
+}
+
+#[test]
 fn a_run_whose_steps_would_now_be_numbered_otherwise_is_carried_on() {
     for name in ["caught_argument", "caught_let", "eager", "statement", "two_callers", "whole_file"] {
         resume(name);
