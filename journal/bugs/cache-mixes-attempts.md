@@ -14,6 +14,7 @@ Status: fixed
 - **Not chosen.** Adding the stream's CRC to the digest's block would have changed bytes that stored runs have checkpoints of. Waiting
   for the commit would lose the entries of a run that fails.
 - **Test.** `results_of_an_input_that_was_taken_back_are_not_filed_under_the_new_one` in `crates/cli/tests/runs/contract/attempts_remembered.rs`. The simulator now
-  watches what each attempt really read and gave, and fails on an entry that none made.
+  watches what each attempt really read and gave, and fails on an entry that none made. That check has not been seen to fail: with the
+  accounts ignored, but with attempts' stamps in place, 16,000 seeds passed it. The test on real processes failed on `7c2986b` in two of three tries.
 - **Cost.** Every cache starts empty once. The inputs and outputs of cached and reusable commands are hashed with BLAKE3 on their
   engine, and all of a cached command's input travels to it. The messages for a command's start and end changed.
