@@ -100,7 +100,8 @@ impl Walk {
 
     /// Whether a file that a link leads to may be read. Whoever wrote the tree mustn't get at this user's other files.
     pub(crate) fn may_read_through_link(&self, canonical: &Path) -> bool {
-        !self.is_outside(canonical) || offshoot_os::may_all_read(canonical)
+        !self.is_outside(canonical)
+            || self.root.canonicalize().is_ok_and(|root| offshoot_os::may_all_read(canonical, &root))
     }
 
     fn is_outside(&self, canonical: &Path) -> bool {

@@ -3,13 +3,19 @@
 use std::io;
 use std::path::Path;
 
-/// Whether every user may read the file at this canonical path, and so enter each folder above it.
-pub fn may_all_read(path: &Path) -> bool {
+/// Whether every user who may reach the folder `from` may also read the file at `path`. Both are canonical.
+pub fn may_all_read(path: &Path, from: &Path) -> bool {
     let allows = |path: &Path, bits: u32| {
         let mode = path.metadata().and_then(|found| mode_without_acl(path, crate::file_mode(&found)));
         mode.is_ok_and(|mode| mode & bits == bits)
     };
-    !crate::HAS_MODES || allows(path, 0o044) && path.ancestors().skip(1).all(|folder| allows(folder, 0o011))
+    !crate::HAS_MODES
+        || allows(path, 0o044)
+            && path
+                .ancestors()
+                .skip(1)
+                .take_while(|folder| !from.starts_with(folder))
+                .all(|folder| allows(folder, 0o011))
 }
 
 /// The mode for a copy that has no ACL, such that nobody gains by it. With an ACL, the group's bits are only a mask, and

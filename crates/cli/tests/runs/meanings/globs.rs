@@ -83,10 +83,12 @@ fn a_pattern_for_another_tool_never_matches_nothing_in_silence() {
 fn a_link_out_of_the_tree_gives_only_what_every_user_may_read() {
     let folder = made_by(
         "mkdir -p in/{own,links} home; echo own > in/own/a; chmod 600 in/own/a; echo key > home/id; chmod 700 home
-         ln -s ../own/a in/links/inside; ln -s /etc/passwd in/links/public; ln -s ../../home/id in/links/key; ln -s ../home in/home",
+         ln -s ../own/a in/links/inside; ln -s /etc/passwd in/links/public; ln -s ../../home/id in/links/key; ln -s ../home in/home
+         mkdir -m 755 beside; echo open > beside/a; chmod 644 beside/a home/id; ln -s ../../beside/a in/links/beside; chmod 700 .",
     );
     let print = |glob: &str| folder.start_body(&format!(r#"read_files("{glob}") | each(f => f.data) | stdout()"#), "");
     assert_eq!(print("in/*/inside").succeeds().text(), "own\n");
+    assert_eq!(print("in/*/beside").succeeds().text(), "open\n");
     assert_eq!(print("in/*/public").succeeds().stdout, std::fs::read("/etc/passwd").unwrap());
     for (glob, name) in [("in/*/key", "`links/key`"), ("in/*/id", "`home/id`")] {
         assert_eq!(print(glob).ends("failed").assert_says(name).assert_says("every user may read").text(), "");
