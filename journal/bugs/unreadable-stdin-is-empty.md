@@ -7,6 +7,5 @@ Status: fixed
   nothing and succeeded.
 - **Cause:** Rust's `Stdin` turns EBADF into an end.
 - **Fix:** The descriptor is read directly.
-- **Test:** `an_input_that_cannot_be_read_is_not_an_empty_one` (crates/cli/tests/runs/faults/input.rs). It was written
-  after the fix.
+- **Test:** `an_input_that_cannot_be_read_is_not_an_empty_one` (crates/cli/tests/runs/faults/input.rs).
 - **Cost:** None.

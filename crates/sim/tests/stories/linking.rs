@@ -46,3 +46,21 @@ fn items_that_took_long_are_settled_and_outlive_the_root() {
 fn it_holds_in_any_weather() {
     diamond("", "pool(size: 2)").weathers(<Hazard as clap::ValueEnum>::value_variants(), 150);
 }
+
+/// An engine asserts that it holds nothing once its last subgraph has gone.
+#[test]
+fn nothing_is_kept_of_an_inner_each_that_has_ended() {
+    story(
+        r#"
+        let names = range(3) | each(n => {
+            items(["a"]) | each(name => "{n}" | bytes() | file(name), label: name => name, after: name => slice([name], 0, 0))
+                | map(file => file.path) | unlines()
+        }) on engine()
+        names | write("names")
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        assert_eq!(run.acknowledged("names"), 6);
+    });
+}
