@@ -37,24 +37,25 @@ fn a_run_that_has_read_its_upload_is_resumed_after_a_restore() {
 fn stdout_has_no_gap_when_a_run_comes_back_from_another_service() {
     seaweed::with_bucket(|| {
         let [first, second] = [(); 2].map(|()| Service::new(&["--state", "s3://test/runs"]));
-        // Each line is printed before the next command looks for its gate.
         let program = r#"treatment main(gates: String) {
-            range(3) | each(n => sh('''until [ -e "$G/$N" ]; do sleep 0.03; done; echo $N''', env: { G: gates, N: "{n}" })) | stdout()
+            range(4) | each(n => sh('''until [ -e "$G/$N" ]; do sleep 0.03; done; echo $N''', env: { G: gates, N: "{n}" })) | stdout()
         }"#;
         first.write("main.flow", program);
-        let turn = |service: &Service, words: &[&str], line: &str| {
-            first.write(line, "");
+        let turn = |service: &Service, words: &[&str], lines: &[&str]| {
             let id = service.command(words, 0).0.trim().to_owned();
-            let printed = || service.text(&format!("/v1/runs/{id}/stdout"));
-            crate::support::eventually("the line", || printed().ends_with(&format!("{line}\n")).then_some(()));
+            for line in lines {
+                first.write(line, "");
+                let printed = || service.text(&format!("/v1/runs/{id}/stdout"));
+                crate::support::eventually("the line", || printed().ends_with(&format!("{line}\n")).then_some(()));
+            }
             service.order(&id, "cancel", 200);
             service.expect(&id, "cancelled");
             id
         };
-        let id = turn(&first, &["submit", "main.flow", &format!("gates={}", first.path("").display())], "0");
-        turn(&second, &["submit", "--resume", &format!("s3://test/runs/{id}")], "1");
-        first.write("2", "");
+        let id = turn(&first, &["submit", "main.flow", &format!("gates={}", first.path("").display())], &["0"]);
+        turn(&second, &["submit", "--resume", &format!("s3://test/runs/{id}")], &["1", "2"]);
+        first.write("3", "");
         let (printed, _) = first.command(&["submit", "--resume", &id, "--wait"], 0);
-        assert!(["0\n1\n2\n", "1\n2\n", "2\n"].contains(&&*printed), "{printed}");
+        assert!(!printed.is_empty() && "0\n1\n2\n3\n".ends_with(&printed), "{printed}");
     });
 }

@@ -46,6 +46,7 @@ fn a_run_whose_folder_has_moved_is_refused_until_it_is_back() {
 fn a_refused_copy_leaves_the_live_roots_empty_staging_file() {
     let folder = Folder::new();
     let mut run = folder.start_body(r#"sh("hold main; echo it") | write("out")"#, "");
+    run.until_held("main", 1);
     run.status_where("it stages", |status| status["outputs"][0]["staging"].is_string());
     shell(&folder, &format!("cp -a {} copy", run.state));
     folder.resume("copy", "").exits().assert_says("another root");
