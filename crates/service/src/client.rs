@@ -33,6 +33,8 @@ const KEY_BYTES: usize = 16;
 pub(crate) const ELSEWHERE_HEADER: &str = "offshoot-outputs-elsewhere";
 /// The length that a run's file had when it was asked for.
 pub(crate) const LENGTH_HEADER: &str = "offshoot-file-bytes";
+/// The offset in the run's output at which a file starts.
+pub(crate) const START_HEADER: &str = "offshoot-first-offset";
 
 /// A file that a run's roots write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,6 +193,13 @@ impl Client {
             *length = response.headers().get(LENGTH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
         }
         Ok(lengths)
+    }
+
+    /// It changes when a resume starts `stdout` afresh.
+    pub async fn stdout_start(&self, id: &str) -> Result<Option<u64>> {
+        let request = || self.request(Method::HEAD, &["runs", id, RunFile::Stdout.name()]);
+        let response = self.send(request, FIRST_OUTAGE_MAX).await?;
+        Ok(response.headers().get(START_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()))
     }
 
     /// Copies the file from `offset` until the run ends. A reader that stops early is no error.

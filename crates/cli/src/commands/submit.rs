@@ -102,7 +102,12 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             }
             (_, Some(id), _) => {
                 printed = client.printed(&id).await?;
-                client.resume(&id, args.again).await
+                let start = client.stdout_start(&id).await?;
+                let resumed = client.resume(&id, args.again).await;
+                if resumed.is_ok() && client.stdout_start(&id).await.is_ok_and(|now| now != start) {
+                    printed[0] = 0;
+                }
+                resumed
             }
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;

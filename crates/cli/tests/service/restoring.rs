@@ -57,5 +57,6 @@ fn stdout_has_no_gap_when_a_run_comes_back_from_another_service() {
         first.write("3", "");
         let (printed, _) = first.command(&["submit", "--resume", &id, "--wait"], 0);
         assert!(!printed.is_empty() && "0\n1\n2\n3\n".ends_with(&printed), "{printed}");
+        assert_eq!(first.text(&format!("/v1/runs/{id}/stdout")), printed);
     });
 }

@@ -2,7 +2,7 @@
 
 use super::{App, Shared};
 use crate::changes::{FileListener, Listener, file_change};
-use crate::client::LENGTH_HEADER;
+use crate::client::{LENGTH_HEADER, START_HEADER};
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
 use crate::{Error, Result, RunFile, blocking};
@@ -111,7 +111,10 @@ pub async fn stderr(State(app): Shared, Path(id): Path<String>, Query(reading): 
 async fn send(app: Arc<App>, id: String, file: RunFile, reading: Reading) -> Result<Response> {
     let follower = Follower::new(app, id, |folder| folder.file(file), reading.follow.unwrap_or_default()).await?;
     let (is_lines, path) = (file == RunFile::Events, follower.path.clone());
-    let length = blocking(move || Ok(path.metadata().map_or(0, |file| file.len()))).await?;
+    let look = move || {
+        Ok((path.metadata().map_or(0, |file| file.len()), offshoot_storage::own_stdout_start(&path).unwrap_or(0)))
+    };
+    let (length, start) = blocking(look).await?;
     let next = move |(mut follower, offset): (Follower, u64)| async move {
         loop {
             let path = follower.path.clone();
@@ -127,7 +130,12 @@ async fn send(app: Arc<App>, id: String, file: RunFile, reading: Reading) -> Res
     };
     let chunks = futures::stream::try_unfold((follower, reading.offset.unwrap_or_default()), next);
     let kind = if is_lines { JSON_LINES } else { "application/octet-stream" };
-    Ok(([(CONTENT_TYPE, kind)], [(LENGTH_HEADER, length.to_string())], Body::from_stream(chunks)).into_response())
+    Ok((
+        [(CONTENT_TYPE, kind)],
+        [(LENGTH_HEADER, length.to_string()), (START_HEADER, start.to_string())],
+        Body::from_stream(chunks),
+    )
+        .into_response())
 }
 
 /// With `is_lines` it leaves out an unfinished line, which the next root would remove.

@@ -24,7 +24,7 @@ use crate::root::Root;
 use crate::syncs::Syncs;
 pub use closed::ClosedFolders;
 use offshoot_graph::Piece;
-pub use own_stdout::{OWN_STDOUT_VARIABLE, mend_own_stdout, restart_own_stdout};
+pub use own_stdout::{OWN_STDOUT_VARIABLE, first_offset as own_stdout_start, mend_own_stdout, restart_own_stdout};
 pub use placing::{Route, check_replaceable, nearest_folder};
 pub use printed_file::PrintedFile;
 pub use printer::{Printer, printed_part};

@@ -17,7 +17,8 @@ fn start_path(path: &Path) -> PathBuf {
     path.with_extension("start")
 }
 
-fn first_offset(path: &Path) -> io::Result<u64> {
+/// The offset in the stream of the file's first byte.
+pub fn first_offset(path: &Path) -> io::Result<u64> {
     let text = crate::error::found(fs::read_to_string(start_path(path)))?;
     text.map_or(Ok(0), |text| text.parse().map_err(io::Error::other))
 }
