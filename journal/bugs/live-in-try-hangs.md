@@ -10,3 +10,4 @@ Status: fixed
 - **Test:** `a_try_does_not_catch_an_outside_failure_by_way_of_a_live_command`
   (crates/cli/tests/runs/contract/caught.rs).
 - **Cost:** None.
+- **The case:** Its program is now refused, since it never reads the `try`'s `ok`. It was rerun with `if ....ok {}` added.

@@ -10,3 +10,4 @@ Status: fixed
 - **Test:** `a_new_attempt_does_not_take_back_what_a_slow_step_has_yet_to_replay_before_it`
   (crates/sim/tests/stories/resuming.rs).
 - **Cost:** None.
+- **The case:** Its program is now refused, since it never reads the `try`'s `ok`. It was rerun with `if ....ok {}` added.

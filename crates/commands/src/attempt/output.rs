@@ -53,6 +53,8 @@ impl Output {
         let rest = match record {
             Record::All(mut mask) => mask.flush(),
             Record::Last(_) if *attempt.exited[self.step].wait().await => Bytes::new(),
+            // It hasn't failed, and all that it printed is saved.
+            Record::Last(_) if attempt.spec.live && attempt.interrupted.initialized() => Bytes::new(),
             Record::Last(tail) => tail.into_log(&attempt.secrets),
         };
         if !rest.is_empty() {

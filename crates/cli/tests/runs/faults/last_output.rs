@@ -29,7 +29,11 @@ fn saves_the_last_line(status: &str, end: impl Fn(&Folder, &mut Run<'_>)) {
 
 #[test]
 fn a_cancel_saves_all_that_a_live_command_printed() {
-    saves_the_last_line("cancelled", |folder, run| folder.signal(run.pid(), Signal::TERM));
+    saves_the_last_line("cancelled", |folder, run| {
+        folder.signal(run.pid(), Signal::TERM);
+        run.until("the run ended", |events| !events.of("run_finished").is_empty());
+        assert!(!run.stderr().contains("first"), "it is logged as if it had failed");
+    });
 }
 
 #[test]
