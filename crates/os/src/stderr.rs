@@ -19,6 +19,7 @@ static STATE: Mutex<State> = Mutex::new(State {
     is_detached: false,
     has_thread: false,
     backlog: VecDeque::new(),
+    written_bytes: 0,
     idle_waits: 0,
     patience_ends_at: None,
 });
@@ -29,6 +30,7 @@ struct State {
     has_thread: bool,
     /// A piece stays in it until it has been written.
     backlog: VecDeque<u8>,
+    written_bytes: u64,
     idle_waits: u32,
     patience_ends_at: Option<Instant>,
 }
@@ -95,7 +97,9 @@ fn write(text: &[u8], may_give_up: impl Fn(&State) -> bool) {
     }
     state.backlog.extend(text);
     CHANGED.notify_all();
-    while !state.backlog.is_empty() && !gives_up(&state) {
+    // Not for what others add meanwhile.
+    let end = state.written_bytes + state.backlog.len() as u64;
+    while state.written_bytes < end && !gives_up(&state) {
         let waited;
         (state, waited) = CHANGED.wait_timeout(state, WAIT).unwrap_or_else(PoisonError::into_inner);
         state.idle_waits += u32::from(waited.timed_out() && !state.backlog.is_empty());
@@ -110,9 +114,7 @@ fn keep_writing() {
         _ = Patient(io::stderr()).write_all(&piece);
         let mut state = lock();
         state.backlog.drain(..piece.len());
-        state.idle_waits = 0;
-        if state.backlog.is_empty() {
-            CHANGED.notify_all();
-        }
+        (state.written_bytes, state.idle_waits) = (state.written_bytes + piece.len() as u64, 0);
+        CHANGED.notify_all();
     }
 }

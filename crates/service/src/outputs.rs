@@ -27,22 +27,26 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         return Err(unreadable("its folder is gone"));
     }
 
+    let written = offshoot_storage::written_paths(state).map_err(unreadable)?;
+    let written = HashSet::<PathBuf>::from_iter(written.iter().map(|path| moved(path)));
+    let edition = record.sources.edition();
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
     for output in offshoot_storage::outputs(state).map_err(unreadable)? {
         let is_local = !Location::is_object(output.path.as_bytes());
         let path = moved(&record.working_directory.join(&output.place)).canonicalize().ok();
-        match path.filter(|path| is_local && path.starts_with(work)) {
+        // `stdout()` has that name too, which an uploaded file may share.
+        let is_file = |path: &PathBuf| {
+            output.path != "stdout" || edition == Edition::Second || written.iter().any(|it| it.starts_with(path))
+        };
+        match path.filter(|path| is_local && path.starts_with(work) && is_file(path)) {
             Some(path) => *outputs.entry(path).or_default() |= output.complete,
             None => elsewhere += usize::from(output.complete && output.path != "stdout"),
         }
     }
     let is_finished = |path: &Path| path.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
-    let written = offshoot_storage::written_paths(state).map_err(unreadable)?;
-    let written = HashSet::<PathBuf>::from_iter(written.iter().map(|path| moved(path)));
     let finished = written.iter().filter(|path| is_finished(path));
     let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));
-    let edition = record.sources.edition();
     let is_wanted = |path: &Path| match edition {
         // That release listed nothing, and had no uploads.
         Edition::Second => is_finished(path) && !offshoot_filetree::is_own(path),

@@ -126,3 +126,11 @@ fn what_a_killed_download_leaves_is_hidden_from_globs_and_removed_by_the_next() 
     service.command(&words, 0);
     assert_eq!(service.shell("ls -A got/dist"), "app\n");
 }
+
+#[test]
+fn an_uploaded_file_is_no_output_for_being_named_like_stdout() {
+    let service = with_program(r#"treatment main() { "printed" | bytes() | stdout() }"#);
+    service.write("stdout", "uploaded");
+    service.command(&["submit", "p.flow", "--upload", "stdout", "--download", "got"], 0);
+    assert_eq!(service.shell("ls -A got"), "");
+}
