@@ -120,8 +120,21 @@ impl Glob {
 
     /// The same for a file or for an empty folder, though a walk gives that only where it takes whole trees.
     pub fn matches_as(&self, path: &[u8], is_folder: bool) -> bool {
+        self.matches_among(path, is_folder, |_| false)
+    }
+
+    /// The same where a name that exists beats a wildcard without `*`. `exists` is asked about the paths that decide it,
+    /// with a `/` after those that must be folders.
+    pub fn matches_among(&self, path: &[u8], is_folder: bool, mut exists: impl FnMut(&[u8]) -> bool) -> bool {
         let depth = parts(path).count();
-        let end = parts(path).zip(1..).try_fold(self.start(), |from, (name, level)| {
+        let end = parts(path).zip(1..).try_fold(self.start(), |mut from, (name, level)| {
+            for spelling in self.spellings(&from).into_iter().filter(|spelling| !spelling.contains(&b'*')) {
+                let ending = (level < depth).then_some(&b""[..]);
+                let beside = || Vec::from_iter(parts(path).take(level - 1).chain([spelling]).chain(ending)).join(&b'/');
+                if (name == spelling || wildcard::matches(spelling, name)) && exists(&beside()) {
+                    self.spell_out(&mut from, spelling, || false);
+                }
+            }
             self.advance_as(&from, name, || is_folder || level < depth)
                 .filter(|_| !is_own_name(name) || self.names(&from, name))
         });

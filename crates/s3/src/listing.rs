@@ -38,8 +38,12 @@ impl Object {
 
     /// When each object below this folder was written, its path from there, and its length.
     pub async fn list_dated(&self) -> Result<Vec<(SystemTime, String, u64)>> {
-        let (objects, skipped) = (self.bucket.client.list(Some(&self.key)), self.prefix().len());
-        let dated = objects.map_ok(|it| (it.last_modified.into(), it.location.as_ref()[skipped..].into(), it.size));
+        let (objects, prefix) = (self.bucket.client.list(Some(&self.key)), self.prefix());
+        let dated = objects.try_filter_map(|it| {
+            // The folder's own marker is listed too, without its `/`.
+            let path = it.location.as_ref().strip_prefix(&prefix);
+            std::future::ready(Ok(path.map(|path| (it.last_modified.into(), path.into(), it.size))))
+        });
         dated.try_collect().await.map_err(|error| self.cant("list", error))
     }
 
@@ -58,7 +62,8 @@ impl Object {
                 let objects =
                     objects.map(|it| Listed::Object { object: at(it.location), etag: it.e_tag, len: it.size });
                 let folders = page.result.common_prefixes.into_iter().map(|key| Listed::Folder(at(key)));
-                let next = page.page_token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
+                let token = page.page_token.filter(|token| !token.trim().is_empty());
+                let next = token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
                 let mut entries: Vec<_> = objects.chain(folders).collect();
                 if delimiter.is_some() {
                     entries.sort_by_cached_key(|entry| match entry {

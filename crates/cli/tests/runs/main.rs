@@ -13,6 +13,7 @@ mod saving;
 #[allow(dead_code)]
 mod seaweed;
 mod support;
+mod transfers;
 mod windows;
 
 use own_process::in_own_process;

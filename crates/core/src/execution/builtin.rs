@@ -484,9 +484,13 @@ impl Execution {
             return false;
         }
         let Next::Pieces(parts) = self.streams.look(reader, self.batch_bytes(id, room), reading) else { return false };
-        let mut at = from;
+        let (mut at, mut wants) = (from, None);
         for (part, end) in parts.into_iter().take_while(|(part, _)| matches!(part, Part::Far(_))) {
             let treatment = self.builtin(id).treatment.as_mut().expect("it isn't in a job");
+            // It may have output of its own to give first, such as the zeros of a hole.
+            if *wants.get_or_insert(treatment.wants()) != treatment.wants() {
+                break;
+            }
             let skim = if part.is_parcel() { treatment.skim_files() } else { treatment.skim(end.offset - at.offset) };
             let Some(skim) = skim else { break };
             self.streams.advance(reader, end);

@@ -9,7 +9,7 @@ use crate::sources::{READ_BYTES_MAX, changed};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_graph::ObjectUrl;
-use offshoot_s3::{ErrorKind, Metadata, Object, Task};
+use offshoot_s3::{ErrorKind, Head, Metadata, Object, Task};
 use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -77,7 +77,7 @@ impl Download {
             let range = self.asked.end..self.len.min(self.asked.end + self.next_range_bytes);
             self.next_range_bytes = self.range_bytes.min(self.next_range_bytes * 3 / 2);
             self.asked.end = range.end;
-            self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), range))?);
+            self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), self.len, range))?);
         }
         Ok(())
     }
@@ -123,9 +123,11 @@ pub(super) fn identity(etag: Option<&str>, len: u64) -> u64 {
     key_of(&(etag.map(|etag| etag.trim_matches('"')), len))
 }
 
-async fn fetch(object: Object, etag: Option<String>, range: Range<u64>) -> Result<(Metadata, Bytes)> {
-    match object.read_range(range.clone(), etag).await {
-        Ok((head, data)) if data.len() as u64 == range.end - range.start => Ok((head.metadata, data)),
+async fn fetch(object: Object, etag: Option<String>, len: u64, range: Range<u64>) -> Result<(Metadata, Bytes)> {
+    // Not every store heeds `If-Match`.
+    let is_same = |head: &Head| head.len == len && head.has_etag(etag.as_deref());
+    match object.read_range(range.clone(), etag.clone()).await {
+        Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => Ok((head.metadata, data)),
         Err(error) if !matches!(error.kind, ErrorKind::Missing | ErrorKind::Changed) => Err(error.into()),
         _ => changed(object),
     }

@@ -26,6 +26,7 @@ use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Metadata, Object, Task};
 use offshoot_treatment::{Memory, Start, Treatment};
 use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
 use std::sync::Arc;
 
 /// How far out of order a server may list, at about 200 bytes a key.
@@ -46,8 +47,12 @@ pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Res
         loop {
             listing.fill_window().await?;
             let Some((path, (_, len))) = listing.window.pop_first() else { return Ok(true) };
-            let is_match = |(kind, _)| listing.glob.matches_as(path.as_bytes(), kind == FileKind::Folder);
-            if len > 0 || listing.look_at_empty(listing.base.below(&path)?).await?.is_some_and(is_match) {
+            if len > 0 {
+                return Ok(false);
+            }
+            if let Some((kind, _)) = listing.look_at_empty(listing.base.below(&path)?).await?
+                && listing.takes(&path, kind == FileKind::Folder).await?
+            {
                 return Ok(false);
             }
         }
@@ -76,6 +81,10 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     let as_given = Pattern::among(start.edition, text.clone().into(), [], holds_any)?;
     let excluded: Vec<_> = excluded.iter().map(|text| as_given.spell_out(text)).collect();
     let text = &*String::from_utf8_lossy(&as_given.spell_out(text.as_bytes())).into_owned();
+    let fixed = Pattern::new(start.edition, text.to_owned().into(), [])?.base;
+    let spelt_out =
+        |text: Bytes| escaped_below(&fixed, &text).filter(|_| start.edition >= Edition::Fourth).unwrap_or(text);
+    let excluded: Vec<_> = excluded.into_iter().map(spelt_out).collect();
     let pattern = Pattern::new(start.edition, text.to_owned().into(), excluded.clone())?;
     let glob = pattern.to_glob()?;
     let base = Some(pattern.base.to_string_lossy()).filter(|base| base != ".").unwrap_or_default();
@@ -93,6 +102,7 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
         listed: search(&base, text).fuse(),
         base,
         glob,
+        names: (start.edition >= Edition::Fourth).then(BTreeMap::new),
         origin: key_of(&start.path),
         is_literal: pattern.is_literal(),
         takes_folders: text.rsplit('/').next().is_some_and(|last| last == "**" || !last.contains(['*', '?', '['])),
@@ -108,6 +118,14 @@ fn list(store: &Arc<Store>, url: &ObjectUrl, start: Start, position: &Position) 
     })
 }
 
+/// An exclusion that starts with a glob's fixed folders, with those as names and not wildcards.
+fn escaped_below(fixed: &Path, exclusion: &[u8]) -> Option<Bytes> {
+    let below = Path::new(str::from_utf8(exclusion).ok()?).strip_prefix(fixed).ok()?.to_str()?;
+    let end: &[u8] = if exclusion.ends_with(b"/") { b"/" } else { b"" };
+    Some([&escaped(fixed.to_str()?.as_bytes())[..], b"/", below.as_bytes(), end].concat().into())
+        .filter(|_| !below.is_empty() && fixed.to_string_lossy().contains(['*', '?', '[', '\\']))
+}
+
 struct ObjectListing {
     store: Arc<Store>,
     listed: Fuse<BoxStream<'static, offshoot_s3::Result<Listed>>>,
@@ -115,6 +133,8 @@ struct ObjectListing {
     matches: Matches,
     base: Object,
     glob: Glob,
+    /// Whether there is anything at these paths, whose names are spelt as a wildcard is. Older runs don't ask.
+    names: Option<BTreeMap<Vec<u8>, bool>>,
     origin: u64,
     is_literal: bool,
     /// Whether the glob takes whole trees, and so their empty folders.
@@ -155,9 +175,8 @@ impl ObjectListing {
         {
             let Listed::Object { object, etag, len } = listed? else { continue };
             let path = object.key().strip_prefix(&self.base.prefix()).unwrap_or_default();
-            let is_match =
-                self.glob.matches(path.as_bytes()) || len == 0 && self.glob.matches_as(path.as_bytes(), true);
-            let is_wanted = path.as_bytes() > &self.after[..] && is_match;
+            let is_wanted = path.as_bytes() > &self.after[..]
+                && (self.takes(path, false).await? || len == 0 && self.takes(path, true).await?);
             if !is_wanted || self.records.is_record(&object).await? {
                 continue;
             }
@@ -174,6 +193,25 @@ impl ObjectListing {
             }
         }
         Ok(())
+    }
+
+    async fn takes(&mut self, path: &str, is_folder: bool) -> Result<bool> {
+        let Some(names) = &mut self.names else { return Ok(self.glob.matches_as(path.as_bytes(), is_folder)) };
+        if names.len() > WINDOW_KEYS_MAX {
+            names.clear();
+        }
+        loop {
+            let mut unknown = None;
+            let is_match = self.glob.matches_among(path.as_bytes(), is_folder, |name| {
+                unknown = unknown.take().or_else(|| (!names.contains_key(name)).then(|| name.to_vec()));
+                names.get(name) == Some(&true)
+            });
+            let Some(name) = unknown else { return Ok(is_match) };
+            let named = self.base.below(&String::from_utf8_lossy(&name))?;
+            let is_object = !name.ends_with(b"/") && named.head().await?.is_some();
+            let exists = is_object || named.list_level("").next().await.transpose()?.is_some();
+            names.insert(name, exists);
+        }
     }
 
     async fn register_more(&mut self) -> Result<()> {
@@ -262,8 +300,10 @@ impl Listing for ObjectListing {
                 Some(look) => wait(look)?,
                 None => Some((FileKind::File, download.fill()?)),
             };
-            let is_match = |&(kind, _): &(FileKind, _)| self.glob.matches_as(path.as_bytes(), kind == FileKind::Folder);
-            if let Some((kind, metadata)) = found.filter(is_match) {
+            if let Some((kind, metadata)) = found
+                && (download.len > 0 || wait(self.takes(&path, kind == FileKind::Folder))?)
+            {
+                let download = self.current.as_mut().expect("it was just set");
                 let mut header = header_of(path, kind, &metadata);
                 (header.notes.body_bytes, header.notes.origin) = (Some(download.len), self.origin);
                 self.record = match self.located_above {

@@ -29,14 +29,16 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize) -> Found {
     // A last part that only has escapes names a folder too, and takes what is below it.
     let takes_folders = !is_last || is_literal || part.contains('\\');
     let (listed, name_glob) = (folder.list_level(start), Glob::confined([format!("./{part}")]).ok());
-    let prefix = folder.prefix();
+    let (prefix, spelt_out) = (folder.prefix(), folder.prefix() + part);
     let descend = move |entry: Listed| {
         let name_fits = |inner: &Object| {
             let name = inner.key().strip_prefix(&prefix).unwrap_or_default();
             !name.is_empty() && name_glob.as_ref().is_none_or(|glob| glob.matches(name.as_bytes()))
         };
         let found = match entry {
-            Listed::Folder(inner) if takes_folders && name_fits(&inner) => search_in(inner, parts.clone(), at + 1),
+            Listed::Folder(inner) if takes_folders && name_fits(&inner) || inner.key() == spelt_out => {
+                search_in(inner, parts.clone(), at + 1)
+            }
             Listed::Object { .. } if takes_objects => stream::iter([Ok(entry)]).boxed(),
             _ => stream::empty().boxed(),
         };

@@ -1,10 +1,11 @@
 //! `read` of an `https://` URL.
 //!
 //! It carries on after a break with a range request that names the first answer's ETag. From a server without those,
-//! or whose range is of no use, it reads again from the start, and compares the part that it has already given.
+//! or whose range is of no use, it reads again from the start, and compares the part that it has already had.
 //!
-//! Other steps, and later roots, must get the same content. So the root keeps whatever the server says of its version,
-//! and the CRC of the whole once any step has read to the end.
+//! Other steps, and later roots, must get the same content. So the root keeps whatever the server says of its version.
+//! Only a strong ETag from the URL itself vouches for the bytes. Without one, they are given in *stretches*: the first
+//! step to reach an offset tells the root the length and hash of what it has from there, and the others compare theirs.
 
 use super::registrar::{Question, ask};
 use super::wait;
@@ -18,20 +19,27 @@ use backon::Retryable;
 use bytes::{Buf, Bytes};
 use offshoot_s3::explain;
 use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, PAUSES, is_passing};
-use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use reqwest::header::{
     ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 /// In a row that bring no new byte. Fewer than for object storage, since each may download much again.
 const RETRIES_MAX: usize = 6;
 const REDIRECTS_MAX: usize = 10;
+/// A stretch takes what comes in this time, up to this length. Each costs the root a journal entry.
+const STRETCH_TIME_MAX: Duration = Duration::from_millis(100);
+const STRETCH_BYTES_MAX: usize = 512 << 10;
+/// The root knows a stretch by one number, whose lowest bits are its length.
+const STRETCH_LEN_MASK: u64 = 2 * STRETCH_BYTES_MAX as u64 - 1;
+/// What an open answer may take in the HTTP library's buffers.
+const ANSWER_BYTES_MAX: usize = 1 << 20;
 
 fn client() -> Result<&'static Client> {
     static CLIENT: LazyLock<reqwest::Result<Client>> = LazyLock::new(|| {
@@ -43,10 +51,12 @@ fn client() -> Result<&'static Client> {
                 _ => next.follow(),
             }
         });
-        let builder =
-            Client::builder().user_agent("offshoot").redirect(redirects).no_gzip().no_brotli().no_zstd().no_deflate();
         // A `Referer` would show the query, which may be a secret, to whichever server it is redirected to.
-        builder.referer(false).connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX).build()
+        let builder = Client::builder().user_agent("offshoot").redirect(redirects).referer(false);
+        let builder = builder.no_gzip().no_brotli().no_zstd().no_deflate();
+        // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
+        let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(ANSWER_BYTES_MAX as u32);
+        builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX).build()
     });
     CLIENT.as_ref().map_err(|error| Fault::Failed(format!("can't make web requests: {}", explain(error))))
 }
@@ -101,8 +111,28 @@ impl Store {
 
 fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start: Start) -> Result<Box<dyn Treatment>> {
     wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == known_as }))?;
-    let (store, state, held) = (store.clone(), decode_state(start.state)?.unwrap_or_default(), Bytes::new());
-    Ok(Box::new(Download { store, url, name, known_as, state, asks_for_ranges: true, answer: None, held }))
+    let state: State = decode_state(start.state)?.unwrap_or_default();
+    let mut download = Download {
+        store: store.clone(),
+        url,
+        name,
+        known_as,
+        received: state.given,
+        state,
+        is_vouched: true,
+        asks_for_ranges: true,
+        source: None,
+        answer: None,
+        is_received: false,
+        held: VecDeque::new(),
+        agreed: Prefix::default(),
+        stretch: Bytes::new(),
+    };
+    if download.state.version.is_some() {
+        wait(download.note_source(false))?;
+        download.received = if download.is_vouched { download.received } else { Prefix::default() };
+    }
+    Ok(Box::new(download))
 }
 
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
@@ -151,9 +181,19 @@ struct Download {
     state: State,
     /// Until the server gives one that is of no use.
     asks_for_ranges: bool,
+    is_vouched: bool,
+    /// Where its last whole answer came from, after any redirects. An ETag means nothing elsewhere.
+    source: Option<Url>,
     answer: Option<Response>,
+    /// What has come from the server, and whether that is all.
+    received: Prefix,
+    is_received: bool,
+    /// The last of that, which is in no stretch yet.
+    held: VecDeque<Bytes>,
+    /// The stretches before the present one, if they are compared.
+    agreed: Prefix,
     /// What follows `given`.
-    held: Bytes,
+    stretch: Bytes,
 }
 
 enum Trouble {
@@ -176,11 +216,13 @@ impl From<reqwest::Error> for Trouble {
 
 impl Download {
     async fn connect(&mut self) -> Result<Response, Trouble> {
-        // Without this header a server may compress as it likes.
-        let mut request = client()?.get(self.url.clone()).header(ACCEPT_ENCODING, "identity");
         // One byte early, since a range that starts at the very end is refused.
-        let from = self.state.given.len.checked_sub(1).filter(|_| self.asks_for_ranges);
+        let from = self.received.len.checked_sub(1).filter(|_| self.asks_for_ranges);
         let range = from.zip(self.state.version.as_ref().and_then(|edition| edition.etag.clone()));
+        let redirected = self.source.take().filter(|source| range.is_some() && !is_same_page(source, &self.url));
+        let url = redirected.clone().unwrap_or_else(|| self.url.clone());
+        // Without this header a server may compress as it likes.
+        let mut request = client()?.get(url.clone()).header(ACCEPT_ENCODING, "identity");
         if let Some((from, etag)) = &range {
             request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }
@@ -190,19 +232,31 @@ impl Download {
             (StatusCode::OK, _) => {
                 self.check_framing(&answer)?;
                 self.pin(Edition { etag, len: answer.content_length() }, weak_tags(&answer)).await?;
-                if self.skip(&mut answer, self.state.given.len).await? != self.state.given {
+                if self.received.len == 0 {
+                    self.note_source(!is_same_page(answer.url(), &self.url)).await?;
+                }
+                let received = self.received;
+                if self.skip(&mut answer, received.len).await? != received {
                     changed(&self.name)?;
                 }
+                self.source = Some(answer.url().clone());
             }
             (StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE, Some((from, _))) => {
-                let Some(len) = whole_len(&answer, from) else {
+                let is_of_same =
+                    etag.is_some() && is_same_page(answer.url(), &url) && (self.is_vouched || redirected.is_some());
+                let Some(len) = whole_len(&answer, from).filter(|_| is_of_same) else {
                     self.asks_for_ranges = false;
                     return Err(Trouble::Passing("the server gives another range".into(), None));
                 };
+                self.source = redirected;
                 self.pin(Edition { etag, len: Some(len) }, Vec::new()).await?;
                 self.skip(&mut answer, 1).await?;
             }
             (StatusCode::PRECONDITION_FAILED, Some(_)) => changed(&self.name)?,
+            (status, _) if redirected.is_some() && !is_passing(status) => {
+                // Its signature may have run out, so the next try asks for a new one.
+                return Err(Trouble::Passing(format!("the server answers {status}"), None));
+            }
             (status, _) if is_passing(status) => {
                 return Err(Trouble::Passing(format!("the server answers {status}"), asked_pause(&answer)));
             }
@@ -229,23 +283,34 @@ impl Download {
         if self.state.version.as_mut().is_some_and(|first| !first.absorb(&edition)) {
             return changed(&self.name);
         }
-        // A strong ETag is enough for the root. It may hold the edition with or without its length.
-        let edition = self.state.version.get_or_insert(edition);
-        let [with_len, without] = [edition.len, None].map(|len| key_of(&(&edition.etag, len)));
-        let (key, value) = (key_of(&self.known_as), if edition.etag.is_some() { without } else { with_len });
-        if ![with_len, without].contains(&ask(self.store.clone(), Question::FirstSeen { key, value }).await?) {
+        // Older runs gave the root the length along with a missing ETag.
+        let Edition { etag, len } = self.state.version.get_or_insert(edition).clone();
+        let [with_len, without] = [len, None].map(|len| key_of(&(&etag, len)));
+        let first = ask(self.store.clone(), Question::FirstSeen { key: key_of(&self.known_as), value: without });
+        if ![with_len, without].contains(&first.await?) {
             return changed(&self.name);
         }
-        for (what, value) in weak_tags {
+        for (what, value) in weak_tags.into_iter().chain(len.map(|len| ("length", len))) {
             self.agree(what, value).await?;
         }
         Ok(())
     }
 
+    /// Settles whether the ETag vouches for the bytes. If one step compares its stretches, later ones must too.
+    async fn note_source(&mut self, is_redirected: bool) -> Result<()> {
+        let is_tagged = self.state.version.as_ref().is_some_and(|edition| edition.etag.is_some());
+        self.is_vouched =
+            is_tagged && self.first_seen("redirected", is_redirected.into()).await? == 0 && !is_redirected;
+        Ok(())
+    }
+
+    async fn first_seen(&self, what: impl Serialize, value: u64) -> Result<u64> {
+        ask(self.store.clone(), Question::FirstSeen { key: key_of(&(&self.known_as, what)), value }).await
+    }
+
     /// Fails if the run has seen another value for this URL.
     async fn agree(&self, what: &str, value: u64) -> Result<()> {
-        let first = ask(self.store.clone(), Question::FirstSeen { key: key_of(&(&self.known_as, what)), value });
-        if first.await? == value { Ok(()) } else { changed(&self.name) }
+        if self.first_seen(what, value).await? == value { Ok(()) } else { changed(&self.name) }
     }
 
     /// Reads up to `count` bytes, and holds what came with the last of them.
@@ -255,30 +320,103 @@ impl Download {
             && let Some(mut chunk) = answer.chunk().await?
         {
             skipped = skipped.then(&chunk.split_to((count - skipped.len).min(chunk.len() as u64) as usize));
-            self.held = chunk;
+            self.hold(chunk);
         }
         Ok(skipped)
     }
 
-    /// Gets something to hold, or the end.
-    async fn fill(&mut self) -> Result<(), Trouble> {
-        let mut answer = match self.answer.take() {
-            Some(answer) => answer,
-            None => self.connect().await?,
-        };
-        while self.held.is_empty() {
-            let Some(chunk) = answer.chunk().await? else {
-                let len = self.state.version.as_ref().and_then(|edition| edition.len);
-                self.state.has_ended = len.is_none_or(|len| len == self.state.given.len);
-                if !self.state.has_ended {
-                    return Err(Trouble::Passing("the answer is too short".into(), None));
-                }
-                return Ok(self.agree("content", key_of(&self.state.given)).await?);
-            };
-            self.held = chunk;
+    fn hold(&mut self, chunk: Bytes) {
+        self.received = self.received.then(&chunk);
+        self.held.extend(Some(chunk).filter(|chunk| !chunk.is_empty()));
+    }
+
+    fn held_bytes(&self) -> usize {
+        (self.received.len - self.agreed.len) as usize
+    }
+
+    /// Takes the open answer's next chunk, or its end. It loses nothing if it is dropped while it waits.
+    async fn read_on(&mut self) -> Result<(), Trouble> {
+        let Some(answer) = &mut self.answer else { return Ok(()) };
+        let chunk = answer.chunk().await;
+        self.answer.take_if(|_| !matches!(chunk, Ok(Some(_))));
+        match chunk? {
+            Some(chunk) => self.hold(chunk),
+            None if self.state.version.as_ref().and_then(|it| it.len).is_some_and(|len| len != self.received.len) => {
+                return Err(Trouble::Passing("the answer is too short".into(), None));
+            }
+            None => self.is_received = true,
         }
-        self.answer = Some(answer);
         Ok(())
+    }
+
+    /// Gets more to hold, or the end.
+    async fn fill(&mut self) -> Result<(), Trouble> {
+        let before = self.received.len;
+        if self.answer.is_none() {
+            self.answer = Some(self.connect().await?);
+        }
+        while self.received.len == before && !self.is_received {
+            self.read_on().await?;
+        }
+        Ok(())
+    }
+
+    /// What may be given next, which is empty only at the end.
+    async fn next_stretch(&mut self) -> Result<Bytes> {
+        loop {
+            if self.held.is_empty() && !self.is_received {
+                self.fill_with_retries().await?;
+            }
+            if self.is_vouched {
+                return Ok(self.held.pop_front().unwrap_or_default());
+            }
+            // After a restart, it first passes the stretches that it has given.
+            let (mut stretch, given) = (self.agree_on_stretch().await?, self.state.given);
+            let (before, is_end) = (self.agreed, stretch.is_empty());
+            self.agreed = before.then(&stretch);
+            if self.agreed.len > given.len || is_end {
+                let passed = stretch.split_to(((given.len - before.len) as usize).min(stretch.len()));
+                return if before.then(&passed) == given { Ok(stretch) } else { changed(&self.name) };
+            }
+        }
+    }
+
+    async fn agree_on_stretch(&mut self) -> Result<Bytes> {
+        let until = tokio::time::Instant::now() + STRETCH_TIME_MAX;
+        while self.answer.is_some() && self.held_bytes() < STRETCH_BYTES_MAX {
+            // An answer that breaks is asked for again when more is needed.
+            if tokio::time::timeout_at(until, self.read_on()).await.is_err() {
+                break;
+            }
+        }
+        let name_of = |data: &[u8]| key_of(blake3::hash(data).as_bytes()) & !STRETCH_LEN_MASK | data.len() as u64;
+        let mut stretch = self.take_held(STRETCH_BYTES_MAX);
+        let own = name_of(&stretch);
+        let first = self.first_seen(("from", self.agreed.len), own).await?;
+        if first != own {
+            let len = (first & STRETCH_LEN_MASK) as usize;
+            self.held.push_front(stretch);
+            while self.held_bytes() < len && !self.is_received {
+                self.fill_with_retries().await?;
+            }
+            // An empty stretch is the end, which another step has met here.
+            stretch = self.take_held(len.max(1));
+            if name_of(&stretch) != first {
+                return changed(&self.name);
+            }
+        }
+        Ok(stretch)
+    }
+
+    fn take_held(&mut self, bytes_max: usize) -> Bytes {
+        let mut taken = Vec::with_capacity(self.held_bytes().min(bytes_max));
+        while taken.len() < bytes_max
+            && let Some(chunk) = self.held.front_mut()
+        {
+            taken.extend_from_slice(&chunk.split_to(chunk.len().min(bytes_max - taken.len())));
+            self.held.pop_front_if(|chunk| chunk.is_empty());
+        }
+        taken.into()
     }
 
     async fn fill_with_retries(&mut self) -> Result<()> {
@@ -293,6 +431,11 @@ impl Download {
             Trouble::Passing(why, _) => fail(format!("can't read `{}`: {why}", self.name)),
         })
     }
+}
+
+/// A request's URL loses its password on the way.
+fn is_same_page(one: &Url, other: &Url) -> bool {
+    (one.origin(), one.path(), one.query()) == (other.origin(), other.path(), other.query())
 }
 
 /// What stands for the version when there is no strong ETag.
@@ -326,15 +469,34 @@ impl Treatment for Download {
     }
 
     fn step(&mut self, _input: Input, out: &mut Output) -> Result<()> {
-        if self.held.is_empty() {
-            wait(self.fill_with_retries())?;
+        if self.stretch.is_empty() {
+            self.stretch = wait(self.next_stretch())?;
+        }
+        if self.stretch.is_empty() {
+            wait(self.agree("content", key_of(&self.state.given)))?;
+            self.state.has_ended = true;
         }
         // A slice would keep the connection's whole buffer in memory for as long as it is queued.
-        let data = Bytes::copy_from_slice(&self.held[..self.held.len().min(out.room())]);
-        self.held.advance(data.len());
+        let data = Bytes::copy_from_slice(&self.stretch[..self.stretch.len().min(out.room())]);
+        self.stretch.advance(data.len());
         self.state.given = self.state.given.then(&data);
         out.data(data);
         Ok(())
+    }
+
+    fn memory(&self, _: usize) -> Memory {
+        let most = ANSWER_BYTES_MAX + 2 * STRETCH_BYTES_MAX;
+        let len = self
+            .state
+            .version
+            .as_ref()
+            .and_then(|edition| edition.len)
+            .map_or(most, |len| len.min(most as u64) as usize);
+        if self.source.is_some() || self.answer.is_some() || !self.stretch.is_empty() {
+            Memory::held(len)
+        } else {
+            Memory::held_up_to(0, most)
+        }
     }
 
     fn save(&self) -> Option<Vec<u8>> {
