@@ -76,6 +76,10 @@ impl Object {
 
     /// Aborts the chosen ones among the unfinished uploads below this folder, whoever began them.
     pub async fn abort_uploads(&self, is_chosen: impl Fn(&Self) -> bool) -> Result<()> {
+        self.abort_uploads_where(|upload| is_chosen(&upload.object)).await
+    }
+
+    pub async fn abort_uploads_where(&self, is_chosen: impl Fn(&Upload) -> bool) -> Result<()> {
         let (prefix, mut page) = (self.prefix(), UploadsPage::default());
         loop {
             let after = [("key-marker", &*page.next_key_marker), ("upload-id-marker", &page.next_upload_id_marker)];
@@ -87,7 +91,7 @@ impl Object {
                 .map_err(|error| self.cant("list the uploads in", Error::other(error.to_string())))?;
             let upload =
                 |it: &ListedUpload| Some(Upload { object: self.with_key(&it.key).ok()?, id: it.upload_id.clone() });
-            let chosen = next.upload.iter().filter_map(upload).filter(|upload| is_chosen(&upload.object));
+            let chosen = next.upload.iter().filter_map(upload).filter(&is_chosen);
             stream::iter(chosen).for_each_concurrent(REQUESTS_MAX, Upload::abort).await;
             let markers = |page: &UploadsPage| (page.next_key_marker.clone(), page.next_upload_id_marker.clone());
             if !next.is_truncated || markers(&next) == markers(&page) {

@@ -41,7 +41,7 @@ pub fn discard_staging(dir: &Path) -> Result<(), Error> {
         }
     }
     if has_objects {
-        remote::sweep(&Recalled::read(Folder::lock(dir)?, Arc::new(drop))?.root);
+        remote::sweep_late(&Recalled::read(Folder::lock(dir)?, Arc::new(drop))?.root);
     }
     Ok(())
 }

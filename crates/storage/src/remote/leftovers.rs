@@ -11,7 +11,7 @@ use crate::journal::{self, Entry};
 use crate::root::Root;
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Listed, Object};
+use offshoot_s3::{Listed, Object, Upload};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
@@ -56,6 +56,21 @@ fn upload_key(object: &str) -> u64 {
 
 /// What can't be removed only takes up room, so no failure is reported.
 pub fn sweep(root: &Root) {
+    sweep_where(root, |upload| upload_key(&upload.object.to_string()));
+}
+
+/// The same for a run that ended long ago. A later one may be uploading the same objects.
+pub fn sweep_late(root: &Root) {
+    sweep_where(root, id_key);
+}
+
+/// Names the fact that the run has begun this very upload.
+pub(super) fn id_key(upload: &Upload) -> u64 {
+    key_of(&("upload id", &upload.id))
+}
+
+/// Aborts the uploads of which the run knows the fact that `key` names.
+fn sweep_where(root: &Root, key: impl Fn(&Upload) -> u64) {
     let has_lost_some = root.incarnation > 1 || root.leftovers.unfinished.load(Relaxed) != 0;
     if !has_lost_some && !root.leftovers.has_copies.load(Relaxed) {
         return;
@@ -66,10 +81,10 @@ pub fn sweep(root: &Root) {
             folders.insert(folder.to_string());
         }
     });
-    let is_ours = |object: &Object| matches!(root.identities.lock().get(upload_key(&object.to_string())), Ok(Some(_)));
+    let is_ours = |upload: &Upload| matches!(root.identities.lock().get(key(upload)), Ok(Some(_)));
     let sweep_folder = async |folder: Object| {
         if has_lost_some {
-            _ = folder.abort_uploads(is_ours).await;
+            _ = folder.abort_uploads_where(is_ours).await;
         }
         let mut pages = folder.list_tree(&hidden_start(root.run_id)).try_chunks(REMOVALS_MAX);
         while let Some(Ok(page)) = pages.next().await {

@@ -23,7 +23,7 @@ pub mod web;
 pub use batch::Batch;
 pub use completion::{Completion, at_once};
 pub use footprint::{Audit, Fact};
-pub use leftovers::{Leftovers, sweep};
+pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;
 pub use mirror::{LOCAL_STATE_VARIABLE, Mirror, Tenure, local_folder};
 

@@ -366,8 +366,9 @@ impl Uploader {
 }
 
 async fn begin(store: Arc<Store>, object: Object, metadata: Metadata) -> Result<Upload> {
-    ask(store, Question::Uploads { object: object.to_string() }).await?;
-    Ok(object.begin_upload(&metadata).await?)
+    ask(store.clone(), Question::Uploads { object: object.to_string() }).await?;
+    let upload = object.begin_upload(&metadata).await?;
+    ask(store, Question::FirstSeen { key: super::leftovers::id_key(&upload), value: 0 }).await.map(|_| upload)
 }
 
 impl Treatment for Uploader {

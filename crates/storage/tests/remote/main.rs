@@ -1,6 +1,7 @@
 //! Object storage and the web, against real servers on loopback.
 
 mod completing;
+mod discarding;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod keys;
