@@ -131,10 +131,10 @@ impl Desk {
                 Some(_) if self.0.store.settings.place.is_none() => {}
                 Some(platform) => self.0.watch.lock().start(attempt, name, subject.step, subject.identity, platform),
             },
-            Memo::Ended { ending, finished } => {
+            Memo::Ended { finished } => {
                 let finished = self.0.watch.lock().end(attempt, finished);
                 self.0.watch_changed.notify_all();
-                self.0.notebook.lock().end(attempt, ending, finished);
+                self.0.notebook.lock().end(attempt, finished);
             }
         }
     }

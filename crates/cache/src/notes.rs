@@ -3,7 +3,7 @@
 //! Each root adds a file to the state's `finished-1` folder, named by its incarnation. It is a run of [`Note`]s, each in
 //! postcard after its length in 4 bytes and its seal. Nothing is synced: what is lost or damaged only runs again.
 
-use offshoot_core::{AttemptId, CommandEnding, Finished, Subject};
+use offshoot_core::{AttemptId, Finished, Subject};
 use offshoot_graph::StepId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -27,6 +27,7 @@ pub struct Attempt {
     pub name: String,
     pub step: StepId,
     pub identity: [u8; 32],
+    pub waits: bool,
     pub started: Moment,
     /// What started before this may have followed an earlier attempt at the same step.
     pub stands_since: Moment,
@@ -46,6 +47,7 @@ enum Note {
     /// This run took results from that one, and they are still there.
     Reuses(PathBuf),
     Finished(Attempt, Box<Finished>),
+    /// It ended in any way that left no result.
     Failed(Attempt),
     /// This step has started again, so its result is taken back.
     Withdrawn(StepId),
@@ -128,21 +130,28 @@ impl Notebook {
         notebook
     }
 
-    pub fn start(&mut self, id: AttemptId, name: String, Subject { step, identity, .. }: Subject, is_repeat: bool) {
+    pub fn start(
+        &mut self,
+        id: AttemptId,
+        name: String,
+        Subject { step, identity, waits, .. }: Subject,
+        is_repeat: bool,
+    ) {
         self.now.1 += 1;
         let stands_since = if is_repeat { self.now } else { (self.now.0, 0) };
-        self.running.insert(id, Attempt { name, step, identity, started: self.now, stands_since });
+        self.running.insert(id, Attempt { name, step, identity, waits, started: self.now, stands_since });
         if self.steps.remove(&step) {
             self.note(&Note::Withdrawn(step));
         }
     }
 
-    pub fn end(&mut self, id: AttemptId, ending: CommandEnding, finished: Option<Box<Finished>>) {
+    pub fn end(&mut self, id: AttemptId, finished: Option<Box<Finished>>) {
         let Some(attempt) = self.running.remove(&id).filter(|_| self.bytes < NOTE_BYTES_MAX) else { return };
         if let Some(finished) = finished {
             self.steps.insert(attempt.step);
             self.note(&Note::Finished(attempt, finished));
-        } else if ending == CommandEnding::Failed {
+        } else if self.bytes < NOTE_BYTES_MAX / 2 {
+            // The other half is left for results.
             self.note(&Note::Failed(attempt));
         }
     }

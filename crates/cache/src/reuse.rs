@@ -149,7 +149,8 @@ impl Earlier {
         };
         let may_borrow = about.causes.is_empty() && is_first_root && !has_failed;
         let own = results.iter().filter(|(run, attempt, _)| is_own(*run, attempt));
-        let others = results.iter().filter(|(_, attempt, _)| may_borrow && attempt.name != about.name);
+        let others =
+            results.iter().filter(|(_, attempt, _)| may_borrow && !attempt.waits && attempt.name != about.name);
         let mut why = "the earlier run's result is another step's, or followed other steps";
         for (run, attempt, finished) in own.chain(others) {
             if timeout.is_some_and(|timeout| finished.worked > timeout) {

@@ -48,7 +48,7 @@ impl Coordinator {
             self.last_words.insert((engine, id), attempt);
         }
         if is_remembered {
-            self.outbox.act(Action::Remember((engine, id), Memo::Ended { ending: outcome, finished }));
+            self.outbox.act(Action::Remember((engine, id), Memo::Ended { finished }));
         }
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         self.outbox.act(Action::Event(Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds }));

@@ -121,6 +121,7 @@ impl Execution {
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
             identity: identity(spec, &self.needs_around(id)),
+            waits: command.has(CommandOption::After),
             cached_on: command.is_cached().then(offshoot_graph::platform),
         });
         if let Some((errand, subject)) = spec.errand.as_mut().zip(subject.as_ref()) {

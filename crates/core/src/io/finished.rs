@@ -1,6 +1,6 @@
 //! What the root learns of attempts at commands, so that the cache and `--reuse` can keep their results.
 
-use crate::{CommandEnding, EngineId, Time};
+use crate::{EngineId, Time};
 use offshoot_graph::{Piece, StepId};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub struct Subject {
     /// As in [`offshoot_graph::CacheErrand`].
     pub step: StepId,
     pub identity: [u8; 32],
+    /// Whether it has `after`.
+    pub waits: bool,
     /// Its engine's system and processor, if it has `cache: true`.
     pub cached_on: Option<String>,
 }
@@ -26,7 +28,6 @@ pub enum Memo {
         is_repeat: bool,
     },
     Ended {
-        ending: CommandEnding,
         finished: Option<Box<Finished>>,
     },
 }

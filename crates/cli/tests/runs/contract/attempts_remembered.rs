@@ -266,3 +266,17 @@ fn items_that_clash_fail_although_the_same_files_were_cached_as_an_overlay() {
     start(&folder, &body(r#"[["b", "a"]]"#), "").succeeds();
     start(&folder, &body(r#"[["b"], ["a"]]"#), "").ends("failed").assert_says("different files");
 }
+
+#[test]
+fn a_test_whose_failure_was_accepted_is_not_given_the_pass_of_its_twin() {
+    let folder = Folder::new();
+    let body = r#"let x = "x" | bytes()
+        let before = x | sh('''cat; grep fixed "HERE/db" ''', check: false)
+        let migrate = sh('''echo fixed >"HERE/db" ''', after: [before])
+        let later = x | sh('''cat; grep fixed "HERE/db" ''', check: false, after: [migrate])
+        "{before.status} {later.status}" | bytes() | stdout()"#;
+    folder.write("db", "broken");
+    let first = start(&folder, body, "").succeeds();
+    folder.write("db", "broken");
+    assert_eq!(reuse(&folder, body, &first).succeeds().text(), "1 0");
+}
