@@ -4,6 +4,7 @@ mod data;
 mod globs;
 mod memory;
 mod sources;
+mod version;
 
 use crate::support::Folder;
 
