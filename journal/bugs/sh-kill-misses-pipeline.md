@@ -9,8 +9,8 @@ cut-off file is saved with exit 0, or the step hangs.
 
 **Cause.** A job's processes were the wrappers, which pass no signal on.
 
-**Fix.** The stages of a pipeline that ends in `&` aren't wrapped if the script may signal them: if it has `kill` or `jobs`,
-or includes text. Passing signals on was rejected, since SIGKILL and SIGSTOP can't be.
+**Fix.** The stages of a pipeline that ends in `&` aren't wrapped if the script may signal them: if that same text has `kill %`, `pkill -P`, or `kill` and `jobs`. A job that one text starts and another
+signals is still missed. Passing signals on was rejected, since SIGKILL and SIGSTOP can't be.
 
 **Test.** Cases in `script::tests::all_else_is_as_in_plain_bash`, in `crates/commands`.
 

@@ -10,8 +10,7 @@ a true condition is false, and a failed `<(...)` passes, with exit 0.
 **Cause.** The scanner looked only at a command's first raw word.
 
 **Fix.** It passes assignments, redirections, `command` and `builtin`, and removes quotes. A `trap`'s text is wrapped as
-`eval`'s is: only watching it would have left a failed `<(...)` unseen. So are `source <(...)`, and a file whose
-`BASH_SOURCE` can be replaced by a variable. The manual lists what is still not wrapped, where a failed `<(...)` is ignored
+`eval`'s is: only watching it would have left a failed `<(...)` unseen. So is `source <(...)`. The manual lists what is still not wrapped, where a failed `<(...)` is ignored
 as in bash.
 
 **Test.** `attempts::scripts::included_text_is_strict_however_it_is_included`, in `crates/cli/tests/runs`.

@@ -55,8 +55,16 @@ impl Feeds {
     }
 }
 
-/// Takes the next feed to any input, to be used later. It gives false, and takes none, once `until` is ready.
+/// What is set aside may take half of the room on the scratch disk.
+pub async fn has_room(attempt: &Attempt, all: &[Feeds]) -> bool {
+    let (folder, bytes) = (attempt.resources.scratch.clone(), all.iter().map(|it| it.aside.len() as u64).sum::<u64>());
+    let free_bytes = attempt.resources.on_disk(move || offshoot_os::free_disk_bytes(&folder)).await;
+    !free_bytes.is_ok_and(|free_bytes| free_bytes < bytes)
+}
+
+/// Takes the next feed to any input, if there is room, to be used later. It gives false, and takes none, once `until` is ready.
 pub async fn set_aside(attempt: &Attempt, all: &mut [Feeds], until: impl Future<Output = ()>) -> Step<bool> {
+    let has_room = has_room(attempt, all).await;
     let any = std::future::poll_fn(|context| {
         let mut polls =
             all.iter_mut().enumerate().map(|(at, it)| it.receiver.poll_recv(context).map(|feed| (at, feed)));
@@ -66,7 +74,7 @@ pub async fn set_aside(attempt: &Attempt, all: &mut [Feeds], until: impl Future<
         biased;
         _ = attempt.abandoned.wait() => return Err(KILLED),
         () = until => return Ok(false),
-        next = any => next,
+        next = any, if has_room => next,
     };
     match feed.ok_or(KILLED)? {
         Feed::End => all[at].is_all_aside = true,

@@ -4,6 +4,7 @@ use super::{Attempt, KILLED, Reads, Step, failure};
 use bytes::Bytes;
 use offshoot_filetree::{Body, Entry, Found, Glob, TreeReader, locate, refuse_braces};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, Edition, FileHeader, FileKind, Piece};
+use std::collections::HashSet;
 use std::fs::{File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,8 @@ struct Kept {
     left_out: Vec<Glob>,
     /// `emit` sends no empty folder, so none is left out.
     has_all_folders: bool,
+    /// Nor are these, which it has passed over.
+    skipped: HashSet<Vec<u8>>,
     modes: std::sync::Arc<super::modes::Modes>,
     /// How its one file must stay until it has been read.
     stamp: Option<Stamp>,
@@ -132,7 +135,9 @@ pub async fn send(
     reads: &mut Reads,
 ) -> Step<()> {
     let has_all_folders = super::emit::is_faithful(&attempt.spec);
-    let mut kept = Kept { reader, left_out, has_all_folders, stamp, modes: attempt.modes.clone(), current: None };
+    let skipped = attempt.skipped.get().filter(|_| !left_out.is_empty()).cloned().unwrap_or_default();
+    let mut kept =
+        Kept { skipped, reader, left_out, has_all_folders, stamp, modes: attempt.modes.clone(), current: None };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     while kept.current.is_some() {
         let bytes_max = reads.recv().await.ok_or(KILLED)?;
@@ -148,8 +153,9 @@ impl Kept {
     fn find_next(&mut self) -> io::Result<()> {
         self.current = None;
         let is_left_out = |entry: &Entry| {
-            !(self.has_all_folders && entry.header.kind == FileKind::Folder)
-                && self.left_out.iter().any(|glob| glob.matches(&entry.header.path))
+            let is_unsent = self.skipped.contains(&entry.header.path[..])
+                || self.has_all_folders && entry.header.kind == FileKind::Folder;
+            !is_unsent && self.left_out.iter().any(|glob| glob.matches(&entry.header.path))
         };
         let Some(mut entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
             return Ok(());

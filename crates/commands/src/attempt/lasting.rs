@@ -1,6 +1,6 @@
 //! Runs an attempt that has `cache_folders` or `same_path` in a folder that outlasts the engine.
 
-use super::feeds::set_aside;
+use super::feeds::{has_room, set_aside};
 use super::{Attempt, Feeds, KILLED, Step, trouble};
 use crate::mask::masked;
 use crate::resources::on_thread;
@@ -66,7 +66,10 @@ impl Attempt {
     /// Whoever has the turn that it waits for may need a path too.
     async fn await_leave_without_path(&self, feeds: &mut [Feeds]) -> Step<()> {
         while self.spec.files && !feeds[usize::from(self.spec.stdin)].is_all_aside {
-            set_aside(self, feeds, std::future::pending()).await?;
+            if !has_room(self, feeds).await {
+                return Ok(());
+            }
+            set_aside(self, feeds, tokio::time::sleep(PATH_LOOK_EVERY)).await?;
         }
         self.emit(CommandEvent::Ready);
         while set_aside(self, feeds, async { _ = self.allowed.wait().await }).await? {}

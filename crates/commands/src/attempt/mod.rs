@@ -34,8 +34,10 @@ use bytes::Bytes;
 use feeds::Feeds;
 use folder::Folder;
 use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec};
+use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use tokio::sync::{Mutex, Notify, SetOnce, mpsc};
 
 pub type Events = Arc<dyn Fn(u64, CommandEvent) + Send + Sync>;
@@ -90,6 +92,10 @@ pub struct Attempt {
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     has_cut_service: SetOnce<()>,
+    /// The last step's process left others running.
+    had_leftovers: AtomicBool,
+    /// The paths that `emit` has passed over in the middle of a series, which `keep` may still give.
+    skipped: SetOnce<HashSet<Vec<u8>>>,
     /// Set once its scratch disk has been seen to take no more.
     disk_trouble: SetOnce<CommandOutcome>,
 }
@@ -165,6 +171,8 @@ impl Attempt {
             is_flawed,
             has_cut_service,
             disk_trouble: SetOnce::new(),
+            had_leftovers: AtomicBool::new(false),
+            skipped: SetOnce::new(),
         });
         let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
         let inbox = Inbox {

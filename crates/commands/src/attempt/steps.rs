@@ -11,6 +11,7 @@ use crate::script;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutcome};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -109,10 +110,12 @@ impl Attempt {
 
     /// The one verdict that the step's output, `emit`, `keep` and `cache_folders` go by.
     fn conclude_step(&self, step: usize, result: &Step<i64>) -> StepEnd {
+        let had_leftovers = self.had_leftovers.swap(false, Relaxed);
         let end = match *result {
             _ if self.abandoned.initialized() => StepEnd::Stopped,
             Ok(status) if status == 0 || self.spec.check.is_some() => StepEnd::Passed,
-            Ok(_) | Err(CommandOutcome::Rejected(_) | CommandOutcome::Failed(_)) => StepEnd::Failed,
+            Ok(..=128) | Err(CommandOutcome::Rejected(..=128)) if !had_leftovers => StepEnd::Failed,
+            Ok(_) | Err(CommandOutcome::Rejected(_) | CommandOutcome::Failed(_)) => StepEnd::Killed,
             Err(_) => StepEnd::Stopped,
         };
         if *result != Ok(0) {
@@ -143,7 +146,8 @@ impl Attempt {
         if timed_out { Err(CommandOutcome::TimedOut(status)) } else { Ok(status) }
     }
 
-    fn judge(&self, Exit { status, cut_off, .. }: Exit) -> Step<i64> {
+    fn judge(&self, Exit { status, cut_off, had_leftovers, .. }: Exit) -> Step<i64> {
+        self.had_leftovers.fetch_or(had_leftovers, Relaxed);
         match cut_off {
             _ if self.spec.check.as_ref().is_some_and(|accepted| !accepted.contains(&status)) => {
                 Err(CommandOutcome::Rejected(status))

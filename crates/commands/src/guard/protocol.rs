@@ -75,6 +75,8 @@ pub struct Exit {
     pub was_stopped: bool,
     /// And some of it was still there when its grace ended.
     pub outlasted_grace: bool,
+    /// Its own process left others running.
+    pub had_leftovers: bool,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

@@ -79,6 +79,7 @@ struct Running {
     /// The engine asked for that.
     is_stopped: bool,
     outlasted_grace: bool,
+    had_leftovers: bool,
     reported_from: Duration,
     /// How it ends will say nothing about the command.
     lost: bool,
@@ -238,7 +239,9 @@ impl Server {
     fn judge_leftovers(&mut self, now: Duration) {
         for (&tag, command) in self.commands.iter_mut().filter(|(_, command)| command.kill_at.is_none()) {
             let Some(leftovers) = &mut command.leftovers else { continue };
-            match leftovers.judge(now, &self.trees.survivors(tag, &command.pipes)) {
+            let survivors = self.trees.survivors(tag, &command.pipes);
+            command.had_leftovers |= !survivors.is_empty();
+            match leftovers.judge(now, &survivors) {
                 Verdict::Wait(daemons) => daemons.into_iter().for_each(|pid| _ = offshoot_os::kill_process(pid)),
                 Verdict::Over => command.kill_at = Some(now),
                 Verdict::CutOff(program) => (command.kill_at, command.cut_off) = (Some(now), Some(program)),
@@ -250,9 +253,17 @@ impl Server {
         self.heed_signals();
         self.trees.forget(tag);
         match self.commands.remove(&tag) {
-            Some(Running { lost: false, status, cut_off, is_stopped: was_stopped, outlasted_grace, .. }) => {
+            Some(Running {
+                lost: false,
+                status,
+                cut_off,
+                is_stopped: was_stopped,
+                outlasted_grace,
+                had_leftovers,
+                ..
+            }) => {
                 let status = status.unwrap_or(KILLED_STATUS);
-                self.report(tag, Report::Exited(Exit { status, cut_off, was_stopped, outlasted_grace }));
+                self.report(tag, Report::Exited(Exit { status, cut_off, was_stopped, outlasted_grace, had_leftovers }));
             }
             _ => self.report(tag, Report::Lost),
         }

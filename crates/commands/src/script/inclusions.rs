@@ -3,7 +3,7 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
-use super::scan::{self, Inclusion};
+use super::scan::Inclusion;
 use super::{Part, WATCH, has, wrapped};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
@@ -68,20 +68,14 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
             if_changed(text, Part::Included).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
         }
         [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
-            let (path, text) = sourced(name)?;
-            let variable = format!("_sh_source_{}", &blake3::hash(&path).to_hex()[..16]);
-            let is_piped = *name == PIPED;
-            if !is_piped && if_changed(&text, Part::Included).is_none() {
-                return Some(Vec::new());
-            }
-            // A file that does more with its own name than to expand it must be read under that name.
-            let own_names = scan::outline(&text).map_or(0, |outline| outline.own_names.len());
-            if !is_piped && own_names != has(&text, "BASH_SOURCE") {
-                return None;
-            }
-            let new = if_changed(&text, Part::File(&variable)).unwrap_or(text);
-            let naming = [variable.as_bytes(), b"=", &quoted(&path), b"; "].concat();
-            let new = if own_names > 0 { [naming, new].concat() } else { new };
+            let (text, is_piped) = (sourced(name)?, *name == PIPED);
+            let new = match if_changed(&text, Part::Included) {
+                new if is_piped => new.unwrap_or(text),
+                None => return Some(Vec::new()),
+                // A file that asks for its own name must be read under it.
+                Some(_) if has(&text, "BASH_SOURCE") > 0 => return None,
+                Some(new) => new,
+            };
             let command = [b". /dev/fd/62 ", &all_quoted(arguments)[..], b" 62<<<", &quoted(&new)].concat();
             Some(all_quoted(&[b"eval", &command]))
         }
@@ -90,18 +84,17 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
     Some(new_words.map_or_else(Vec::new, |words| [b"_sh_words=(", &words[..], b")"].concat()))
 }
 
-/// The file that `source` would read, and its text, unless reading it here would take that away.
-fn sourced(name: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+/// The text that `source` would read, unless reading it here would take that away.
+fn sourced(name: &[u8]) -> Option<Vec<u8>> {
     if name == PIPED {
         let text = std::fs::read(path_from_bytes(name)).ok()?;
-        return Some((name.into(), text.into_iter().filter(|&byte| byte != 0).collect()));
+        return Some(text.into_iter().filter(|&byte| byte != 0).collect());
     }
     let (path, search) = (path_from_bytes(name), std::env::var_os("PATH").unwrap_or_default());
     let on_path = std::env::split_paths(&search).filter(|_| !name.contains(&b'/')).map(|folder| folder.join(&path));
     let file = on_path.chain([path.clone()]).find(|file| file.is_file())?;
     let is_descriptor = file.starts_with("/dev") || file.starts_with("/proc");
-    let text = std::fs::read(&file).ok().filter(|text| !is_descriptor && !text.contains(&0))?;
-    Some((path_bytes(&file).into(), text))
+    std::fs::read(&file).ok().filter(|text| !is_descriptor && !text.contains(&0))
 }
 
 fn quoted(text: &[u8]) -> Vec<u8> {

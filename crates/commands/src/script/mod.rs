@@ -49,19 +49,26 @@ pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Part<'a> {
+enum Part {
     /// It starts with what its wrappers need, and those of any text that it includes.
     Whole,
     Included,
-    /// Likewise, with the variable that stands in for its `BASH_SOURCE`.
-    File(&'a str),
+}
+
+/// Whether it may signal a job's early stages, as `kill %1`, `kill $(jobs -p)` and `pkill -P $$` do. `$!` is the last.
+fn signals_jobs(script: &[u8]) -> bool {
+    let has_word =
+        |text: &[u8], word: &str| text.split(|byte| b" \t\n;&|()`'\"".contains(byte)).any(|it| it == word.as_bytes());
+    let mut commands = script.split(|byte| b"\n;&|".contains(byte));
+    has_word(script, "kill") && has_word(script, "jobs")
+        || commands.any(|it| has_word(it, "kill") && it.contains(&b'%') || has_word(it, "pkill") && has(it, "-P") > 0)
 }
 
 fn has(text: &[u8], word: &str) -> usize {
     text.windows(word.len()).filter(|it| *it == word.as_bytes()).count()
 }
 
-fn wrapped(script: &[u8], part: Part<'_>) -> Result<Vec<u8>, String> {
+fn wrapped(script: &[u8], part: Part) -> Result<Vec<u8>, String> {
     let outline = match scan::outline(script) {
         Ok(outline) => outline,
         Err(Stop::Unknown) => Outline { is_partial: true, ..Outline::default() },
@@ -72,9 +79,9 @@ fn wrapped(script: &[u8], part: Part<'_>) -> Result<Vec<u8>, String> {
             ));
         }
     };
-    let Outline { early_stages, inclusions, substitutions, own_names, is_partial } = outline;
+    let Outline { early_stages, inclusions, substitutions, is_partial } = outline;
     // A signal to a job would hit its wrappers, and not its programs.
-    let may_signal = part != Part::Whole || !inclusions.is_empty() || has(script, "kill") + has(script, "jobs") > 0;
+    let may_signal = signals_jobs(script);
     // Each is a part of the script, a number that orders what meets at one place, and what replaces that part.
     let mut edits: Vec<(Range<usize>, u8, Vec<u8>)> = vec![(script.len()..script.len(), 7, Vec::new())];
     let mut replace = |place, order, parts: &[&str]| edits.push((place, order, parts.concat().into()));
@@ -92,9 +99,6 @@ fn wrapped(script: &[u8], part: Part<'_>) -> Result<Vec<u8>, String> {
         replace(end..end, 3, &substitutions::end(script[start - 2] == b'>'));
     }
     edits.extend(inclusions.iter().flat_map(|inclusion| inclusions::edits(script, inclusion)));
-    if let Part::File(variable) = part {
-        edits.extend(own_names.into_iter().map(|name| (name, 6, variable.into())));
-    }
     edits.sort_by_key(|(place, order, _)| (place.start, *order));
     let (mut text, mut copied) = (Vec::new(), 0);
     if part == Part::Whole {

@@ -11,8 +11,6 @@ pub struct Outline {
     /// Each stage of a pipeline but its last. They may nest.
     pub early_stages: Vec<Stage>,
     pub inclusions: Vec<Inclusion>,
-    /// Each `BASH_SOURCE` that is expanded to the name of this very text's file.
-    pub own_names: Vec<Range<usize>>,
     /// The inside of each `<(...)` and `>(...)`.
     pub substitutions: Vec<Range<usize>>,
     /// Whether it may run pipelines that none of those leads to.
@@ -21,7 +19,7 @@ pub struct Outline {
 
 impl Outline {
     fn count(&self) -> usize {
-        self.early_stages.len() + self.inclusions.len() + self.own_names.len() + self.substitutions.len()
+        self.early_stages.len() + self.inclusions.len() + self.substitutions.len()
     }
 }
 
@@ -161,7 +159,6 @@ impl<'t> Scanner<'t> {
         if self.nested(scan).is_err() {
             self.outline.early_stages.retain(|stage| stage.text.start < start);
             self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
-            self.outline.own_names.retain(|name| name.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
             self.outline.is_partial = true;
         }
@@ -243,8 +240,9 @@ impl<'t> Scanner<'t> {
     fn simple_command(&mut self) -> Scanned {
         let (start, found_before) = (self.at, self.outline.count());
         self.prefix()?;
-        // It is to be moved behind the words.
-        let (prefix, is_movable) = (start..self.at, self.outline.count() == found_before);
+        // It is to be moved behind the words, and so behind the search for a file.
+        let (prefix, is_movable) =
+            (start..self.at, self.outline.count() == found_before && has(&self.text[start..self.at], "PATH") == 0);
         let name = self.keyword().replace(['\\', '\'', '"'], "");
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
         let words_end = self.words(false)?;
@@ -487,7 +485,6 @@ impl<'t> Scanner<'t> {
 
     /// One byte, escape, quotation or expansion.
     fn unit(&mut self, quoted: bool) -> Scanned {
-        self.note_own_name();
         let (length, scan): (usize, fn(&mut Self) -> Scanned) = match self.rest() {
             [] => return Err(Stop::Unknown),
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
@@ -502,17 +499,6 @@ impl<'t> Scanner<'t> {
         };
         self.at += length;
         self.nested(scan)
-    }
-
-    fn note_own_name(&mut self) {
-        const NAME: &[u8] = b"BASH_SOURCE";
-        let ([b'$', b'{', name @ ..] | [b'$', name @ ..]) = self.rest() else { return };
-        let is_own =
-            |after: &[u8]| after.starts_with(b"[0]") || !after.first().is_some_and(|&it| it == b'[' || is_in_name(it));
-        if name.strip_prefix(NAME).is_some_and(is_own) {
-            let start = self.text.len() - name.len();
-            self.outline.own_names.push(start..start + NAME.len());
-        }
     }
 
     fn substitution(&mut self) -> Scanned {

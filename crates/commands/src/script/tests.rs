@@ -64,6 +64,7 @@ fn a_stage_that_only_lost_its_reader_is_forgiven_anywhere() {
         "cat <<END\n$(yes | grep -q y && echo y)\nEND",
         "cat <(yes | grep -q y && echo y)",
         "yes | head -1 & wait $!",
+        ": --jobs=4 skills; eval :; kill -0 $$; yes | head -1 & wait $!",
         "set -E; trap 'exit 9' ERR; yes | head -1",
         "set -u; eval 'x=1'; yes | head -1",
     ] {

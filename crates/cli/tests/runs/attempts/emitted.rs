@@ -106,3 +106,28 @@ fn files_that_cache_folders_brought_back_may_be_pruned_and_made_again() {
     let run = || folder.start_file("p.flow", "--scratch scratch").succeeds().text().to_owned();
     assert_eq!([run(), run()], ["1\n2\n3\n", "B\n3\n"]);
 }
+
+#[test]
+fn a_command_that_exits_by_itself_gives_what_it_closed_late_and_keep_fills_a_gap() {
+    let call = "sh('''exec 3> 1.ts 4> 2.ts; echo whole >&3; exec 3>&-; exit 1''', emit: [\"*.ts\"])";
+    assert_eq!(given(call), "1.ts=whole false");
+    let call = r#"steps((a: '''echo a > 1.ts; exit 1''', b: '''echo b > 2.ts'''), emit: ["*.ts"], keep: ["*.ts"], check: false)"#;
+    assert_eq!(given(call), "2.ts=b 1.ts=a true");
+}
+
+#[test]
+fn a_folder_may_be_opened_up_and_a_held_series_may_lose_its_complete_files() {
+    assert_eq!(after_the_first("chmod a+rwx o", "succeeded").text(), "1\ndraft\n");
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        sh('''
+            mkdir -p o; echo 1 > o/1.ts; echo 2 > o/2.ts
+            if [ $(tally runs) = 1 ]; then hold seen; else until [ $(stat -c %h o/1.ts) = 2 ]; do sleep 0.01; done; fi
+            rm o/1.ts
+        ''', emit: ["o/*.ts"], cache_folders: ["o"]).files | each(it => it.data | sh('''release seen; cat''')) | stdout()
+    }"#;
+    folder.write("p.flow", program);
+    for _ in 0..2 {
+        assert_eq!(folder.start_file("p.flow", "--scratch scratch").succeeds().text(), "1\n2\n");
+    }
+}

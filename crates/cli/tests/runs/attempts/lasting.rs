@@ -114,3 +114,24 @@ fn the_lists_of_several_commands_folders_fit_in_memory() {
     );
     folder.start_file("p.flow", "--scratch scratch --memory 64MiB").succeeds().assert_kept_to(64);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 64);
+        let program = r#"treatment main() {
+            sh('''head -c 200M /dev/zero''', repeatable: true) | sh('''hold go; wc -c''', same_path: true, repeatable: true) | stdout()
+        }"#;
+        folder.write("p.flow", program);
+        let mut first = folder.start_file("p.flow", "");
+        first.until_held("go", 1);
+        let second = folder.start_file("p.flow", "--scratch disk/scratch --spool 16MiB");
+        wait_until("it waited", || second.stderr().contains("same_path"));
+        keep_up_for(3.0);
+        folder.release("go");
+        for ended in [first.exits(), second.exits()] {
+            assert_eq!((ended.status.as_str(), ended.text()), ("succeeded", "209715200\n"));
+        }
+    });
+}

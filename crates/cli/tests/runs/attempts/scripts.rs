@@ -20,7 +20,6 @@ fn included_text_is_strict_however_it_is_included() {
         "2>&1 builtin source lib",
         "trap \"$(cat lib)\" EXIT",
         ". <(cat lib)",
-        "echo ': ${BASH_SOURCE[0]}' >> lib; . ./lib",
     ] {
         assert_eq!(run(script, &format!("{SEARCH}\n"), "succeeded").text(), "found\n", "{script}");
         assert_eq!(run(script, &format!("{UNPACK}\n"), "failed").outcome["exit_code"], 3, "{script}");
@@ -29,8 +28,12 @@ fn included_text_is_strict_however_it_is_included() {
 
 #[test]
 fn included_text_sees_what_it_would_in_bash() {
-    let library = "echo $A $1 ${BASH_SOURCE[0]} ${BASH_SOURCE%/*} | cat";
-    assert_eq!(run("A=a . ./lib b; echo ${A-unset}", library, "succeeded").text(), "a b ./lib .\nunset\n");
+    let script = "mkdir d; echo 'echo other | cat' > d/lib; PATH=$PWD/d:$PATH source lib";
+    assert_eq!(run(script, "echo near | cat", "succeeded").text(), "other\n");
+    let script = "echo 'caller() { echo ${BASH_SOURCE[1]}; }' > util; . ./util; . ./lib";
+    assert_eq!(run(script, ": ${BASH_SOURCE[0]} | cat; caller", "succeeded").text(), "./lib\n");
+    let library = "echo $A $1 | cat";
+    assert_eq!(run("A=a . ./lib b; echo ${A-unset}", library, "succeeded").text(), "a b\nunset\n");
     let script = ". <(echo a=1); say() { :; }; f() { echo $a > t; trap 'rm -f t' RETURN; say; cat t; }; f";
     assert_eq!(run(script, "", "succeeded").text(), "1\n");
     let script = "trap 'echo $? | cat; exit 0' EXIT; exit 4";

@@ -5,7 +5,7 @@
 
 use super::tracker::Tracker;
 use crate::attempt::keep::Stamp;
-use crate::attempt::{Step, failure, trouble};
+use crate::attempt::{Attempt, Step, failure, trouble};
 use crate::guard::{Process, Standing};
 use crate::resources::on_thread;
 use offshoot_graph::CommandOutcome;
@@ -23,8 +23,10 @@ const LATE_CLOSE_WAIT: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq)]
 pub enum StepEnd {
     Passed,
-    /// By itself.
+    /// By exiting, with nothing left running.
     Failed,
+    /// A signal has ended its process, or some that it left.
+    Killed,
     Stopped,
 }
 
@@ -121,13 +123,14 @@ fn ask(process: Arc<Process>, tracker: &Tracker) -> Question {
 fn drop_doubtful(tracker: &mut Tracker, end: StepEnd) {
     let mut is_doubtful = vec![end == StepEnd::Stopped; tracker.series_count()];
     tracker.complete.retain(|(series, file, _)| {
-        is_doubtful[*series] |= end == StepEnd::Failed && file.was_closed_late;
+        is_doubtful[*series] |= end == StepEnd::Killed && file.was_closed_late;
         !is_doubtful[*series]
     });
 }
 
 /// Sends the number and stamp of each file that is to be given.
 pub async fn follow(
+    attempt: &Attempt,
     mut tracker: Tracker,
     mut cues: mpsc::UnboundedReceiver<Cue>,
     given: mpsc::UnboundedSender<(u64, Stamp)>,
@@ -155,6 +158,7 @@ pub async fn follow(
                 };
                 let (mut tracker, count) = with(tracker, complete_all).await?;
                 turns.take(&mut tracker, count);
+                _ = attempt.skipped.set(tracker.skipped());
                 break;
             }
         }

@@ -67,7 +67,7 @@ impl Emitter {
             Ok(())
         };
         let follow = async {
-            let followed = follower::follow(self.tracker, self.cues, complete).await;
+            let followed = follower::follow(attempt, self.tracker, self.cues, complete).await;
             let followed = followed.inspect_err(|_| _ = attempt.abandoned.set(()));
             if attempt.spec.salvage { Ok(followed) } else { followed.map(Ok) }
         };

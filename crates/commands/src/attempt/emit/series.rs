@@ -55,6 +55,8 @@ pub struct Series {
     last: Option<Name>,
     /// No file is complete before the end.
     is_held: bool,
+    /// The paths of the cut files that have a later one.
+    pub skipped: Vec<Vec<u8>>,
 }
 
 impl Series {
@@ -88,6 +90,7 @@ impl Series {
                 let is_new = change == Change::Created;
                 self.unfinished.insert(name, Unfinished { is_new, is_fresh: true, number, ..Unfinished::default() });
             }
+            (Change::Removed, false) if self.is_only_held(&name) => {}
             (Change::Removed, false)
                 if self.unfinished.remove(&name).is_some_and(|file| file.is_cut || file.is_old) => {}
             (Change::Removed, false) => return Err("was removed or renamed before it was complete"),
@@ -103,6 +106,7 @@ impl Series {
                 };
                 if change == Change::ClosedByWriter {
                     (file.is_fresh, file.is_cut, file.was_closed_late) = (true, false, has_later);
+                    file.is_old = false;
                 }
             }
         }
@@ -113,6 +117,12 @@ impl Series {
     pub fn hold_if_begun(&mut self) {
         self.is_held = !self.unfinished.is_empty();
         self.unfinished.values_mut().for_each(|file| file.is_old = true);
+    }
+
+    /// Whether a file would be complete if the series weren't held.
+    fn is_only_held(&self, name: &Name) -> bool {
+        let has_later = self.unfinished.last_key_value().is_some_and(|(last, _)| last > name);
+        self.is_held && has_later && self.unfinished.get(name).is_some_and(|file| !file.is_old && file.opens == 0)
     }
 
     pub fn end_step(&mut self, has_passed: bool) {
@@ -134,6 +144,7 @@ impl Series {
             if !is_cut {
                 return Some(Complete { name, number, was_closed_late });
             }
+            self.skipped.extend((!self.unfinished.is_empty()).then_some(name.path));
         }
     }
 }

@@ -106,6 +106,10 @@ impl Tracker {
         Ok(tracker)
     }
 
+    pub fn skipped(&self) -> HashSet<Vec<u8>> {
+        self.series.iter().flat_map(|series| series.skipped.iter().cloned()).collect()
+    }
+
     pub fn series_count(&self) -> usize {
         self.series.len()
     }
@@ -190,7 +194,10 @@ impl Tracker {
 
     fn check_mode(&self, path: &Path, given: Option<u32>) -> io::Result<()> {
         let now = self.work.join(path).symlink_metadata().ok().map(|it| file_mode(&it));
-        match given.zip(now).is_some_and(|(given, now)| given != now) {
+        // `tar` and `cp -p` open a folder up only once it is filled.
+        let is_changed =
+            |given, now: u32| if self.folder_modes.contains_key(path) { given & !now != 0 } else { given != now };
+        match given.zip(now).is_some_and(|(given, now)| is_changed(given, now)) {
             true => Err(wrong(path, "got another mode after it, or a file in it, was complete")),
             false => Ok(()),
         }

@@ -1,0 +1,15 @@
+# same-path-wait-fills-disk
+
+Status: fixed
+
+**Found by** a model, testing the fixes to commands.
+
+**How it showed.** A step that waited for its `same_path` filled the scratch disk with its input.
+
+**Cause.** The fix of same-path-deadlock set input aside with no bound.
+
+**Fix.** It takes at most half of the room, and then holds its producer back.
+
+**Test.** `attempts::lasting::a_step_that_waits_for_its_path_leaves_room_on_the_disk`, in `crates/cli/tests/runs`.
+
+**Cost.** Two runs can still wait for each other if a waiting step's input is larger than that. Speed not measured.
