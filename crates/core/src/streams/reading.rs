@@ -287,6 +287,9 @@ impl Streams {
     fn gather(&mut self, id: StreamId, pos: Pos, bytes_max: u64, reading: Reading) -> Vec<(Part, Pos)> {
         let lends = reading == Reading::Lending && self.may_lend(id);
         let stop = self.streams[id].barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
+        // A new attempt's data is taken apart from what precedes it, so that it is known for news.
+        let fresh_from = self.streams[id].fresh_from.filter(|&fresh| fresh > pos.offset && self.streams[id].is_raw());
+        let stop = fresh_from.map_or(stop, |fresh| fresh.min(stop));
         if let Some(parcel) = lends.then(|| self.pack(id, pos, stop)).flatten() {
             return vec![parcel];
         }
@@ -415,7 +418,9 @@ impl Streams {
     /// its step should roll back its outputs at their heads: a reader that is beyond those saw an older attempt.
     pub fn take_news(&mut self, id: ReaderId, from: Pos) -> bool {
         let reader = &mut self.readers[id];
-        self.streams[reader.stream].fresh_from.is_some()
+        let stream = &self.streams[reader.stream];
+        // What was settled before the attempt is no news, however late a reader comes to it.
+        stream.fresh_from.is_some_and(|fresh| from.offset >= fresh.min(stream.ever_settled))
             && reader.news_from.take_if(|rank| from.rank() >= *rank).is_some()
     }
 

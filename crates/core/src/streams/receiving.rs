@@ -264,7 +264,7 @@ impl Streams {
                 None => self.restart_at(id, Pos::START),
             }
         }
-        self.roll_back_readers(id, offset);
+        self.roll_back_readers(id, offset, |_| 0);
     }
 
     /// Gets the stream's data again, from wherever its hindmost reader is.

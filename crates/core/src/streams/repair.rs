@@ -239,8 +239,12 @@ impl Streams {
             // A producer on another engine may not know, and would refuse a reader that stayed ahead.
             let firm = if stream.inbound.is_some() { 0 } else { stream.ever_settled };
             let (offset, rank) = (to.offset.max(firm), to.rank().max(firm * 2));
+            let was_fresh = stream.fresh_from.is_some();
             (stream.fresh_from, stream.produced, stream.served) = (Some(offset), rank, stream.served.min(rank));
-            self.roll_back_readers(id, offset);
+            // What comes before is no news to a reader that lags, unless it has yet to hear of an earlier attempt.
+            self.roll_back_readers(id, offset, |unheard| {
+                unheard.filter(|_| was_fresh).unwrap_or(u64::MAX).min(2 * offset)
+            });
         }
     }
 
@@ -251,13 +255,12 @@ impl Streams {
         }
     }
 
-    pub(super) fn roll_back_readers(&mut self, id: StreamId, offset: u64) {
-        // What was settled is no news, however late a reader comes to it.
-        let news_from = 2 * offset.min(self.streams[id].ever_settled);
+    /// `news_from` gives a reader's next, from its present one.
+    pub(super) fn roll_back_readers(&mut self, id: StreamId, offset: u64, news_from: impl Fn(Option<u64>) -> u64) {
         for at in 0..self.streams[id].readers.len() {
             let reader_id = self.streams[id].readers[at];
             let reader = &mut self.readers[reader_id];
-            (reader.news_from, reader.pin) = (Some(news_from), reader.pin.min(offset));
+            (reader.news_from, reader.pin) = (Some(news_from(reader.news_from)), reader.pin.min(offset));
             let sought = matches!(reader.mode, Mode::Active | Mode::Stopped) || reader.rolled_back.is_some();
             if sought && reader.pos.is_past(offset) {
                 self.roll_back_reader(reader_id, offset);

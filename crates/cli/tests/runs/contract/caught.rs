@@ -77,3 +77,25 @@ fn a_try_does_not_catch_an_outside_failure_by_way_of_a_live_command() {
         shown.stdout | append("out")"#;
     folder.start_body(body, "--timeout 60s").ends("failed");
 }
+
+/// The new attempt at `report` ends before the files in front of it have been sorted again.
+#[test]
+fn a_try_that_joins_saved_files_with_a_new_attempts_is_resumed() {
+    let folder = Folder::new();
+    let body = r#"
+        let numbers = sh('''[ ! -e "$LC_TEST_FOLDER/resumed" ] || hold numbers; seq 100000''', repeatable: true)
+        let report = sh('''hold report; echo ok > report''', keep: ["report"])
+        let all = try { concat(numbers | chunks(100000) | sort_by(part => part.path), report.files) }
+        if all.ok {}
+        all.value | each(part => exec(["echo", "done"], repeatable: true).stdout) | append("out")"#;
+    let mut run = folder.start_body(body, "");
+    run.until("the sorted files were acknowledged", |events| events.acknowledged("out") == 30);
+    let (state, _) = run.crash();
+    folder.write("resumed", "");
+    folder.release("report");
+    let mut resumed = folder.resume(&state, "");
+    resumed.until("the report was made", |events| !events.of("command_finished").is_empty());
+    folder.release("numbers");
+    resumed.succeeds();
+    assert_eq!(folder.text("out"), "done\n".repeat(7));
+}
