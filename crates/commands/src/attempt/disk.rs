@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
+use tokio::sync::SetOnce;
 
 /// A disk that can't take this much is full. Only a write tells that under a quota, or with no inode left.
 const PROBE_BYTES: usize = 256 << 10;
@@ -14,6 +15,28 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const NEARLY_FULL_BYTES: u64 = 64 << 20;
 /// Those looks write less, so that they don't take the last room from another write.
 const LOOK_BYTES: usize = 16 << 10;
+
+/// A command can fill this much between two looks.
+const TIGHT_BYTES: u64 = 1 << 30;
+const NO_SPACE: &[u8] = b"No space left on device";
+
+/// What has been seen of an attempt's scratch disk.
+#[derive(Default)]
+pub struct DiskSigns {
+    /// It has taken no more.
+    trouble: SetOnce<CommandOutcome>,
+    was_tight: SetOnce<()>,
+    /// The command has said that some disk is full.
+    was_named: SetOnce<()>,
+}
+
+impl DiskSigns {
+    pub fn note_log(&self, text: &[u8]) {
+        if text.windows(NO_SPACE.len()).any(|part| part[0] == NO_SPACE[0] && part == NO_SPACE) {
+            _ = self.was_named.set(());
+        }
+    }
+}
 
 fn probe(folder: &Path, bytes: usize) -> io::Result<()> {
     let mut file = tempfile::tempfile_in(folder)?;
@@ -25,9 +48,7 @@ impl Attempt {
     pub(super) async fn watch_disk(&self, folder: &Path) -> Infallible {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let own = folder.to_owned();
-            let free_bytes = self.resources.on_disk(move || offshoot_os::free_disk_bytes(&own)).await;
-            if free_bytes.is_ok_and(|bytes| bytes < NEARLY_FULL_BYTES) {
+            if self.free_bytes(folder).await < NEARLY_FULL_BYTES {
                 self.probe_disk(folder, LOOK_BYTES).await;
             }
         }
@@ -40,7 +61,29 @@ impl Attempt {
             return result;
         }
         self.probe_disk(folder, PROBE_BYTES).await;
-        self.disk_trouble.get().cloned().map_or(result, Err)
+        self.disk.trouble.get().cloned().map_or(result, Err)
+    }
+
+    /// The same for a command that has made room again before any look. Call it once its whole log has been seen.
+    pub(super) async fn blame_disk_by_log(&self, folder: &Path, result: Step<i64>) -> Step<i64> {
+        let has_failed = self.is_flawed.initialized() && result != Err(CommandOutcome::Lost);
+        if has_failed && self.disk.was_named.initialized() {
+            self.free_bytes(folder).await;
+            if self.disk.was_tight.initialized() {
+                let context = format!("it failed when its scratch disk had little room, at {}", folder.display());
+                return Err(CommandOutcome::OverLimit(format!("{context}, and said: {}", NO_SPACE.escape_ascii())));
+            }
+        }
+        result
+    }
+
+    async fn free_bytes(&self, folder: &Path) -> u64 {
+        let own = folder.to_owned();
+        let bytes = self.resources.on_disk(move || offshoot_os::free_disk_bytes(&own)).await.unwrap_or(u64::MAX);
+        if bytes < TIGHT_BYTES {
+            _ = self.disk.was_tight.set(());
+        }
+        bytes
     }
 
     async fn probe_disk(&self, folder: &Path, bytes: usize) {
@@ -49,7 +92,7 @@ impl Attempt {
             |error: &io::Error| offshoot_os::is_disk_full(error) || error.kind() == io::ErrorKind::ReadOnlyFilesystem;
         if let Some(error) = self.resources.on_disk(move || probe(&own, bytes)).await.err().filter(is_disks) {
             let context = format!("it failed when its scratch disk took no more, at {}", folder.display());
-            _ = self.disk_trouble.set(trouble(&context, error));
+            _ = self.disk.trouble.set(trouble(&context, error));
         }
     }
 }

@@ -96,8 +96,7 @@ pub struct Attempt {
     had_leftovers: AtomicBool,
     /// The paths that `emit` has passed over in the middle of a series, which `keep` may still give.
     skipped: SetOnce<HashSet<Vec<u8>>>,
-    /// Set once its scratch disk has been seen to take no more.
-    disk_trouble: SetOnce<CommandOutcome>,
+    disk: disk::DiskSigns,
 }
 
 impl Controls {
@@ -170,7 +169,7 @@ impl Attempt {
             exited,
             is_flawed,
             has_cut_service,
-            disk_trouble: SetOnce::new(),
+            disk: disk::DiskSigns::default(),
             had_leftovers: AtomicBool::new(false),
             skipped: SetOnce::new(),
         });
@@ -287,7 +286,7 @@ impl Attempt {
         }
         self.abandon_if_unwanted(&result);
         let moved = steps::drain(tasks).await;
-        let status = result.and_then(|status| moved.map(|()| status))?;
+        let status = self.blame_disk_by_log(&folder.root, result.and_then(|status| moved.map(|()| status))).await?;
         if was_cut_short { Err(KILLED) } else { Ok(status) }
     }
 

@@ -88,7 +88,10 @@ impl Output {
             return Err(io::Error::other("another process read its output"));
         }
         match record {
-            Record::All(mask) => attempt.log(mask.pass(data.clone())),
+            Record::All(mask) => {
+                attempt.disk.note_log(&data);
+                attempt.log(mask.pass(data.clone()));
+            }
             Record::Last(tail) => tail.add(&data),
         }
         if request.is_some() {

@@ -76,8 +76,10 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
                 Some(_) if has(&text, "BASH_SOURCE") > 0 => return None,
                 Some(new) => new,
             };
-            let command = [b". /dev/fd/62 ", &all_quoted(arguments)[..], b" 62<<<", &quoted(&new)].concat();
-            Some(all_quoted(&[b"eval", &command]))
+            // In an array it is neither traced by `set -x` nor exported by `set -a`.
+            let text = [b"_sh_text=(", &all_quoted(&[&[&new[..]], arguments].concat())[..], b"); "].concat();
+            let command = br#"_sh_words=(eval '. /dev/fd/62 "${_sh_text[@]:1}" 62<<<"${_sh_text[0]}"')"#;
+            return Some([&text[..], command].concat());
         }
         _ => return None,
     };

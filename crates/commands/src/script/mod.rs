@@ -38,10 +38,12 @@ const STAGE_END: &str = concat!(
 );
 
 /// For pipelines that couldn't be wrapped. It ends the script once one has failed only by SIGPIPE, since that may have
-/// made a condition false. The trap on returns only makes the other one run.
-const WATCH: &str = "set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]]; } 2>&- \
+/// made a condition false. The trap on returns only makes the other one run. What follows sees the `$?` that
+/// it would have.
+const WATCH: &str = "{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; trap '{ [[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]]; } 2>&- \
     || { trap - DEBUG; echo \"SIGPIPE in a pipeline that sh could not look into: run that text with bash, or set +o pipefail\" \
-    >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; ";
+    >&2 || :; kill -PIPE $$; exit 141; }' DEBUG; \
+    { ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ";
 
 pub fn argv(script: &[u8]) -> Result<Vec<Bytes>, String> {
     let text = wrapped(script, Part::Whole)?;

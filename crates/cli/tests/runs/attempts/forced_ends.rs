@@ -82,3 +82,15 @@ fn a_later_step_finds_no_named_pipe_to_wait_at() {
     let body = r#"steps((first: ["true"], second: '''test ! -e video'''), pipes: (video: "hello" | bytes()))"#;
     Folder::new().start_body(body, "").succeeds();
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_full_scratch_disk_is_blamed_though_the_command_has_tidied_up() {
+    isolated(|namespace, folder| {
+        namespace.mount_small_disk(folder, "disk", 8);
+        let body = r#"
+            let tests = try { sh('''trap 'rm work.tmp' EXIT; LC_ALL=C head -c 10000000 /dev/zero > work.tmp''') }
+            "{tests.ok}" | bytes() | write("out")"#;
+        folder.start_body(body, "--scratch disk/scratch").ends("over_limit").assert_says("scratch disk");
+    });
+}

@@ -58,3 +58,18 @@ fn an_idle_reader_that_outlasts_its_grace_fails_the_command() {
     let body = "sh('''seq 10 > >(all=$(cat); echo half; sleep 300)''') | stdout()";
     Folder::new().start_body(body, "--grace 1s").ends("failed").assert_says("was still reading");
 }
+
+#[test]
+fn a_trap_that_cannot_be_wrapped_still_sees_the_status() {
+    let library = "rc=$?; : ${BASH_SOURCE[0]} | cat; exit $rc";
+    for trap in ["rc=$?; eval x=(1); exit $rc", ". ./lib"] {
+        assert_eq!(run(&format!("trap '{trap}' EXIT; exit 3"), library, "failed").outcome["exit_code"], 3, "{trap}");
+    }
+}
+
+#[test]
+fn sourced_text_is_not_traced_or_exported() {
+    let script = "exec 2>&1; set -ax; . ./lib word; env";
+    let ended = run(script, "set +x; : guarded | cat; echo got $1", "succeeded");
+    assert!(ended.text().contains("got word") && !ended.text().contains("guarded"), "{}", ended.text());
+}
