@@ -23,19 +23,39 @@ pub enum Change {
     FolderMovedAway,
 }
 
-pub use system::FolderWatch;
+pub use system::{FolderWatch, has_writer};
 
 #[cfg(target_os = "linux")]
 mod system {
     use super::*;
     use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+    use rustix::fs::{Mode, OFlags};
     use std::collections::HashMap;
     use std::mem::MaybeUninit;
-    use std::os::fd::OwnedFd;
+    use std::os::fd::{AsRawFd, OwnedFd};
     use tokio::io::{Interest, unix::AsyncFd};
 
     /// So that a command that never rests can't keep a call from returning.
     const BATCH_CHANGES_MAX: usize = 4096;
+
+    /// Whether anybody has a file open for writing. False if its disk can't say.
+    pub fn has_writer(path: &Path) -> bool {
+        const F_SETSIG: libc::c_int = 10;
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let open = || rustix::fs::open(path, flags, Mode::empty()).ok();
+        let Some(file) = path.symlink_metadata().is_ok_and(|it| it.is_file()).then(open).flatten() else {
+            return false;
+        };
+        // SAFETY: these calls take only numbers, and the descriptor is open.
+        unsafe {
+            // A read lease is refused while there is a writer. One that comes meanwhile sends a signal that is ignored.
+            libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG);
+            let is_refused = libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
+                && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock;
+            libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_UNLCK);
+            is_refused
+        }
+    }
 
     pub struct FolderWatch {
         queue: AsyncFd<OwnedFd>,
@@ -125,6 +145,10 @@ mod system {
 #[cfg(not(target_os = "linux"))]
 mod system {
     use super::*;
+
+    pub fn has_writer(_path: &Path) -> bool {
+        false
+    }
 
     pub struct FolderWatch;
 

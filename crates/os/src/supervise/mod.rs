@@ -15,7 +15,7 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
-pub use changes::{Change, FolderWatch};
+pub use changes::{Change, FolderWatch, has_writer};
 pub use init::leave_an_init_behind;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use system::line::{EngineLine, GuardLine};

@@ -131,3 +131,12 @@ fn a_folder_may_be_opened_up_and_a_held_series_may_lose_its_complete_files() {
         assert_eq!(folder.start_file("p.flow", "--scratch scratch").succeeds().text(), "1\n2\n");
     }
 }
+
+#[test]
+fn a_file_that_was_opened_before_its_folder_was_watched_is_not_complete() {
+    let call = r#"sh('''
+        mkdir new; exec 3> new/1.ts 4> new/2.ts; mv new o
+        until [ $(stat -c %h o/2.ts) = 2 ]; do sleep 0.01; done; sleep 0.2; echo one >&3; echo two >&4
+    ''', emit: ["o/*.ts"])"#;
+    assert_eq!(given(call), "o/1.ts=one o/2.ts=two true");
+}

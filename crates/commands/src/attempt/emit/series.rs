@@ -28,6 +28,8 @@ impl Name {
 #[derive(Default)]
 struct Unfinished {
     opens: u32,
+    /// A writer had it open when its folder was listed, which `opens` may not count.
+    has_unseen_writer: bool,
     /// It has been created, and not yet opened.
     is_new: bool,
     /// The step that is running has made it or written to it.
@@ -106,7 +108,7 @@ impl Series {
                 };
                 if change == Change::ClosedByWriter {
                     (file.is_fresh, file.is_cut, file.was_closed_late) = (true, false, has_later);
-                    file.is_old = false;
+                    (file.is_old, file.has_unseen_writer) = (false, false);
                 }
             }
         }
@@ -125,6 +127,13 @@ impl Series {
         self.is_held && has_later && self.unfinished.get(name).is_some_and(|file| !file.is_old && file.opens == 0)
     }
 
+    /// `has_writer` is asked about the number of a file that has just been found by listing.
+    pub fn look_for_writer(&mut self, name: &Name, has_writer: impl FnOnce(u64) -> bool) {
+        if let Some(file) = self.unfinished.get_mut(name) {
+            file.has_unseen_writer = has_writer(file.number);
+        }
+    }
+
     pub fn end_step(&mut self, has_passed: bool) {
         for file in self.unfinished.values_mut() {
             file.is_cut |= std::mem::take(&mut file.is_fresh) && !has_passed;
@@ -136,7 +145,13 @@ impl Series {
     pub fn next_complete(&mut self, has_succeeded: bool) -> Option<Complete> {
         loop {
             let (_, file) = self.unfinished.first_key_value()?;
-            if !has_succeeded && (self.is_held || self.unfinished.len() == 1 || file.opens > 0 || file.is_new) {
+            if !has_succeeded
+                && (self.is_held
+                    || self.unfinished.len() == 1
+                    || file.opens > 0
+                    || file.has_unseen_writer
+                    || file.is_new)
+            {
                 return None;
             }
             let (name, Unfinished { number, was_closed_late, is_cut, .. }) = self.unfinished.pop_first()?;

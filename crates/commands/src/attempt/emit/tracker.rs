@@ -7,7 +7,7 @@ use bytes::Bytes;
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandSpec;
 use offshoot_graph::Edition;
-use offshoot_os::supervise::{Change, FolderWatch};
+use offshoot_os::supervise::{Change, FolderWatch, has_writer};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs;
@@ -250,6 +250,12 @@ impl Tracker {
             }
         }
         self.note_arrived(files.iter().map(|path| Name::new(path_bytes(path))).collect())?;
+        for path in files.iter().filter(|_| has_started) {
+            let (name, aside) = (Name::new(path_bytes(path)), &self.aside);
+            let series = self.series_of(&name.path).expect("the others were dropped");
+            // By its other name, so that this look isn't reported.
+            self.series[series].look_for_writer(&name, |number| has_writer(&aside.join(number.to_string()).join(path)));
+        }
         self.listed.extend(files);
         Ok(())
     }
