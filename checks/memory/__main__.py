@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import watch
-from programs import LIBRARY, Program, generate
+from programs import INPUT, LIBRARY, Program, generate, storm
 
 PATIENCE_SECONDS = 600
 # With this much, little waits or spills, so the outputs show whether that changes anything.
@@ -26,6 +26,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--seeds", type=seed_range, default=range(100), help="one seed, or a range such as 0..100")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--mib", type=int, default=300, help="how much data a program's items have between them")
+    parser.add_argument("--storms", action="store_true", help="make storms of items that read a file, and wait")
     parser.add_argument("--show", action="store_true", help="print the programs, and run nothing")
     return parser.parse_args()
 
@@ -35,6 +36,7 @@ def attempt(binary: Path, program: Program, memory_mib: int) -> tuple[watch.Endi
     with tempfile.TemporaryDirectory(prefix="offshoot-memory-") as name:
         folder = Path(name)
         (folder / "p.flow").write_text(program.text)
+        (folder / "input").write_bytes(INPUT)
         arguments = ["p.flow", "-q", "--state", "state", "--scratch", name, "--memory", f"{memory_mib}MiB"]
         ending = watch.run(binary, arguments + program.options, folder, PATIENCE_SECONDS)
         written = hashlib.sha256()
@@ -43,8 +45,7 @@ def attempt(binary: Path, program: Program, memory_mib: int) -> tuple[watch.Endi
         return ending, written.hexdigest()
 
 
-def check(binary: Path, seed: int, total_mib: int) -> bool:
-    program = generate(seed, total_mib)
+def check(binary: Path, seed: int, program: Program) -> bool:
     ending, written = attempt(binary, program, program.memory_mib)
     ample, expected = attempt(binary, program, AMPLE_MEMORY_MIB)
     faults = [f"exit {it.exit_code}: {it.errors.strip()[:300]}" for it in (ending, ample) if it.exit_code != 0]
@@ -62,12 +63,14 @@ def check(binary: Path, seed: int, total_mib: int) -> bool:
 
 def main() -> int:
     chosen = options()
+    make = storm if chosen.storms else generate
     if chosen.show:
         for seed in chosen.seeds:
-            print(f"# seed {seed}", generate(seed, chosen.mib).text.removeprefix(LIBRARY))
+            print(f"# seed {seed}", make(seed, chosen.mib).text.removeprefix(LIBRARY))
         return 0
     with ThreadPoolExecutor(chosen.jobs) as pool:
-        passed = list(pool.map(lambda seed: check(chosen.binary.resolve(), seed, chosen.mib), chosen.seeds))
+        binary = chosen.binary.resolve()
+        passed = list(pool.map(lambda seed: check(binary, seed, make(seed, chosen.mib)), chosen.seeds))
     print(f"{passed.count(False)} of {len(passed)} programs fail")
     return 0 if all(passed) else 1
 

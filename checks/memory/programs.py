@@ -7,6 +7,8 @@ from random import Random
 MIB = 1 << 20
 # What fits in one value under the smallest memory limit, as a list of lines or as a text twice over.
 LINES_BYTES_MAX = 2 * MIB
+# The file `input`, beside each program.
+INPUT = b"0123456789abcde\n" * (2 * MIB // 16)
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,28 @@ def body(dice: Random, seed: str, size: int, may_hand_off: bool) -> str:
             ]
         )
     return data
+
+
+def storm(seed: int, total_mib: int) -> Program:
+    """Items that read one file, and wait for a pool or for one another."""
+    dice = Random(seed)
+    count = min(total_mib * 2, 3000)
+    read = dice.choice(
+        [
+            'read_files("input") | tar() | exec(["wc", "-c"]) on pool(size: 4)',
+            'read("input") | xor(1) | exec(["wc", "-c"]) on pool(size: 4)',
+            '{ let size = len(read("input") | text()); exec(["echo", "{size}"]) on pool(size: 2, slots: 2) }',
+            'read("input") | chunks(2000) | filter(part => ends_with(part.path, "00")) | tar() | gzip(1)',
+        ]
+    )
+    links = dice.choice(["", ', label: i => "{i}", after: i => if i == 0 { [] } else { ["{i / 2}"] }'])
+    text = f"""
+treatment main() {{
+    let files = range({count}) | each(i => {read} | file("{{i}}"){links}, width: {count})
+    files | tar() | sha256() | bytes() | write("digest")
+}}
+"""
+    return Program(text, dice.choice([64, 256]), ["--capacity", "12", "--delay", "2..2"])
 
 
 def generate(seed: int, total_mib: int) -> Program:

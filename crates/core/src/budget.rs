@@ -91,13 +91,15 @@ pub(crate) struct Budget {
     pub sheddable: Account,
     /// What the jobs under way may take.
     pub working: Account,
+    /// The room that they were given for their output.
+    pub promised: Account,
     /// The checkpoints in memory, which their store keeps to a share by itself.
     checkpoints: Account,
 }
 
 impl Budget {
     pub fn new(limits: &Limits, checkpoints: Account) -> Self {
-        let (frames, held, sheddable, working) = Default::default();
+        let (frames, held, sheddable, working, promised) = Default::default();
         let Limits { resident_bytes, buffer_bytes, work_bytes, held_bytes_max, .. } = *limits;
         Self {
             resident_bytes,
@@ -109,6 +111,7 @@ impl Budget {
             held,
             sheddable,
             working,
+            promised,
             checkpoints,
         }
     }
@@ -166,6 +169,12 @@ impl Budget {
     /// Whether a step that waits does so more for what lies idle than for other steps.
     pub fn is_worth_shedding(&self) -> bool {
         self.sheddable.bytes() > self.working.bytes()
+    }
+
+    /// The most room that one more job may have. Streams count its output only once that is there, and hundreds of jobs
+    /// may start before the first has ended. None waits for this, since a source's job may take for ever.
+    pub fn room_for_job(&self) -> u64 {
+        (self.buffer_bytes / 4).saturating_sub(self.promised.bytes()) / 4
     }
 
     /// What is left for streams.

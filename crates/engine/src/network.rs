@@ -82,6 +82,7 @@ fn address_towards(any: IpAddr, other: SocketAddr) -> io::Result<IpAddr> {
 pub struct Outgoing {
     to: Peer,
     lane: Lane,
+    asks_for_lease: bool,
     parts: Vec<Bytes>,
     addressee: &'static [u8],
     /// For stream data that leaves this machine.
@@ -92,9 +93,21 @@ impl Outgoing {
     pub fn new(to: Peer, message: &Message, squeezes: &mut Squeezes) -> Self {
         // An engine that only dials out has no address to go by.
         let is_near = to.address.ip().is_loopback() && to.address.port() != 0;
-        let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
+        let lane = match () {
+            _ if message.is_bulk() => Lane::Bulk,
+            _ if message.moves_data() => Lane::Either,
+            _ if message.renews_lease() => Lane::Urgent,
+            _ => Lane::Control,
+        };
         let squeeze = (message.is_bulk() && !is_near).then(|| squeezes.towards(to.id));
-        Self { to, lane, parts: message.encode(), addressee: &[FOR_CORE], squeeze }
+        Self {
+            to,
+            lane,
+            asks_for_lease: message.asks_for_lease(),
+            parts: message.encode(),
+            addressee: &[FOR_CORE],
+            squeeze,
+        }
     }
 
     /// Stream data may be reordered, so it can wait for a worker to compress it.
@@ -109,6 +122,13 @@ impl Outgoing {
     }
 
     pub fn send(mut self, network: &Network) {
+        // An engine whose other messages get nowhere would hold its work for ever. So its lease runs out.
+        if self.lane == Lane::Urgent && network.is_cut_off_from(self.to.id) {
+            return;
+        }
+        if self.asks_for_lease {
+            network.open_urgent_lane(link_peer(self.to));
+        }
         self.squeeze.iter().for_each(|squeeze| squeeze.watch(&mut self.parts));
         self.parts.push(Bytes::from_static(self.addressee));
         network.send(link_peer(self.to), self.lane, self.parts);

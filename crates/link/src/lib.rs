@@ -1,6 +1,6 @@
 //! Reliable messages between the engines of one run, over TCP with mutual TLS 1.3.
 //!
-//! Two engines share a *session*, made of a few *pipes*: one for [`Lane::Control`] and some for [`Lane::Bulk`]. A pipe
+//! Two engines share a *session*, made of a few *pipes*: some for [`Lane::Bulk`], and one for each other lane. A pipe
 //! numbers its messages, keeps them until they are acknowledged, and outlives the connections that carry it.
 //!
 //! - `protocol` decides what to send, resend, acknowledge and dial. It has no I/O and no clock.
@@ -48,6 +48,10 @@ pub enum Lane {
     Control,
     /// Exactly once, in any order.
     Bulk,
+    /// `Control` while little waits there, and otherwise `Bulk`.
+    Either,
+    /// Exactly once, in any order, and behind nothing else once either side has called [`Network::open_urgent_lane`].
+    Urgent,
 }
 
 /// Takes what a [`Network`] learns. It is called from several threads, with none of the network's locks held, so it

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 
 use crate::driver::{self, Hub};
-use crate::protocol::{CONTROL, Message};
+use crate::protocol::{CONTROL, Message, URGENT};
 use crate::{Lane, MESSAGE_BYTES_MAX, Options, Peer, Receiver, RunKeys};
 
 /// One engine's end of all its sessions. Dropping it closes the listener and every connection.
@@ -69,6 +69,25 @@ impl Network {
             drop(state);
             contact.wake(&self.hub, pipe);
         });
+    }
+
+    /// Gives [`Lane::Urgent`] a connection of its own, unless it has had one. Until then it is [`Lane::Control`].
+    pub fn open_urgent_lane(&self, to: Peer) {
+        self.hub.with_contact(to, |contact| {
+            let mut state = contact.lock();
+            let pipe = state.session.pipe(Instant::now(), URGENT);
+            if !pipe.was_ever_connected() {
+                pipe.connect();
+                drop(state);
+                contact.wake(&self.hub, URGENT);
+            }
+        });
+    }
+
+    /// Whether messages for this peer, or for the relay, have long got nowhere by any way.
+    pub fn is_cut_off_from(&self, peer: u64) -> bool {
+        let peers = [peer].into_iter().chain(self.hub.relay().map(|relay| relay.id));
+        peers.filter_map(|peer| self.hub.contact(peer)).any(|contact| contact.lock().session.is_stuck(Instant::now()))
     }
 
     /// Drops what is queued for the peer and closes its connections. `Control` messages get a moment to leave first.

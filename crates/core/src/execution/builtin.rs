@@ -45,6 +45,8 @@ pub(crate) struct BuiltinRun {
     /// For what the treatment keeps, and of that what it can shed.
     held: Charge,
     sheddable: Charge,
+    /// For the room that its job has for output.
+    promised: Charge,
     /// Its place among the built-ins that may be asked to shed.
     idle_ticket: Option<u64>,
     is_shedding: bool,
@@ -132,6 +134,7 @@ impl Execution {
             missed_barrier: false,
             held: self.budget.held.charge(0),
             sheddable: self.budget.sheddable.charge(0),
+            promised: self.budget.promised.charge(0),
             idle_ticket: None,
             is_shedding: false,
             reserved: None,
@@ -226,6 +229,9 @@ impl Execution {
         let inline = cost == Cost::Light || (cost == Cost::Heavy && small);
         if inline && cost == Cost::Heavy {
             room = room.min(INLINE_BYTES_MAX);
+        } else if !inline && wants == Want::Room {
+            room = room.min(self.budget.room_for_job().max(self.limits.window_bytes_min));
+            self.builtin(id).promised.set(room);
         }
         let treatment = self.take_treatment(id);
         self.perform(id, Work::Step { treatment, inputs, room: room.max(1) as usize, digests }, inline, reserved)?;
@@ -284,6 +290,7 @@ impl Execution {
         let idle_ticket = is_worth_shedding.then(|| self.waiters.add_idle(id));
         let run = self.builtin(id);
         let sheddable_now = if is_worth_shedding { sheddable } else { 0 };
+        run.promised.set(0);
         run.held.set((held + sheddable - sheddable_now) as u64);
         run.sheddable.set(sheddable_now as u64);
         (run.treatment, run.idle_ticket) = (Some(treatment), idle_ticket);

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 const CELL_OVERHEAD_BYTES: u64 = 128;
 /// Neighbouring data is joined up to this size, so that a stream of tiny items doesn't cost a cell each.
 const JOIN_BYTES_MAX: usize = 1024;
+/// Room for this many cells is kept however few there are.
+const RESTING_CELLS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Part {
@@ -216,6 +218,7 @@ impl Buffer {
             let freed = self.cells[first].weight() + self.cells.drain(others).map(|cell| cell.weight()).sum::<u64>();
             self.cells[first] = Cell { start, end, part: Part::Far(reference) };
             (self.loose_bytes, self.has_references) = (self.loose_bytes + CELL_OVERHEAD_BYTES - freed, true);
+            self.free_spare_cells();
         }
     }
 
@@ -295,6 +298,14 @@ impl Buffer {
             self.loose_bytes -= cell.weight();
         }
         self.is_last_begun = self.cells.back().is_some_and(|last| last.start.offset < offset);
+        self.free_spare_cells();
+    }
+
+    /// Only the cells in use are counted, and a stream may stay long after it has held thousands.
+    fn free_spare_cells(&mut self) {
+        if self.cells.capacity() > RESTING_CELLS.max(4 * self.cells.len()) {
+            self.cells.shrink_to(2 * self.cells.len());
+        }
     }
 
     /// Drops what lies after `to`, and adds its pages to `dropped`.
@@ -375,6 +386,7 @@ impl Buffer {
         cells.iter_mut().for_each(Cell::pass);
         let (start, end, weight) = (cells[0].start, cells[cells.len() - 1].end, weigh(&cells));
         self.loose_bytes -= weight;
+        self.free_spare_cells();
         self.pages.push_back(Page { id, start, end, cells: None, saved: false, loading: false, far });
         self.load(self.pages.len() - 1, cells);
         pieces

@@ -4,6 +4,13 @@ use super::{Check, Mode, Next, Part, ReaderId, Reading, Streams};
 use crate::Peer;
 use crate::checkpoints::Pos;
 use crate::wire::{Accepts, Batch, Body, Credit, Downstream, Need, Source, Upstream};
+use std::collections::VecDeque;
+
+/// Credit counts only bytes, and a batch of one byte takes hundreds until it has arrived. Beyond this many, what comes
+/// is gathered into larger ones.
+const UNCONFIRMED_BATCHES_MAX: usize = 256;
+/// Confirmation is asked for several times on the way to that.
+const BATCHES_A_CONFIRMATION: usize = UNCONFIRMED_BATCHES_MAX / 4;
 
 #[derive(Debug)]
 pub(super) struct Sender {
@@ -25,6 +32,8 @@ pub(super) struct Channel {
     pub credit: Credit,
     /// The offset up to which confirmation has been asked for.
     confirming: u64,
+    /// Where each batch of data ends that the consumer has yet to confirm.
+    unconfirmed: VecDeque<u64>,
     /// The rank up to which the consumer has been told that its data is settled.
     settled: u64,
 }
@@ -66,6 +75,7 @@ impl Streams {
                     batches: 0,
                     credit,
                     confirming: pos.offset,
+                    unconfirmed: VecDeque::new(),
                     settled: 0,
                 });
                 self.seek(id, pos);
@@ -75,6 +85,7 @@ impl Streams {
                 let current = |channel: &&mut Channel| (channel.consumer.id, channel.id) == (from.id, number);
                 let Some(channel) = sender.channel.as_mut().filter(current) else { return };
                 channel.credit = credit;
+                channel.unconfirmed.drain(..channel.unconfirmed.partition_point(|&end| end <= credit.received.offset));
                 credit
             }
             Upstream::Seek { .. } => return,
@@ -118,7 +129,8 @@ impl Streams {
     }
 
     fn next_batch(&mut self, id: ReaderId) -> Option<Batch> {
-        let Channel { consumer, credit, batches: sent, .. } = *self.channel(id)?;
+        let Channel { consumer, credit, batches: sent, ref unconfirmed, .. } = *self.channel(id)?;
+        let is_crowded = unconfirmed.len() >= UNCONFIRMED_BATCHES_MAX;
         let reader = &self.readers[id];
         let (stream, from) = (reader.stream, reader.pos);
         if reader.mode == Mode::Stopped {
@@ -132,7 +144,7 @@ impl Streams {
             return None;
         }
         let window = self.shared_window(stream).min(credit.window);
-        let has_credit = from.offset < credit.limit && from.offset - reader.pin < window;
+        let has_credit = from.offset < credit.limit && from.offset - reader.pin < window && !is_crowded;
         let reading = match credit.accepts {
             Accepts::OnlyBytes => Reading::Bytes,
             Accepts::Either if !self.streams[stream].shared => Reading::References,
@@ -169,6 +181,10 @@ impl Streams {
         let unconfirmed_max = (window.min(self.window(stream)) / 4).min(self.limits.chunk_bytes_max - 1);
         let channel = self.channel(id)?;
         batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > unconfirmed_max;
+        if batch.after.is_some() {
+            channel.unconfirmed.push_back(pos.offset);
+            batch.confirm |= channel.unconfirmed.len().is_multiple_of(BATCHES_A_CONFIRMATION);
+        }
         if batch.confirm {
             channel.confirming = pos.offset;
         }

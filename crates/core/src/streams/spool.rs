@@ -290,16 +290,18 @@ impl Streams {
         if !saved {
             self.spool.disk_full = Some((self.spooled_bytes().min(self.spool_quota()), self.now));
         }
-        // Producers that wait for memory may go on.
+        // Producers that wait for memory may go on. In a storm, hundreds of others wait for their readers.
         for at in 0..self.blocked.len() {
-            if self
-                .streams
-                .get(self.blocked[at])
-                .is_some_and(|stream| stream.eager || self.retained_from(stream).is_some() || stream.stall.draining)
-            {
-                self.touch(self.blocked[at]);
+            let id = self.blocked[at];
+            if self.streams.get(id).is_some_and(|stream| !stream.queued) && self.has_got_memory(id) {
+                self.touch(id);
             }
         }
+    }
+
+    fn has_got_memory(&self, id: StreamId) -> bool {
+        let is_retained = || self.retained_from(&self.streams[id]).is_some();
+        (self.may_run_ahead(id) || (is_retained() && self.lag(id) < self.window(id))) && !self.waits_for_spool(id)
     }
 
     /// Pages that are read back get a quarter of the buffer. What is sent from them takes as much again.

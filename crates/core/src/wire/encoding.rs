@@ -1,11 +1,14 @@
 //! A message's bytes: its body in postcard, then for a batch the kind and length of each piece, then the pieces.
 
-use super::{Batch, Body, Downstream, Message, ToOwner};
+mod sharing;
+
+use super::{Argument, Batch, Body, Downstream, Lease, Message, ToDelegate, ToOwner};
 use crate::Digests;
 use bytes::{Buf, Bytes};
-use offshoot_graph::Piece;
+use offshoot_graph::{Piece, Value};
+use sharing::SharingWriter;
 
-/// Below this, stream data rides with control messages, and so never waits behind a large transfer.
+/// Below this, stream data may ride with control messages, and so never waits behind a large transfer.
 const BULK_BYTES_MIN: usize = 16 << 10;
 
 /// Each piece's kind and length.
@@ -83,17 +86,32 @@ impl Message {
         self.pieces().iter().map(Piece::size).sum::<usize>() >= BULK_BYTES_MIN
     }
 
-    /// Its bytes, in parts that share the stream data's memory.
+    /// Whether it asks for a lease or grants one. It may then overtake other messages, or fall behind them.
+    pub fn renews_lease(&self) -> bool {
+        matches!(self.0, Body::Lease(Lease::Ask { .. } | Lease::Grant { .. }))
+    }
+
+    pub fn asks_for_lease(&self) -> bool {
+        matches!(self.0, Body::Lease(Lease::Ask { .. }))
+    }
+
+    fn arguments(&self) -> impl Iterator<Item = &Value> {
+        let args =
+            if let Body::ToDelegate { order: ToDelegate::Start(start), .. } = &self.0 { &start.args[..] } else { &[] };
+        args.iter().filter_map(|arg| match arg {
+            Argument::Given(value) | Argument::ToKeep(value) => Some(value),
+            Argument::Kept => None,
+        })
+    }
+
+    /// Its bytes, in parts that share the memory of stream data and of long texts among arguments.
     pub fn encode(&self) -> Vec<Bytes> {
         let parts = self.pieces().iter().map(Piece::parts);
         let table = table_of(self.pieces());
-        let mut head =
-            postcard::to_extend(&(&self.0, table), Vec::with_capacity(96)).expect("a message always encodes");
-        // It is kept until the other end has it.
-        head.shrink_to(head.len().max(BULK_BYTES_MIN));
-        std::iter::once(head.into())
-            .chain(parts.map(|(_, payload)| payload.clone()).filter(|payload| !payload.is_empty()))
-            .collect()
+        let head = postcard::serialize_with_flavor(&(&self.0, table), SharingWriter::new(self.arguments()));
+        let mut encoded = head.expect("a message always encodes");
+        encoded.extend(parts.map(|(_, payload)| payload.clone()).filter(|payload| !payload.is_empty()));
+        encoded
     }
 
     /// `None` if it is malformed.

@@ -83,7 +83,10 @@ pub(super) async fn welcome(hub: Arc<Hub>, stream: TcpStream, relayed: bool) -> 
                 contact.lock().active_at = std::time::Instant::now();
                 contact.clone()
             });
-            if !contact.admits(theirs) {
+            // Only the side that has the data can tell that a path doesn't pass it.
+            let must_relay = hub.relay().is_some_and(|relay| relay.id != from.id)
+                && contact.lock().session.shuns_direct(std::time::Instant::now());
+            if !contact.admits(theirs) || (must_relay && !relayed) {
                 return hub.greet(&mut secured, from.id, Purpose::Declined).await;
             }
             let ours = contact.make_offer(&hub, theirs.pipe.into());

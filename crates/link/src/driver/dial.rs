@@ -12,7 +12,7 @@ use super::contact::Greeted;
 use super::hub::Hub;
 use super::pipe_task::PipeTask;
 use crate::Peer;
-use crate::protocol::{CONTROL, DialOutcome, Signal};
+use crate::protocol::{CONTROL, DialOutcome, Signal, URGENT};
 use crate::wire::greeting::{self, Heard, Purpose};
 use crate::wire::handshake::Secured;
 
@@ -59,16 +59,30 @@ pub async fn dial(task: PipeTask, patience: Duration) {
 }
 
 async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
-    let (peer, control) = {
-        let mut state = task.contact.lock();
-        (state.peer, state.session.control().terms().filter(|_| task.pipe != CONTROL))
+    let (control, shuns_direct) = {
+        let session = &mut task.contact.lock().session;
+        (session.control().terms().filter(|_| task.pipe != CONTROL), session.shuns_direct(Instant::now()))
     };
-    // Bulk pipes go the way that is known to work: that of the control pipe.
-    if control.is_some_and(|control| !control.dialled_here) {
-        return within(patience, ask_peer_to_dial(task)).await;
+    let from_here =
+        || connect_from_here(task, patience, shuns_direct || control.is_some_and(|control| control.relayed));
+    let from_there = || within(patience, ask_peer_to_dial(task));
+    // Bulk pipes first go the way that is known to work: that of the control pipe. A request may wait behind its data.
+    match control {
+        None => from_here().await,
+        Some(control) if control.dialled_here || shuns_direct || task.pipe == URGENT => match from_here().await {
+            Err(Failure::Other) => from_there().await,
+            outcome => outcome,
+        },
+        Some(_) => match from_there().await {
+            Err(_) => from_here().await,
+            outcome => outcome,
+        },
     }
+}
+
+async fn connect_from_here(task: &PipeTask, patience: Duration, must_relay: bool) -> Result<(), Failure> {
+    let peer = task.contact.lock().peer;
     let relay = task.hub.relay().filter(|relay| relay.id != peer.id);
-    let must_relay = control.is_some_and(|control| control.relayed);
     let mut direct = Err(Failure::Other);
     if peer.listens() && !(must_relay && relay.is_some()) {
         let connect_time = if relay.is_some() { DIRECT_CONNECT_TIME_MAX } else { patience };
@@ -85,7 +99,7 @@ async fn connect(task: &PipeTask, patience: Duration) -> Result<(), Failure> {
 /// For a pipe that is relayed. A peer that doesn't listen does this from its side.
 pub async fn try_direct(task: PipeTask, patience: Duration) {
     let peer = task.contact.lock().peer;
-    if peer.listens() {
+    if peer.listens() && !task.contact.lock().session.shuns_direct(Instant::now()) {
         let _ = within(patience, connect_directly(&task, peer, DIRECT_CONNECT_TIME_MAX)).await;
     }
 }
@@ -98,7 +112,9 @@ async fn connect_directly(task: &PipeTask, peer: Peer, connect_time: Duration) -
 async fn ask_peer_to_dial(task: &PipeTask) -> Result<(), Failure> {
     let asked_over = {
         let mut state = task.contact.lock();
-        state.session.control().request(Signal::Dial(task.pipe as u64));
+        if !state.session.control().request(Signal::Dial(task.pipe as u64)) {
+            return Err(Failure::Other);
+        }
         state.session.control().terms().map(|terms| terms.rank)
     };
     task.contact.wake(&task.hub, CONTROL);

@@ -59,7 +59,7 @@ impl Hub {
             tls: Tls::new(keys)?,
             hot_threads: Arc::new(Semaphore::new(hot::threads_max(options.memory_bytes))),
             options,
-            switchboard: Switchboard::default(),
+            switchboard: Switchboard::new()?,
             runtime,
             contacts: RwLock::default(),
             serial: AtomicU64::new(serial),
@@ -92,7 +92,7 @@ impl Hub {
         self.serial.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub(super) fn contact(&self, peer: u64) -> Option<Arc<Contact>> {
+    pub fn contact(&self, peer: u64) -> Option<Arc<Contact>> {
         self.contacts.read().unwrap().get(&peer).cloned()
     }
 

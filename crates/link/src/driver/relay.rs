@@ -13,7 +13,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::accept::{STRANGER_TIME_MAX, welcome};
@@ -29,13 +29,27 @@ const COPY_BYTES_MAX: usize = 128 << 10;
 /// The relay can't see whether a quiet tunnel's ends are alive, so after this long the kernel checks.
 const TUNNEL_QUIET_MAX: Duration = Duration::from_secs(60);
 
-/// Callers that wait for their targets, by ticket.
-#[derive(Default)]
-pub struct Switchboard(Mutex<HashMap<u64, oneshot::Sender<Secured>>>);
+pub struct Switchboard {
+    /// Callers that wait for their targets, by ticket.
+    callers: Mutex<HashMap<u64, oneshot::Sender<Secured>>>,
+    /// Each takes two descriptors, and they may have half of all. A caller tries again until one has been closed.
+    tunnels: Semaphore,
+    /// Has the oldest tunnel make way, once it has had its turn. Its ends dial again if they have more to say.
+    wanted: Notify,
+}
 
 impl Switchboard {
+    pub fn new() -> io::Result<Switchboard> {
+        let tunnels_max = (offshoot_os::raise_open_file_limit()? / 4).min(Semaphore::MAX_PERMITS as u64);
+        Ok(Switchboard {
+            callers: Mutex::default(),
+            tunnels: Semaphore::new(tunnels_max as usize),
+            wanted: Notify::new(),
+        })
+    }
+
     pub fn arrive(&self, ticket: u64, target: Secured) {
-        if let Some(caller) = self.0.lock().unwrap().remove(&ticket) {
+        if let Some(caller) = self.callers.lock().unwrap().remove(&ticket) {
             let _ = caller.send(target);
         }
     }
@@ -43,25 +57,33 @@ impl Switchboard {
 
 /// The relay's part. Failing closes the caller's socket, and the caller tries again.
 pub async fn put_through(hub: Arc<Hub>, caller_id: u64, mut caller: Secured, target_id: u64) {
+    let Ok(_place) = hub.switchboard.tunnels.try_acquire() else { return hub.switchboard.wanted.notify_one() };
     let Some(mut target) = summon(&hub, target_id).await else { return };
-    let _: io::Result<_> = async {
+    let carried = async {
         for (id, end) in [(caller_id, &mut caller), (target_id, &mut target)] {
             SockRef::from(&end.stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TUNNEL_QUIET_MAX))?;
             hub.greet(end, id, Purpose::Joined).await?;
         }
         tokio::try_join!(copy(&caller.stream, &target.stream), copy(&target.stream, &caller.stream))
+    };
+    let displaced = async {
+        tokio::time::sleep(hub.options.silence).await;
+        hub.switchboard.wanted.notified().await;
+    };
+    tokio::select! {
+        _ = carried => {}
+        () = displaced => {}
     }
-    .await;
 }
 
 async fn summon(hub: &Arc<Hub>, target: u64) -> Option<Secured> {
     let contact = hub.contact(target)?;
     let (ticket, (sender, arrival)) = (hub.next_serial(), oneshot::channel());
-    hub.switchboard.0.lock().unwrap().insert(ticket, sender);
+    hub.switchboard.callers.lock().unwrap().insert(ticket, sender);
     let asked = contact.lock().session.control().request(Signal::Meet(ticket));
     contact.wake(hub, CONTROL);
     let arrived = timeout(if asked { STRANGER_TIME_MAX } else { Duration::ZERO }, arrival).await;
-    hub.switchboard.0.lock().unwrap().remove(&ticket);
+    hub.switchboard.callers.lock().unwrap().remove(&ticket);
     arrived.ok()?.ok()
 }
 

@@ -1,12 +1,21 @@
 //! The plain text of a connection: frames of a one-byte tag and a little-endian `u64`. A message's frame gives its
-//! length, and its bytes follow.
+//! length, and its bytes follow. A message may come as several fragments, each numbered and acknowledged like a message.
 
 use bytes::Bytes;
 
 use crate::MESSAGE_BYTES_MAX;
 
 const HEADER_BYTES: usize = 9;
-const MESSAGE_TAG: u8 = 0;
+
+/// Which part of a message a frame has, by its tag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Portion {
+    #[default]
+    Whole = 0,
+    First = 10,
+    Middle = 11,
+    Last = 12,
+}
 
 /// The peer broke the protocol, and its connection is dropped.
 #[derive(Debug, PartialEq, Eq)]
@@ -53,7 +62,7 @@ impl Signal {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Frame {
-    Message(Bytes),
+    Message(Portion, Bytes),
     Signal(Signal),
 }
 
@@ -64,8 +73,8 @@ pub enum Piece {
 }
 
 impl Piece {
-    pub fn message_header(bytes: usize) -> Piece {
-        Piece::header(MESSAGE_TAG, bytes as u64)
+    pub fn message_header(portion: Portion, bytes: usize) -> Piece {
+        Piece::header(portion as u8, bytes as u64)
     }
 
     fn header(tag: u8, value: u64) -> Piece {
@@ -108,6 +117,7 @@ pub fn framed_bytes(message_bytes: usize) -> usize {
 pub struct Decoder {
     header: [u8; HEADER_BYTES],
     header_filled: usize,
+    portion: Portion,
     body: Vec<u8>,
     body_missing: usize,
 }
@@ -121,7 +131,7 @@ impl Decoder {
                 self.body.extend_from_slice(taken);
                 self.body_missing -= taken.len();
                 if self.body_missing == 0 {
-                    frames.push(Frame::Message(std::mem::take(&mut self.body).into()));
+                    frames.push(Frame::Message(self.portion, std::mem::take(&mut self.body).into()));
                 }
             } else {
                 let (taken, rest) = input.split_at((HEADER_BYTES - self.header_filled).min(input.len()));
@@ -143,14 +153,15 @@ impl Decoder {
     fn finish_header(&mut self) -> Result<Option<Frame>, Violation> {
         self.header_filled = 0;
         let [tag, value @ ..] = self.header;
-        match (tag, u64::from_le_bytes(value)) {
-            (MESSAGE_TAG, 0) => Ok(Some(Frame::Message(Bytes::new()))),
-            (MESSAGE_TAG, bytes) if bytes <= MESSAGE_BYTES_MAX as u64 => {
-                self.body_missing = bytes as usize;
+        let portions = [Portion::Whole, Portion::First, Portion::Middle, Portion::Last];
+        match (portions.into_iter().find(|&portion| portion as u8 == tag), u64::from_le_bytes(value)) {
+            (Some(portion), 0) => Ok(Some(Frame::Message(portion, Bytes::new()))),
+            (Some(portion), bytes) if bytes <= MESSAGE_BYTES_MAX as u64 => {
+                (self.portion, self.body_missing) = (portion, bytes as usize);
                 self.body = Vec::with_capacity(self.body_missing);
                 Ok(None)
             }
-            (tag, value) => Ok(Some(Frame::Signal(Signal::parse(tag, value)?))),
+            (_, value) => Ok(Some(Frame::Signal(Signal::parse(tag, value)?))),
         }
     }
 }

@@ -1,6 +1,8 @@
 //! What to send, resend, acknowledge and dial, with no I/O and no clock.
 
+mod assembly;
 mod frame;
+mod headway;
 mod outbox;
 mod pipe;
 mod redial;
@@ -13,5 +15,5 @@ pub use frame::{Decoder, Frame, Piece, Signal, Violation};
 pub use outbox::Message;
 pub use pipe::{Action, Arrivals, Ending, Terms, Upkeep};
 pub use redial::DialOutcome;
-pub use session::{CONTROL, Distance, PIPES_MAX, Session, Transmitted};
+pub use session::{CONTROL, Distance, PIPES_MAX, Session, Transmitted, URGENT};
 pub use throttle::Path;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::frame::{Piece, Signal, Violation, framed_bytes};
+use super::frame::{Piece, Portion, Signal, Violation, framed_bytes};
 
 /// An emptied queue keeps room for this many messages, so that a past burst costs a resting pipe nothing.
 const RESTING_CAPACITY: usize = 16;
@@ -12,11 +12,36 @@ const RESTING_CAPACITY: usize = 16;
 pub struct Message {
     parts: Vec<Bytes>,
     bytes: usize,
+    portion: Portion,
 }
 
 impl Message {
     pub fn new(parts: Vec<Bytes>) -> Message {
-        Message { bytes: parts.iter().map(Bytes::len).sum(), parts }
+        Message { bytes: parts.iter().map(Bytes::len).sum(), parts, portion: Portion::Whole }
+    }
+
+    /// Cuts it up, without copying.
+    pub fn into_fragments(self, bytes_max: usize) -> impl Iterator<Item = Message> {
+        let (count, mut parts) = (self.bytes.div_ceil(bytes_max).max(1), VecDeque::from(self.parts));
+        (1..=count).map(move |number| {
+            let (mut taken, mut bytes) = (Vec::new(), 0);
+            while (bytes < bytes_max || number == count)
+                && let Some(mut part) = parts.pop_front()
+            {
+                if part.len() > bytes_max - bytes {
+                    parts.push_front(part.split_off(bytes_max - bytes));
+                }
+                bytes += part.len();
+                taken.push(part);
+            }
+            let portion = match (number == 1, number == count) {
+                (true, true) => Portion::Whole,
+                (true, false) => Portion::First,
+                (false, false) => Portion::Middle,
+                (false, true) => Portion::Last,
+            };
+            Message { parts: taken, bytes, portion }
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -37,12 +62,19 @@ pub struct Outbox {
     started: VecDeque<Bytes>,
     /// Framed bytes from `cursor` on.
     waiting_bytes: usize,
+    /// The length of all that it holds.
+    bytes: usize,
 }
 
 impl Outbox {
     pub fn push(&mut self, message: Message) {
         self.waiting_bytes += framed_bytes(message.bytes);
+        self.bytes += message.bytes;
         self.queue.push_back(message);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn first(&self) -> u64 {
@@ -89,6 +121,7 @@ impl Outbox {
                 self.waiting_bytes -= framed_bytes(message.bytes);
             }
             self.first += 1;
+            self.bytes -= message.bytes;
             released.push(message);
         }
         if self.queue.is_empty() {
@@ -121,7 +154,7 @@ impl Outbox {
             self.cursor += 1;
             self.announced = Some(self.cursor);
             self.waiting_bytes -= framed_bytes(message.bytes);
-            out.push(Piece::message_header(message.bytes));
+            out.push(Piece::message_header(message.portion, message.bytes));
             *budget = budget.saturating_sub(framed_bytes(0));
             self.started.extend(message.parts.iter().filter(|part| !part.is_empty()).cloned());
             self.continue_message(budget, out);

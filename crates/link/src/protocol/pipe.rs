@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use super::assembly::Assembly;
 use super::frame::{Frame, Piece, Signal, Violation};
+use super::headway::Headway;
 use super::outbox::{Message, Outbox};
 use super::redial::{DialOutcome, Redial};
 
@@ -23,6 +25,8 @@ const ACK_BYTES: usize = 512 << 10;
 const CHECKING_DIALS: u32 = 3;
 /// How often a relayed connection that is in use looks for a direct one, at the least.
 const DIRECT_TRY_INTERVAL_MAX: Duration = Duration::from_secs(2);
+/// A relayed connection that rests for this many silence timeouts is closed, since it takes the relay's descriptors.
+const RESTING_SILENCES: u32 = 2;
 /// Requests beyond this are dropped, and their callers try again.
 const REQUESTS_MAX: usize = 4096;
 
@@ -87,6 +91,8 @@ struct Attachment {
     terms: Terms,
     since: Instant,
     heard_at: Instant,
+    /// When it last carried a message or a ping. Requests to dial don't count, since they go on while dials fail.
+    used_at: Instant,
     /// When the direct path was last tried.
     direct_tried_at: Instant,
     /// When the wait for an answer began, or was last renewed by hearing something.
@@ -113,6 +119,8 @@ pub struct Pipe {
     patience: Patience,
     upkeep: Upkeep,
     outbox: Outbox,
+    headway: Headway,
+    assembly: Assembly,
     /// Every message of `peer_incarnation` below this number has been delivered.
     delivered: u64,
     peer_incarnation: Option<u64>,
@@ -136,6 +144,8 @@ impl Pipe {
             patience,
             upkeep,
             outbox: Outbox::default(),
+            headway: Headway::new(now, silence),
+            assembly: Assembly::default(),
             delivered: 0,
             peer_incarnation: None,
             attachment: None,
@@ -156,11 +166,31 @@ impl Pipe {
         self.outbox.unwritten_bytes()
     }
 
+    pub fn unacknowledged_bytes(&self) -> usize {
+        self.outbox.bytes()
+    }
+
     pub fn is_unused(&self) -> bool {
         self.attachment.is_none() && self.outbox.is_empty() && self.redial.next_at().is_some()
     }
 
-    pub fn push(&mut self, message: Message) {
+    pub fn was_ever_connected(&self) -> bool {
+        self.peer_incarnation.is_some()
+    }
+
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        (!self.outbox.is_empty() && self.headway.is_stuck(now))
+            || (matches!(self.upkeep, Upkeep::KeepAlive(_)) && self.headway.is_unheard(now))
+    }
+
+    pub fn shuns_direct(&self, now: Instant) -> bool {
+        self.headway.shuns_direct(now)
+    }
+
+    pub fn push(&mut self, now: Instant, message: Message) {
+        if self.outbox.is_empty() {
+            self.headway.note_moved(now);
+        }
         self.outbox.push(message);
     }
 
@@ -219,14 +249,16 @@ impl Pipe {
     /// Takes a new connection in place of any other.
     pub fn attach(&mut self, now: Instant, terms: Terms, released: &mut Vec<Message>) {
         if self.peer_incarnation.replace(terms.incarnation) != Some(terms.incarnation) {
-            self.delivered = 0;
+            (self.delivered, self.assembly) = (0, Assembly::default());
         }
+        self.note_if_stalled(now);
         self.outbox.rewind(released);
         (self.dials_wanted, self.absent, self.superseded) = (0, false, false);
         self.attachment = Some(Attachment {
             terms,
             since: now,
             heard_at: now,
+            used_at: now,
             direct_tried_at: now,
             waiting_since: None,
             incoming: None,
@@ -241,12 +273,23 @@ impl Pipe {
     }
 
     pub fn detach(&mut self, now: Instant, ending: Ending, released: &mut Vec<Message>) {
+        self.note_if_stalled(now);
         let Some(attachment) = self.attachment.take() else { return };
         self.outbox.rewind(released);
         self.redial.connection_ended(now, now.saturating_duration_since(attachment.since));
         self.superseded = false;
         if ending == Ending::Broken && self.upkeep == Upkeep::CheckAfterBreak && self.farewell.is_none() {
             self.dials_wanted = CHECKING_DIALS;
+        }
+    }
+
+    /// The present connection is about to go.
+    fn note_if_stalled(&mut self, now: Instant) {
+        let is_silent = |it: &&Attachment| it.heard_at.max(self.headway.moved_at()) + self.silence <= now;
+        if let Some(attachment) =
+            self.attachment.as_ref().filter(is_silent).filter(|_| self.outbox.has_unacknowledged())
+        {
+            self.headway.note_stall(now, attachment.terms.relayed);
         }
     }
 
@@ -273,19 +316,26 @@ impl Pipe {
         arrivals: &mut Arrivals,
     ) -> Result<(), Violation> {
         let Some(attachment) = &mut self.attachment else { return Ok(()) };
-        let (mut ack_soon, mut ack_now) = (unfinished, false);
+        let (mut ack_soon, mut ack_now, first) = (unfinished, false, self.outbox.first());
+        let is_use = |frame: &Frame| matches!(frame, Frame::Message(..) | Frame::Signal(Signal::Ping | Signal::Pong));
+        if unfinished || !self.outbox.is_empty() || frames.iter().any(is_use) {
+            attachment.used_at = now;
+        }
         for frame in frames {
             match frame {
-                Frame::Message(message) => {
+                Frame::Message(portion, message) => {
                     let number = attachment.incoming.ok_or(Violation)?;
                     let next = number.checked_add(1).ok_or(Violation)?;
                     attachment.incoming = Some(next);
                     attachment.unacknowledged_bytes += message.len();
                     ack_soon = true;
                     // A jump forwards passes over messages that the sender dropped, or that an earlier session took.
+                    if number > self.delivered {
+                        self.assembly = Assembly::default();
+                    }
                     if number >= self.delivered {
                         self.delivered = next;
-                        arrivals.messages.push(message);
+                        arrivals.messages.extend(self.assembly.add(portion, message)?);
                     }
                 }
                 Frame::Signal(Signal::Number(number)) => attachment.incoming = Some(number),
@@ -301,6 +351,10 @@ impl Pipe {
         } else if ack_soon {
             attachment.ack_due.get_or_insert(now + ACK_DELAY);
         }
+        if self.outbox.first() > first {
+            self.headway.note_moved(now);
+        }
+        self.headway.note_heard(now);
         attachment.heard_at = now;
         attachment.waiting_since = (self.outbox.has_unacknowledged() || self.pinging).then_some(now);
         Ok(())
@@ -360,6 +414,9 @@ impl Pipe {
         if self.superseded || is_due(self.hang_up_at()) {
             return Some(Action::HangUp(Ending::Broken));
         }
+        if is_due(self.close_at()) {
+            return Some(Action::HangUp(Ending::Closed));
+        }
         if is_due(self.keep_alive_at())
             && let Some(attachment) = &mut self.attachment
         {
@@ -381,10 +438,18 @@ impl Pipe {
     pub fn poll_timeout(&self, can_write: bool) -> Option<Instant> {
         let ack_due = self.attachment.as_ref().and_then(|attachment| attachment.ack_due).filter(|_| can_write);
         let farewell = self.farewell.map(|farewell| farewell.deadline);
-        [ack_due, farewell, self.hang_up_at(), self.keep_alive_at(), self.try_direct_at(), self.dial_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            ack_due,
+            farewell,
+            self.hang_up_at(),
+            self.close_at(),
+            self.keep_alive_at(),
+            self.try_direct_at(),
+            self.dial_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// When the connection will first be doubted, if nothing is heard.
@@ -398,6 +463,11 @@ impl Pipe {
 
     fn hang_up_at(&self) -> Option<Instant> {
         Some(self.attachment.as_ref()?.waiting_since? + self.patience.until_hang_up)
+    }
+
+    fn close_at(&self) -> Option<Instant> {
+        let is_resting = |it: &&Attachment| it.terms.relayed && self.outbox.is_empty() && !self.pinging;
+        Some(self.attachment.as_ref().filter(is_resting)?.used_at + self.silence * RESTING_SILENCES)
     }
 
     fn keep_alive_at(&self) -> Option<Instant> {

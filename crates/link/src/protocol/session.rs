@@ -11,10 +11,17 @@ use crate::Lane;
 
 pub const CONTROL: usize = 0;
 const FIRST_BULK: usize = 1;
-pub const PIPES_MAX: usize = 4;
+/// It follows the bulk pipes.
+pub const URGENT: usize = 4;
+pub const PIPES_MAX: usize = 5;
+
+/// A message for a remote peer goes in fragments of this size, so that a break costs no more than what was on its way.
+const FRAGMENT_BYTES_MAX: usize = 64 << 10;
 
 /// A bulk pipe with this much unwritten is behind, and messages go to another.
 const BACKLOG_BYTES: usize = 1 << 20;
+/// Beyond this, the control pipe takes only what it must. Nothing throttles it.
+const CONTROL_BACKLOG_BYTES: usize = 64 << 10;
 /// Another pipe is opened when all have been behind for this long.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(30);
 /// How long control messages may still take to leave once their peer is forgotten.
@@ -61,8 +68,10 @@ impl Session {
         assert!(index < PIPES_MAX);
         while self.pipes.len() <= index {
             self.pipes.reserve_exact(1);
-            let silences = if self.throttle.is_some() { CROWDED_SILENCES } else { 1 };
-            let patience = Patience { until_redial: None, until_hang_up: self.silence * silences };
+            let is_urgent = self.pipes.len() == URGENT;
+            let silences = if self.throttle.is_some() || is_urgent { CROWDED_SILENCES } else { 1 };
+            let patience =
+                Patience { until_redial: is_urgent.then_some(self.silence), until_hang_up: self.silence * silences };
             let seed = self.seed ^ self.pipes.len() as u64;
             self.pipes.push(Pipe::new(now, self.silence, patience, Upkeep::Nothing, seed));
         }
@@ -81,14 +90,30 @@ impl Session {
         self.forgotten
     }
 
+    /// Whether some of what was sent has got nowhere for a long time.
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.pipes.iter().any(|pipe| pipe.is_stuck(now))
+    }
+
+    /// Whether direct connections have been made, and have passed no data.
+    pub fn shuns_direct(&self, now: Instant) -> bool {
+        self.pipes.iter().any(|pipe| pipe.shuns_direct(now))
+    }
+
     /// Queues a message, and returns the pipe that has new work.
     pub fn push(&mut self, now: Instant, lane: Lane, message: Message) -> usize {
         self.forgotten = false;
         let index = match lane {
-            Lane::Control => CONTROL,
-            Lane::Bulk => self.choose_bulk_pipe(now),
+            Lane::Urgent if self.pipes.get(URGENT).is_some_and(Pipe::was_ever_connected) => URGENT,
+            Lane::Control | Lane::Urgent => CONTROL,
+            Lane::Either if self.pipes[CONTROL].unacknowledged_bytes() < CONTROL_BACKLOG_BYTES => CONTROL,
+            Lane::Bulk | Lane::Either => self.choose_bulk_pipe(now),
         };
-        self.pipe(now, index).push(message);
+        if self.throttle.is_some() && message.bytes() > FRAGMENT_BYTES_MAX {
+            message.into_fragments(FRAGMENT_BYTES_MAX).for_each(|fragment| self.pipe(now, index).push(now, fragment));
+        } else {
+            self.pipe(now, index).push(now, message);
+        }
         // A pipe that is behind is already being worked on, so only the new one needs attention.
         let widened = (lane == Lane::Bulk).then(|| self.widen(now)).flatten();
         widened.unwrap_or(index)
@@ -105,11 +130,11 @@ impl Session {
     ) -> Transmitted {
         let (pipe, mut wake) = (&mut self.pipes[index], 0..0);
         let unwritten = pipe.unwritten_bytes();
-        let mut throttle = self.throttle.as_mut();
+        let mut throttle = self.throttle.as_mut().filter(|_| index != URGENT);
         if index == CONTROL {
             if let Some(throttle) = throttle.filter(|throttle| throttle.awaits_answer() && !pipe.is_pinging()) {
                 throttle.handle_answer(now);
-                wake = FIRST_BULK..PIPES_MAX;
+                wake = FIRST_BULK..URGENT;
             }
             throttle = None;
         }
@@ -144,7 +169,8 @@ impl Session {
 
     /// The first pipe that isn't behind, since fewer pipes mean fewer threads and less reordering.
     fn choose_bulk_pipe(&mut self, now: Instant) -> usize {
-        let connected = self.pipes.iter().enumerate().skip(FIRST_BULK).filter(|(_, pipe)| pipe.terms().is_some());
+        let connected =
+            self.pipes.iter().enumerate().take(URGENT).skip(FIRST_BULK).filter(|(_, pipe)| pipe.terms().is_some());
         let backlogs = connected.map(|(index, pipe)| (pipe.unwritten_bytes().max(BACKLOG_BYTES - 1), index));
         let (backlog, index) = backlogs.min().unwrap_or((0, FIRST_BULK));
         self.behind_since = (backlog >= BACKLOG_BYTES).then(|| self.behind_since.unwrap_or(now));
@@ -157,7 +183,7 @@ impl Session {
         if self.throttle.as_ref().is_some_and(Throttle::is_strained) {
             return None;
         }
-        let spare = (FIRST_BULK..PIPES_MAX).find(|&index| self.pipes.get(index).and_then(Pipe::terms).is_none())?;
+        let spare = (FIRST_BULK..URGENT).find(|&index| self.pipes.get(index).and_then(Pipe::terms).is_none())?;
         self.pipe(now, spare).connect();
         Some(spare)
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fastrand::Rng;
 
+use super::frame::Portion;
 use super::*;
 use crate::Lane;
 
@@ -211,7 +212,7 @@ fn a_doubted_control_connection_is_kept_while_no_other_can_be_made() {
     let World { now, sessions: [mut session, _], .. } = World::new(1);
     let (pipe, terms) = (session.control(), Terms { rank: 1, incarnation: 1, dialled_here: true, relayed: false });
     pipe.attach(now, terms, &mut Vec::new());
-    pipe.push(Message::new(vec!["ask".into()]));
+    pipe.push(now, Message::new(vec!["ask".into()]));
     pipe.poll_transmit(now, 100, None, &mut Vec::new());
     for silences in 1..4 {
         assert!(matches!(pipe.poll_action(now + SILENCE * silences, &mut Vec::new()), Some(Action::Dial { .. })));
@@ -310,12 +311,35 @@ fn only_a_lasting_backlog_opens_another_bulk_pipe() {
 }
 
 #[test]
+fn a_message_arrives_although_no_connection_lasts_for_all_of_it() {
+    let mut world = World::new(1);
+    let message = Bytes::from_iter((0..500_000).map(|at: u32| (at % 251) as u8));
+    world.speed = 1000;
+    world.send(0, Lane::Control, message.clone());
+    for _ in 0..12 {
+        world.run(SILENCE * 3);
+        world.wires.clear();
+        world.sessions.iter_mut().for_each(|it| it.control().detach(world.now, Ending::Broken, &mut Vec::new()));
+    }
+    assert!(world.received[1] == [message]);
+}
+
+#[test]
+fn a_relayed_connection_is_closed_once_it_rests() {
+    let World { now, sessions: [mut session, _], .. } = World::new(1);
+    let (pipe, terms) = (session.control(), Terms { rank: 1, incarnation: 1, dialled_here: true, relayed: true });
+    pipe.attach(now, terms, &mut Vec::new());
+    assert_eq!(pipe.poll_action(now + SILENCE, &mut Vec::new()), None);
+    assert_eq!(pipe.poll_action(now + SILENCE * 2, &mut Vec::new()), Some(Action::HangUp(Ending::Closed)));
+}
+
+#[test]
 fn impossible_frames_are_violations() {
-    let too_long = Piece::message_header(crate::MESSAGE_BYTES_MAX + 1);
+    let too_long = Piece::message_header(Portion::Whole, crate::MESSAGE_BYTES_MAX + 1);
     assert_eq!(Decoder::default().feed(too_long.as_slice(), &mut Vec::new()), Err(Violation));
     assert_eq!(Decoder::default().feed(&[0xff; 9], &mut Vec::new()), Err(Violation));
 
-    let message = || Frame::Message(Bytes::new());
+    let message = || Frame::Message(Portion::Whole, Bytes::new());
     let last_number = Frame::Signal(Signal::Number(u64::MAX));
     for frames in [vec![Frame::Signal(Signal::Ack(1))], vec![message()], vec![last_number, message()]] {
         let World { now, sessions: [mut session, _], .. } = World::new(6);

@@ -3,6 +3,7 @@
 mod delivery;
 mod engine;
 mod faults;
+mod paths;
 mod proxy;
 mod refusals;
 mod relaying;

@@ -20,6 +20,7 @@ use bytes::{Buf, Bytes};
 use offshoot_s3::explain;
 use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, PAUSES, is_passing};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
+use parking_lot::Mutex;
 use reqwest::header::{
     ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
@@ -33,6 +34,8 @@ use std::time::{Duration, SystemTime};
 /// In a row that bring no new byte. Fewer than for object storage, since each may download much again.
 const RETRIES_MAX: usize = 6;
 const REDIRECTS_MAX: usize = 10;
+/// Each is an open connection, whose read may never come.
+const LOOKS_MAX: usize = 64;
 /// A stretch takes what comes in this time, up to this length. Each costs the root a journal entry.
 const STRETCH_TIME_MAX: Duration = Duration::from_millis(100);
 const STRETCH_BYTES_MAX: usize = 512 << 10;
@@ -113,6 +116,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
     wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == known_as }))?;
     let state: State = decode_state(start.state)?.unwrap_or_default();
     let mut download = Download {
+        looked: take_look(&url),
         store: store.clone(),
         url,
         name,
@@ -146,10 +150,27 @@ pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     if first.is_some_and(|first| first != value) { changed(url) } else { Ok(first.is_some()) }
 }
 
+/// The latest answers to [`is_absent`], for the reads that follow. A URL may be good for only one request.
+static LOOKS: Mutex<VecDeque<(Url, Response)>> = Mutex::new(VecDeque::new());
+
+fn take_look(url: &Url) -> Option<Response> {
+    let mut looks = LOOKS.lock();
+    let at = looks.iter().position(|(looked_at, _)| looked_at == url)?;
+    looks.remove(at).map(|(_, answer)| answer)
+}
+
 /// Whether the server says that there is nothing there. A refusal or an outage fails the run, before any `ok` is true.
 pub fn is_absent(url: &str, name: &str) -> Result<bool> {
-    match wait(look(url))?.map(|answer| answer.status()) {
+    let answer = wait(look(url))?;
+    match answer.as_ref().map(Response::status) {
         Some(StatusCode::NOT_FOUND | StatusCode::GONE) => Ok(true),
+        Some(StatusCode::OK) => {
+            let mut looks = LOOKS.lock();
+            looks.extend(Url::parse(url).ok().zip(answer));
+            let excess = looks.len().saturating_sub(LOOKS_MAX);
+            looks.drain(..excess);
+            Ok(false)
+        }
         Some(status) if status.is_success() => Ok(false),
         Some(status) => fail(format!("can't read `{name}`: the server answered {status}")),
         None => fail(format!("can't read `{name}`: the server can't be reached, or is out of service")),
@@ -184,6 +205,8 @@ struct Download {
     is_vouched: bool,
     /// Where its last whole answer came from, after any redirects. An ETag means nothing elsewhere.
     source: Option<Url>,
+    /// What a `try` was answered, which serves as its first answer.
+    looked: Option<Response>,
     answer: Option<Response>,
     /// What has come from the server, and whether that is all.
     received: Prefix,
@@ -226,7 +249,10 @@ impl Download {
         if let Some((from, etag)) = &range {
             request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }
-        let mut answer = request.send().await?;
+        let mut answer = match self.looked.take() {
+            Some(answer) => answer,
+            None => request.send().await?,
+        };
         let etag = header(&answer, ETAG).filter(|etag| etag.starts_with('"')).map(String::from);
         match (answer.status(), range) {
             (StatusCode::OK, _) => {

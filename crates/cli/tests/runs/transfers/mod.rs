@@ -1,5 +1,6 @@
 //! Bytes on their way between engines, or from a server.
 
+mod memory;
 mod objects;
 mod references;
 mod urls;

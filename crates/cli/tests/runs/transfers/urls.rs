@@ -87,3 +87,10 @@ fn no_two_downloads_share_a_connection() {
     });
     Folder::new().start_body(&read_twice(&server, "xor(0)"), "--single").succeeds();
 }
+
+#[test]
+fn a_try_does_not_use_up_a_url_that_is_good_for_one_request() {
+    let server = serve(|count, _, socket| reply(socket, if count == 0 { "200 OK" } else { "410 Gone" }, b"data"));
+    let body = format!(r#"let got = try {{ read("{server}") }}; if got.ok {{}}; got.value | stdout()"#);
+    assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "data");
+}
