@@ -64,6 +64,7 @@ fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Resul
         Locator::Object { url, etag, range } => {
             let object = reach::object(store, url)?;
             let mut download = Download::new(object, etag.clone(), range.end, buffer_bytes_max);
+            download.is_piece = true;
             download.begin_at(range.start)?;
             Ok(Opened::Object(download.into()))
         }

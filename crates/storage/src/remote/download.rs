@@ -24,6 +24,8 @@ pub struct Download {
     pub object: Object,
     etag: Option<String>,
     pub len: u64,
+    /// Whether the object may go on beyond `len`.
+    pub is_piece: bool,
     range_bytes: u64,
     /// It grows to `range_bytes`.
     next_range_bytes: u64,
@@ -38,7 +40,17 @@ impl Download {
     pub fn new(object: Object, etag: Option<String>, len: u64, buffer_bytes_max: usize) -> Self {
         let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
         let (held, ahead) = Default::default();
-        Self { object, etag, len, range_bytes, next_range_bytes: range_bytes, asked: 0..0, held, ahead }
+        Self {
+            object,
+            etag,
+            len,
+            is_piece: false,
+            range_bytes,
+            next_range_bytes: range_bytes,
+            asked: 0..0,
+            held,
+            ahead,
+        }
     }
 
     pub fn identity(&self) -> u64 {
@@ -77,7 +89,8 @@ impl Download {
             let range = self.asked.end..self.len.min(self.asked.end + self.next_range_bytes);
             self.next_range_bytes = self.range_bytes.min(self.next_range_bytes * 3 / 2);
             self.asked.end = range.end;
-            self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), self.len, range))?);
+            let whole_len = (!self.is_piece).then_some(self.len);
+            self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), whole_len, range))?);
         }
         Ok(())
     }
@@ -123,9 +136,9 @@ pub(super) fn identity(etag: Option<&str>, len: u64) -> u64 {
     key_of(&(etag.map(|etag| etag.trim_matches('"')), len))
 }
 
-async fn fetch(object: Object, etag: Option<String>, len: u64, range: Range<u64>) -> Result<(Metadata, Bytes)> {
+async fn fetch(object: Object, etag: Option<String>, len: Option<u64>, range: Range<u64>) -> Result<(Metadata, Bytes)> {
     // Not every store heeds `If-Match`.
-    let is_same = |head: &Head| head.len == len && head.has_etag(etag.as_deref());
+    let is_same = |head: &Head| len.is_none_or(|len| head.len == len) && head.has_etag(etag.as_deref());
     match object.read_range(range.clone(), etag.clone()).await {
         Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => Ok((head.metadata, data)),
         Err(error) if !matches!(error.kind, ErrorKind::Missing | ErrorKind::Changed) => Err(error.into()),
