@@ -4,6 +4,8 @@ use crate::error::{Error, Result};
 use offshoot_orchestrator::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE};
 use std::path::Path;
 
+/// How long a token's file can be read after it has been replaced.
+const COVER_CHECK_PERIOD: std::time::Duration = std::time::Duration::from_millis(50);
 const STANDARD_INPUT: &str = "-";
 
 /// From the file if there is one, and otherwise from the environment.
@@ -28,15 +30,25 @@ fn read(path: &Path) -> std::io::Result<String> {
 /// Keeps a token that has been read from the commands that this process leads to, as far as the system allows.
 pub fn hide(file: Option<&Path>) {
     offshoot_os::keep_to_itself(&[TOKEN_VARIABLE, HOST_TOKEN_VARIABLE]);
-    if let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file())
-        && offshoot_os::cover_file(path).is_err()
-    {
-        say!(
-            "commands here can read `{}`. To stop that, give the file to another user, and have that user pass it to \
-             `--token-file -` as standard input",
-            path.display()
-        );
+    let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file()).map(Path::to_owned) else { return };
+    if offshoot_os::cover_file(&path).is_err() {
+        return warn_of_readable(&path);
     }
+    std::thread::spawn(move || {
+        // A covered file is a device.
+        while !path.is_file() || offshoot_os::cover_again(&path).is_ok() || !path.is_file() {
+            std::thread::sleep(COVER_CHECK_PERIOD);
+        }
+        warn_of_readable(&path);
+    });
+}
+
+fn warn_of_readable(path: &Path) {
+    say!(
+        "commands here can read `{}`. To stop that, give the file to another user, and have that user pass it to \
+         `--token-file -` as standard input",
+        path.display()
+    );
 }
 
 /// `who` is what needs it.

@@ -24,6 +24,8 @@ pub fn run_child(ticket: &Ticket, store: Arc<Store>, registry: Registry) -> io::
     let mut process = Process::start()?;
     offshoot_filetree::mark_own(&ticket.scratch)?;
     let _sole = occupy(&ticket.scratch)?;
+    // Without it, only an engine that its supervisor started directly can be drained.
+    let _signature = offshoot_os::sign(&ticket.scratch.join(Ticket::SIGNATURE_FILE));
     let orphaned = serve(&mut process, ticket, bootstrap, store, registry);
     _ = offshoot_filetree::remove_tree(&ticket.scratch);
     orphaned

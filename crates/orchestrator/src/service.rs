@@ -133,6 +133,7 @@ impl Service {
         };
         let mut scheduler = Scheduler::new(&options.common, backend);
         scheduler.reap_after = options.reap_after;
+        scheduler.gathering_time = crate::backend::hosts::GATHERING_TIME;
         let mut stock = (options.stock.warm > 0.0).then_some((options.stock.warm, desk));
         if let Some((share, desk)) = stock.take_if(|_| options.advertise.is_some()) {
             scheduler.keep_stock(share, desk);

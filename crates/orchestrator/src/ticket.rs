@@ -33,6 +33,8 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// In its scratch folder. By this its supervisor finds it, even behind a script that started it.
+    pub const SIGNATURE_FILE: &str = "engine.pid";
     /// Names a file to read the ticket from, where an engine can't be given a standard input.
     pub const FILE_VARIABLE: &str = "OFFSHOOT_TICKET_FILE";
 

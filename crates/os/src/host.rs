@@ -67,15 +67,24 @@ pub fn keep_to_itself(variables: &[&str]) {
 pub fn cover_file(path: &Path) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
-        let path = std::ffi::CString::new(crate::path_bytes(&path.canonicalize()?).to_vec())?;
         let (no_text, no_data) = (std::ptr::null(), std::ptr::null());
         // SAFETY: each pointer is null or to a live string. Mounts made from now on stay out of the parent's view.
         let has_failed = unsafe {
             libc::unshare(libc::CLONE_NEWNS) != 0
                 || libc::mount(no_text, c"/".as_ptr(), no_text, libc::MS_REC | libc::MS_SLAVE, no_data) != 0
-                || libc::mount(c"/dev/null".as_ptr(), path.as_ptr(), no_text, libc::MS_BIND, no_data) != 0
         };
-        if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+        if has_failed {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    cover_again(path)
+}
+
+/// A file that is renamed over a covered one takes the cover away. Call it only after [`cover_file`].
+pub fn cover_again(path: &Path) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        Ok(rustix::mount::mount_bind("/dev/null", path)?)
     }
     #[cfg(not(target_os = "linux"))]
     {

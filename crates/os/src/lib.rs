@@ -31,7 +31,7 @@ pub use files::{
     private_file_options, replace_private_file, set_file_mode, start_writeback, symlink, sync_dir,
 };
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
-pub use host::{cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
+pub use host::{cover_again, cover_file, follow_program, keep_to_itself, usable_memory_bytes, user_signal};
 pub use locks::{try_lock_advisory, unlock_advisory};
 pub use machine::{disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, peak_rss_bytes, release_code_pages};
@@ -40,7 +40,7 @@ pub use names::{
     path_from_bytes,
 };
 pub use predecessor::lock_after_predecessor;
-pub use process::{kill_process, raise_open_file_limit, terminate_process};
+pub use process::{kill_process, raise_open_file_limit, sign, signer, terminate_process};
 pub use readers::{is_link_loop, may_all_read, mode_without_acl};
 pub use room::{disk_bytes, has_lacked_room, is_disk_full, lacks_room, watch_room};
 pub use session::lead_own_session;

@@ -4,8 +4,10 @@ pub use system::*;
 
 #[cfg(unix)]
 mod system {
-    use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, setrlimit};
+    use rustix::process::{FlockType, Pid, Resource, Rlimit, Signal, getrlimit, setrlimit};
+    use std::fs::File;
     use std::io;
+    use std::path::Path;
 
     /// Ends a process at once.
     pub fn kill_process(pid: u32) -> io::Result<()> {
@@ -15,6 +17,19 @@ mod system {
     /// Asks a process to end. Windows can't ask, so there it is killed.
     pub fn terminate_process(pid: u32) -> io::Result<()> {
         send_signal(pid, Signal::TERM)
+    }
+
+    /// Lets others find this process by a file, for as long as the result is kept.
+    pub fn sign(path: &Path) -> io::Result<File> {
+        let file = File::create(path)?;
+        rustix::fs::fcntl_lock(&file, rustix::fs::FlockOperation::NonBlockingLockExclusive)?;
+        Ok(file)
+    }
+
+    /// The living process that has signed the file, by its number here, which in a container it wouldn't know itself.
+    pub fn signer(path: &Path) -> Option<u32> {
+        let lock = rustix::process::fcntl_getlk(File::open(path).ok()?, &FlockType::WriteLock.into()).ok()??;
+        lock.pid?.as_raw_pid().try_into().ok()
     }
 
     fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
@@ -51,6 +66,15 @@ mod system {
 
     pub fn terminate_process(pid: u32) -> io::Result<()> {
         kill_process(pid)
+    }
+
+    pub fn sign(path: &std::path::Path) -> io::Result<std::fs::File> {
+        std::fs::File::create(path)
+    }
+
+    /// Windows doesn't say who holds a lock.
+    pub fn signer(_path: &std::path::Path) -> Option<u32> {
+        None
     }
 
     /// Windows has only a fixed limit on handles.

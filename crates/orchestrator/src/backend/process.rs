@@ -122,9 +122,9 @@ impl Processes {
 
     /// Asks each engine to move its work elsewhere, and starts no more.
     pub fn drain(&self) {
-        for running in self.0.running.lock().unwrap().values() {
+        for (&key, running) in self.0.running.lock().unwrap().iter() {
             match running.pid {
-                Some(pid) => _ = offshoot_os::terminate_process(pid),
+                Some(pid) => _ = offshoot_os::terminate_process(self.0.engine_pid(key).unwrap_or(pid)),
                 None => _ = running.wish.send(Wish::Kill),
             }
         }
@@ -168,7 +168,10 @@ impl Processes {
         tokio::select! {
             _ = life => {}
             // Only the engine is killed: its guard must live to kill its commands.
-            () = Wish::time_up(&mut wish) => drop(child.start_kill()),
+            () = Wish::time_up(&mut wish) => {
+                _ = self.0.engine_pid(key).map(offshoot_os::kill_process);
+                _ = child.start_kill();
+            }
         }
         self.set_pid(key, None);
         Ok(format!("its process ended ({})", child.wait().await?))
@@ -183,6 +186,7 @@ impl Processes {
         tokio::select! {
             () = ended() => {}
             () = Wish::time_up(&mut wish) => if orphan.is_alive() {
+                _ = self.0.engine_pid(orphan.key).map(offshoot_os::kill_process);
                 _ = offshoot_os::kill_process(orphan.record.pid);
             },
         }
@@ -212,6 +216,11 @@ impl Processes {
 impl Shared {
     fn folder(&self, key: Key) -> PathBuf {
         self.scratch.join(key.to_string())
+    }
+
+    /// It differs from the spawned process's if that is a script which runs the engine as its child.
+    fn engine_pid(&self, key: Key) -> Option<u32> {
+        offshoot_os::signer(&self.folder(key).join(Ticket::SIGNATURE_FILE))
     }
 
     fn spawn(&self, key: Key, needs: Needs, devices: Option<Vec<String>>) -> io::Result<(Child, Option<File>)> {

@@ -56,6 +56,13 @@ impl Limits {
         self.next_start
     }
 
+    /// It isn't known until then how many engines there are, which matters only if there is a limit.
+    pub fn start_nothing_before(&mut self, time: Duration) {
+        if self.quotas.iter().any(|(quota, _)| quota.engines < u32::MAX) {
+            self.next_start = self.next_start.max(time);
+        }
+    }
+
     pub fn note_start(&mut self, now: Duration) {
         self.next_start = now + self.start_gap;
     }

@@ -46,6 +46,8 @@ pub struct Usage {
 pub struct Scheduler<B> {
     pub backend: B,
     pub reap_after: Duration,
+    /// After a restart, how long hosts and runs take to come back with the engines that count against its limits.
+    pub gathering_time: Duration,
     delay: Range<f64>,
     refuse: f64,
     rng: fastrand::Rng,
@@ -79,6 +81,7 @@ impl<B: Backend> Scheduler<B> {
         Self {
             backend,
             reap_after: REAP_AFTER,
+            gathering_time: Duration::ZERO,
             delay: options.delay.clone(),
             refuse: options.refuse,
             rng: options.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed),
@@ -149,6 +152,9 @@ impl<B: Backend> Scheduler<B> {
         run.bootstrap = Some(bootstrap);
         run.grace = Some(grace);
         run.closed = false;
+        if run.born_ms < 0 {
+            self.limits.start_nothing_before(self.gathering_time);
+        }
         let claimed: BTreeSet<_> = claims.iter().map(|claim| claim.engine).collect();
         let unclaimed: Vec<_> = run.engines.keys().copied().filter(|engine| !claimed.contains(engine)).collect();
         for engine in unclaimed {
@@ -156,6 +162,14 @@ impl<B: Backend> Scheduler<B> {
         }
         for Claim { engine, needs, machine } in claims.into_iter().take(ENGINES_PER_RUN_MAX) {
             let key = Key { session, engine };
+            // A back end may have found it without learning its kind.
+            if let Some(found) = self.engine(key).filter(|found| found.needs != needs) {
+                let guessed = std::mem::replace(&mut found.needs, needs.clone());
+                self.limits.give_back(&guessed);
+                self.stock.note_gone(&guessed);
+                self.limits.take(&needs);
+                self.stock.note_held(&needs);
+            }
             if self.engine(key).is_none() {
                 // It may be alive where the back end can't see it yet, so it holds a place until it is released.
                 let is_found = machine.is_some_and(|machine| self.adopt(key, machine, &needs));
@@ -382,6 +396,11 @@ impl<B: Backend> Scheduler<B> {
 
     fn block(&mut self, needs: &Needs, reason: &str, among: Needs) {
         let Some(queue) = self.queues.get_mut(needs) else { return };
+        // A run gives back only engines that compete with its request, so it must hear when those change.
+        if queue.blocked_by.as_ref().is_some_and(|before| *before != among) {
+            let requests = |session| self.runs[&session].waiting_for(needs).map(move |engine| Key { session, engine });
+            queue.unanswered = queue.ranks.iter().flat_map(|rank| requests(rank.key.session)).collect();
+        }
         for Key { session, engine } in queue.unanswered.drain(..) {
             if self.runs.get(&session).is_some_and(|run| run.is_waiting(engine)) {
                 self.replies
@@ -399,6 +418,7 @@ impl<B: Backend> Scheduler<B> {
             }
             return;
         }
+        self.limits.start_nothing_before(self.gathering_time);
         if let std::collections::btree_map::Entry::Vacant(entry) = self.runs.entry(key.session) {
             entry.insert(Run::default());
             self.disconnect(now, key.session);

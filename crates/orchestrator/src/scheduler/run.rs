@@ -76,6 +76,10 @@ impl Run {
         &self.waiting[&engine]
     }
 
+    pub fn waiting_for(&self, needs: &Needs) -> impl Iterator<Item = EngineId> {
+        self.kinds.get(needs).into_iter().flatten().map(|&(_, engine)| engine)
+    }
+
     pub fn add_waiting(&mut self, engine: EngineId, waiting: Waiting) {
         self.kinds.entry(waiting.needs.clone()).or_default().insert((Reverse(waiting.priority), engine));
         self.waiting.insert(engine, waiting);

@@ -1,6 +1,7 @@
 //! Real brokers and a real scheduler, around modelled runs, on a simulated clock. One seed replays a whole case.
 
 mod programs;
+mod restarts;
 mod run;
 mod scarcity;
 mod stock;

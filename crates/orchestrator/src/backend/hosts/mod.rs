@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 pub(crate) const HOST_PING_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const HOST_SILENCE_MAX: Duration = Duration::from_secs(5);
 /// Hosts that were started together, or were waiting for an orchestrator, have all joined within this of each other.
-const GATHERING_TIME: Duration = Duration::from_secs(3);
+pub(crate) const GATHERING_TIME: Duration = Duration::from_secs(3);
 /// Kinds of host, which an autoscaler repeats.
 const OFFERS_REMEMBERED_MAX: usize = 1024;
 /// A host that leaves more unread is disconnected.
